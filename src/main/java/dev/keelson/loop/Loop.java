@@ -1,0 +1,38 @@
+package dev.keelson.loop;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The one thread that owns a node's state. It works in cycles: read the clock, handle what has
+ * arrived, then run the cycle-end tasks, which send and write what that produced as batches.
+ */
+public interface Loop {
+  /** Monotonic time, read once a cycle. Never negative. */
+  long nanos();
+
+  /** Wall-clock time. It may jump, so no safety rule and no timeout depends on it. */
+  long wallMillis();
+
+  RandomGenerator random();
+
+  /** Runs {@code task} on the loop, once, no sooner than {@code delayNanos} from now. */
+  Timer schedule(long delayNanos, Runnable task);
+
+  /** Runs {@code task} once before this cycle ends. A task may add further ones to the cycle. */
+  void atCycleEnd(Runnable task);
+
+  /** Runs {@code task} for ever, with {@code periodNanos} between runs. */
+  default void every(long periodNanos, Runnable task) {
+    schedule(
+        periodNanos,
+        () -> {
+          every(periodNanos, task);
+          task.run();
+        });
+  }
+
+  /** A task that has been scheduled. */
+  interface Timer {
+    void cancel();
+  }
+}

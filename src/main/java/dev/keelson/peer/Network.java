@@ -1,0 +1,39 @@
+package dev.keelson.peer;
+
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+
+/**
+ * Connections between nodes, which carry frames in order, as TCP does. Handlers are called on the
+ * loop, and never from inside a call to the network.
+ */
+public interface Network {
+  /** A longer frame closes the connection. */
+  int MAX_FRAME_BYTES = 32 << 20;
+
+  /** Gives each connection that another node opens to a new handler. */
+  void listen(Function<Connection, Handler> acceptor);
+
+  /** Starts to connect. Frames sent meanwhile wait; a failure is reported as a close. */
+  Connection dial(Address address, Handler handler);
+
+  /** One end of a connection. */
+  interface Connection {
+    /** Copies the bytes from position to limit, and sends them now as one frame. */
+    void send(ByteBuffer frame);
+
+    /** Bytes that the operating system has not yet taken. */
+    long queuedBytes();
+
+    /** Aborts the connection. Its handler hears nothing more. */
+    void close();
+  }
+
+  /** What happens to a connection. */
+  interface Handler {
+    /** The buffer is valid until this returns. */
+    void received(ByteBuffer frame);
+
+    void closed();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.keelson.peer;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's links to the others. While a link is up, what is sent on it arrives once and in
+ * order. Messages are lost only when it goes down, and both ends then hear of that.
+ */
+public interface Peers {
+  /** Each layer above has its own kind of message. The ordinal is sent, so new ones go last. */
+  enum Service {
+    RAFT,
+    FORWARD,
+    READ,
+    REPAIR,
+    GOSSIP,
+    CONTROLLER,
+    GROUPS,
+    STATUS
+  }
+
+  /** A seed, as it was when the cluster formed. */
+  record Founder(int node, int incarnation, Address address) {}
+
+  /** How the cluster began. The same on every node, for ever. */
+  record Founding(long clusterId, List<Founder> founders) {}
+
+  /** Changes to links. */
+  interface Listener {
+    void up(int node);
+
+    void down(int node);
+  }
+
+  /** Takes one-way messages. The buffer is valid until this returns. */
+  interface Receiver {
+    /** A message that is malformed may throw any runtime exception; that closes the link. */
+    void received(int from, ByteBuffer message);
+  }
+
+  /** Answers calls, at once or later. The request is valid until this returns. */
+  interface Responder {
+    void called(int from, ByteBuffer request, Consumer<ByteBuffer> reply);
+  }
+
+  int self();
+
+  /** Changes if this node finds that its disk has lost something. All its links go down first. */
+  int incarnation();
+
+  /** Calls back once, as soon as this node durably belongs to a cluster. No link is up before. */
+  void whenFounded(Consumer<Founding> callback);
+
+  /** Says where a node listens. Founders, and nodes that have called, are known already. */
+  void locate(int node, Address address);
+
+  /**
+   * Keeps links to these nodes, in place of those that {@code service} named before. Other links
+   * are opened by use, and closed when neither end has used or wanted them for a while.
+   */
+  void keep(Service service, Set<Integer> nodes);
+
+  boolean isUp(int node);
+
+  /** The nodes whose links are up, in ascending order. */
+  List<Integer> up();
+
+  /** What a node last said of its disk, or null if its link is down. */
+  @Nullable DiskReport diskOf(int node);
+
+  void addListener(Listener listener);
+
+  void receive(Service service, Receiver receiver);
+
+  void respond(Service service, Responder responder);
+
+  /**
+   * Copies a message into this cycle's batch for {@code node}. If the link is down it is opened,
+   * and a bounded number of bytes wait for it, briefly.
+   */
+  void send(int node, Service service, ByteBuffer message);
+
+  /**
+   * Sends a request, to this node itself if need be. {@code done} is called once, later: with the
+   * reply, valid until it returns, or with null if the link failed or the time ran out.
+   */
+  void call(
+      int node,
+      Service service,
+      ByteBuffer request,
+      long timeoutNanos,
+      Consumer<@Nullable ByteBuffer> done);
+}

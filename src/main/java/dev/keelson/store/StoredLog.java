@@ -1,0 +1,112 @@
+package dev.keelson.store;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.raft.Log;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's log. An entry is in memory at least until it is committed, durable and written to a
+ * segment. An entry's records take the offsets that follow those of the entries before it.
+ */
+public interface StoredLog extends Log {
+  /** What the entries up to {@code index} amount to, in the owner's encoding. */
+  record Snapshot(long index, byte[] state) {
+    public static final Snapshot EMPTY = new Snapshot(0, new byte[0]);
+  }
+
+  /** The point just before a log's first entry. */
+  record Base(long index, long term, long offset) {}
+
+  /** The replica that the log belongs to. */
+  interface Owner {
+    /**
+     * The state at the commit index or later: after a {@link #reset} it runs ahead of the log. It
+     * is stored only once every write made before this call is durable.
+     */
+    Snapshot snapshot();
+
+    /** The durable index has risen. */
+    void onDurable();
+
+    /** Committed entries from {@code index} on fail their checksum, and need {@link #repair}. */
+    void onDamage(long index);
+  }
+
+  /** The answer to a read from disk. */
+  sealed interface Read {
+    /** Consecutive entries, which the caller may keep. Empty if a search found nothing. */
+    record Entries(long firstOffset, List<Entry> entries) implements Read {}
+
+    /** Retention, a reset or a deletion has removed what was asked for. */
+    record Gone() implements Read {}
+
+    /** The first entry asked for is damaged. The owner has been told. */
+    record Damaged() implements Read {}
+  }
+
+  /** Who is waiting for a read. Neither kind ever delays the write-ahead log. */
+  enum Priority {
+    URGENT,
+    BACKGROUND
+  }
+
+  long id();
+
+  /** The number given at creation. */
+  long generation();
+
+  void attach(Owner owner);
+
+  /** The snapshot that recovery found. Only for start-up. */
+  Snapshot recoveredSnapshot();
+
+  /** Visits the entries that follow {@link #recoveredSnapshot()}. Only for start-up; may block. */
+  void replay(Consumer<Entry> visitor);
+
+  Base base();
+
+  /** The offset that the next record appended will get. */
+  long endOffset();
+
+  /** The bytes kept for this log, in memory or on disk. */
+  long sizeBytes();
+
+  /** The entry, if it is in memory. Its payload is valid only until the caller returns. */
+  @Nullable Entry cached(long index);
+
+  /** The index of the entry that holds {@code offset}, or -1 if that is not in memory. */
+  long cachedIndexOf(long offset);
+
+  /** Reads committed entries from {@code index} on: one at least, then up to {@code maxBytes}. */
+  void readFromIndex(long index, int maxBytes, Priority priority, Consumer<Read> done);
+
+  /** As {@link #readFromIndex}, from the entry that holds a committed {@code offset}. */
+  void readFromOffset(long offset, int maxBytes, Priority priority, Consumer<Read> done);
+
+  /**
+   * Finds the first committed entry, on disk or in memory, that holds an offset from {@code
+   * fromOffset} on and whose time is {@code timeMillis} or later.
+   */
+  void findByTime(long timeMillis, long fromOffset, Consumer<Read> done);
+
+  /**
+   * Drops everything and starts again at {@code base}, which becomes the commit index. The durable
+   * index is 0 until this is durable. The snapshot may be ahead of the base.
+   */
+  void reset(Base base, Snapshot snapshot);
+
+  /**
+   * Lets whole segments go, now and from now on, if they are older than {@code ageMillis}, beyond
+   * the newest {@code bytes}, or below {@code startOffset}. -1 means no limit. This works on a full
+   * disk too. Until the first call nothing is dropped.
+   */
+  void retain(long ageMillis, long bytes, long startOffset);
+
+  /** Writes a peer's copies of consecutive committed entries over the damaged ones. */
+  void repair(List<Entry> entries);
+
+  /** Removes the log and its files. The owner hears nothing more. */
+  void delete();
+}

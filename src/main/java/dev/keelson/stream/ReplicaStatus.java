@@ -1,0 +1,23 @@
+package dev.keelson.stream;
+
+import java.util.List;
+
+/**
+ * One replica, as its node sees it now.
+ *
+ * @param leader the node that it follows, its own if it leads, or -1
+ * @param followers empty unless it leads
+ */
+public record ReplicaStatus(
+    long stream,
+    int leader,
+    int epoch,
+    boolean voter,
+    long startOffset,
+    long endOffset,
+    long sizeBytes,
+    List<Follower> followers) {
+
+  /** {@code lagEntries} counts the committed entries that are not yet durable there. */
+  public record Follower(int node, boolean voter, boolean up, long lagEntries) {}
+}

@@ -1,0 +1,28 @@
+package dev.keelson.stream;
+
+/**
+ * Something that an operator may want to know of.
+ *
+ * @param node the other node concerned, or -1
+ */
+public record StreamEvent(Kind kind, long stream, int node) {
+  public enum Kind {
+    /** This node won an election, because the stream was new or had lost its leader. */
+    ELECTED,
+    /** This node gave the stream to {@code node} because its own disk is slow or full. */
+    HANDED_OFF,
+    /** This node gave the stream back to {@code node}, its preferred leader. */
+    HANDED_BACK,
+    /** This node gave the stream to {@code node} because it is stopping or losing its seat. */
+    HANDED_OVER,
+    /** This node stopped leading because it could not reach a majority. */
+    LOST_QUORUM,
+    /** The follower on {@code node} is being fed from disk. */
+    CATCH_UP_BEGAN,
+    CATCH_UP_ENDED,
+    /** Entries here failed their checksum. */
+    DAMAGE_FOUND,
+    /** Damaged entries were replaced with copies from {@code node}. */
+    REPAIRED
+  }
+}
