@@ -1,0 +1,201 @@
+package dev.keelson.sim;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The loop of one simulated process. Its monotonic clock starts when it does, so no two agree. A
+ * restarted node gets a new one.
+ */
+public final class SimLoop implements Loop, Executor {
+  /** The wall clock when the simulation starts. */
+  public static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
+  private final Scheduler scheduler;
+  private final SplittableRandom random;
+  private final long startNanos;
+  private final ArrayDeque<Runnable> arrived = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> dueTimers = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
+  private final Runnable wake = this::wake;
+  private Runnable afterCycle = () -> {};
+  private long maxCycleNanos;
+  private long busyUntilNanos;
+  private long wallSkewMillis;
+  private boolean inCycle;
+  private boolean waking;
+  private boolean paused;
+  private boolean dead;
+
+  public SimLoop(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.random = scheduler.newRandom();
+    this.startNanos = scheduler.nanos();
+  }
+
+  @Override
+  public long nanos() {
+    return scheduler.nanos() - startNanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return EPOCH_MILLIS + Nanos.toMillis(scheduler.nanos()) + wallSkewMillis;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    var timer = new PendingTimer(task);
+    scheduler.after(delayNanos, timer);
+    return timer;
+  }
+
+  @Override
+  public void atCycleEnd(Runnable task) {
+    if (!dead) {
+      cycleEnd.add(task);
+      if (!inCycle) {
+        wakeSoon();
+      }
+    }
+  }
+
+  /** Runs {@code task} in a coming cycle, never inside this call. Tasks keep their order. */
+  @Override
+  public void execute(Runnable task) {
+    if (!dead) {
+      arrived.add(task);
+      wakeSoon();
+    }
+  }
+
+  /** As {@link #execute}, but an idle loop runs its cycle inside this call. */
+  public void deliver(Runnable task) {
+    if (!dead) {
+      arrived.add(task);
+      cycleIfIdle();
+    }
+  }
+
+  /** Makes each cycle take a random time up to this, so that what arrives meanwhile is batched. */
+  public void setMaxCycleNanos(long nanos) {
+    maxCycleNanos = nanos;
+  }
+
+  /** Runs {@code observer} after every cycle, when the node's state is at rest. */
+  public void afterEachCycle(Runnable observer) {
+    afterCycle = observer;
+  }
+
+  /** As SIGSTOP: time passes and work piles up. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    paused = false;
+    wakeSoon();
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Nothing runs on this loop again, not even the rest of the present cycle. */
+  public void kill() {
+    dead = true;
+    arrived.clear();
+    dueTimers.clear();
+    cycleEnd.clear();
+  }
+
+  public boolean isDead() {
+    return dead;
+  }
+
+  public void jumpWallClock(long millis) {
+    wallSkewMillis += millis;
+  }
+
+  private void wakeSoon() {
+    if (!waking) {
+      waking = true;
+      scheduler.after(busyUntilNanos - scheduler.nanos(), wake);
+    }
+  }
+
+  private void wake() {
+    waking = false;
+    cycleIfIdle();
+  }
+
+  private void cycleIfIdle() {
+    if (paused || dead) {
+      return;
+    }
+    if (inCycle || scheduler.nanos() < busyUntilNanos) {
+      wakeSoon();
+      return;
+    }
+    inCycle = true;
+    if (maxCycleNanos > 0) {
+      busyUntilNanos = scheduler.nanos() + random.nextLong(maxCycleNanos);
+    }
+    // A process that wakes from a pause may see its timers before its sockets, or after.
+    if (!dueTimers.isEmpty() && !arrived.isEmpty() && random.nextBoolean()) {
+      run(dueTimers, dueTimers.size());
+    }
+    run(arrived, arrived.size());
+    run(dueTimers, dueTimers.size());
+    run(cycleEnd, Integer.MAX_VALUE);
+    inCycle = false;
+    if (!dead) {
+      afterCycle.run();
+    }
+  }
+
+  private static void run(ArrayDeque<Runnable> tasks, int most) {
+    for (int i = 0; i < most && !tasks.isEmpty(); i++) {
+      tasks.remove().run();
+    }
+  }
+
+  /** It can still be cancelled between falling due and being run. */
+  private final class PendingTimer implements Timer, Runnable {
+    private @Nullable Runnable task;
+    private boolean due;
+
+    PendingTimer(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task == null || dead) {
+        return;
+      }
+      if (due) {
+        task.run();
+      } else {
+        due = true;
+        dueTimers.add(this);
+        cycleIfIdle();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package dev.keelson.sim;
+
+import static dev.keelson.loop.Nanos.micros;
+import static dev.keelson.loop.Nanos.millis;
+
+import dev.keelson.peer.Address;
+import dev.keelson.peer.Network;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Machines and the wires between them. Connections behave as TCP's do: see {@link SimSocket}. */
+public final class SimNetwork {
+  /** What waits out a partition is sent again up to this long after it heals. */
+  private static final long MAX_RETRANSMIT_NANOS = millis(200);
+
+  final Scheduler scheduler;
+  final SplittableRandom random;
+  private final Map<Address, Host> hosts = new LinkedHashMap<>();
+  private long latencyNanos = micros(100);
+  private long jitterNanos = micros(50);
+  private long fingerprint;
+
+  public SimNetwork(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.random = scheduler.newRandom();
+  }
+
+  /** The machine at {@code address}. Until a process is started on it, it refuses connections. */
+  public Host host(Address address) {
+    return hosts.computeIfAbsent(address, Host::new);
+  }
+
+  /** Sets the one-way delay: {@code latencyNanos}, and a random part of {@code jitterNanos}. */
+  public void setLatency(long latencyNanos, long jitterNanos) {
+    this.latencyNanos = latencyNanos;
+    this.jitterNanos = jitterNanos;
+  }
+
+  /** Ends every partition. */
+  public void heal() {
+    for (Host host : hosts.values()) {
+      host.cutFrom.clear();
+      host.isolated = false;
+    }
+    hosts.values().forEach(Host::retransmit);
+  }
+
+  /** A digest of the time and content of every frame sent so far. */
+  public long fingerprint() {
+    return fingerprint;
+  }
+
+  long delayNanos(Host from, Host to) {
+    return latencyNanos + random.nextLong(jitterNanos + 1) + from.lagNanos + to.lagNanos;
+  }
+
+  /** One machine. It outlives the processes that run on it. */
+  public final class Host {
+    final Set<SimSocket> sockets = new LinkedHashSet<>();
+    private final Address address;
+    private final Set<Host> cutFrom = new HashSet<>();
+    private @Nullable Process process;
+    private boolean isolated;
+    private boolean powered = true;
+    private long lagNanos;
+    private long sentFrames;
+    private long sentBytes;
+
+    private Host(Address address) {
+      this.address = address;
+    }
+
+    /** Powers the machine if need be, and gives a new process its view of the network. */
+    public Network start(SimLoop loop) {
+      process = new Process(this, loop);
+      if (!powered) {
+        powered = true;
+        retransmitAll();
+      }
+      return process;
+    }
+
+    /** The process dies and the kernel closes its sockets, so its peers soon know. */
+    public void killProcess() {
+      process = null;
+      List.copyOf(sockets).forEach(SimSocket::close);
+    }
+
+    /** The machine falls silent. Its peers learn nothing until they reach it again. */
+    public void losePower() {
+      process = null;
+      powered = false;
+      List.copyOf(sockets).forEach(SimSocket::vanish);
+    }
+
+    /** Nothing gets from here to {@code other}. The opposite direction is not affected. */
+    public void cutTo(Host other) {
+      cutFrom.add(other);
+    }
+
+    /** Undoes {@link #cutTo}. */
+    public void mendTo(Host other) {
+      cutFrom.remove(other);
+      retransmit();
+    }
+
+    /** Nothing gets in or out. */
+    public void isolate() {
+      isolated = true;
+    }
+
+    /** Undoes {@link #isolate}. */
+    public void rejoin() {
+      isolated = false;
+      retransmitAll();
+    }
+
+    /** Adds a delay to all that this machine sends and receives. */
+    public void setLagNanos(long nanos) {
+      lagNanos = nanos;
+    }
+
+    /** Breaks every connection, as a firewall that forgets them would. */
+    public void resetConnections() {
+      List.copyOf(sockets).forEach(SimSocket::reset);
+    }
+
+    /** Breaks one connection, chosen at random. */
+    public void resetOneConnection() {
+      if (!sockets.isEmpty()) {
+        new ArrayList<>(sockets).get(random.nextInt(sockets.size())).reset();
+      }
+    }
+
+    public int connectionCount() {
+      return (int) sockets.stream().filter(SimSocket::isOpen).count();
+    }
+
+    public long sentFrames() {
+      return sentFrames;
+    }
+
+    public long sentBytes() {
+      return sentBytes;
+    }
+
+    /** True if a packet sent now would arrive. */
+    public boolean reaches(Host other) {
+      return other.equals(this)
+          || (powered
+              && other.powered
+              && !isolated
+              && !other.isolated
+              && (cutFrom.isEmpty() || !cutFrom.contains(other)));
+    }
+
+    @Nullable Process process() {
+      return process;
+    }
+
+    void countSent(byte[] frame) {
+      sentFrames++;
+      sentBytes += frame.length;
+      fingerprint = 31 * (31 * fingerprint + scheduler.nanos()) + Arrays.hashCode(frame);
+    }
+
+    private void retransmit() {
+      for (SimSocket socket : sockets) {
+        socket.retransmitWithin(MAX_RETRANSMIT_NANOS);
+      }
+    }
+
+    private void retransmitAll() {
+      hosts.values().forEach(Host::retransmit);
+    }
+
+    @Override
+    public String toString() {
+      return address.toString();
+    }
+  }
+
+  /** The network as one process sees it. */
+  final class Process implements Network {
+    final Host host;
+    final SimLoop loop;
+    @Nullable Function<Connection, Handler> acceptor;
+
+    private Process(Host host, SimLoop loop) {
+      this.host = host;
+      this.loop = loop;
+    }
+
+    @Override
+    public void listen(Function<Connection, Handler> acceptor) {
+      this.acceptor = acceptor;
+    }
+
+    @Override
+    public Connection dial(Address address, Handler handler) {
+      return SimSocket.dial(SimNetwork.this, this, host(address), handler);
+    }
+  }
+}

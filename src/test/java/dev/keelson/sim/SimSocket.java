@@ -1,0 +1,215 @@
+package dev.keelson.sim;
+
+import static dev.keelson.loop.Nanos.seconds;
+
+import dev.keelson.peer.Network;
+import dev.keelson.sim.SimNetwork.Host;
+import dev.keelson.sim.SimNetwork.Process;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a TCP connection. What it sends arrives in order or not at all: a partition stalls it,
+ * and an abort loses some suffix.
+ */
+final class SimSocket implements Network.Connection {
+  private static final long CONNECT_TIMEOUT_NANOS = seconds(3);
+  private static final int KERNEL_BUFFER_BYTES = 1 << 20;
+  private static final int BYTES_PER_NANO = 1;
+
+  /** A frame on its way, or with no bytes the news that this end has closed. */
+  private record Packet(long arrivalNanos, byte @Nullable [] frame) {}
+
+  private final SimNetwork network;
+  private final Process process;
+  private final Host remote;
+  private final ArrayDeque<Packet> outbound = new ArrayDeque<>(2);
+  private final Runnable pump = this::pump;
+  private Network.@Nullable Handler handler;
+  private @Nullable SimSocket other;
+  private boolean open = true;
+  private boolean pumping;
+  private long unreadBytes;
+
+  private SimSocket(SimNetwork network, Process process, Host remote) {
+    this.network = network;
+    this.process = process;
+    this.remote = remote;
+    process.host.sockets.add(this);
+  }
+
+  static SimSocket dial(SimNetwork network, Process from, Host to, Network.Handler handler) {
+    var socket = new SimSocket(network, from, to);
+    socket.handler = handler;
+    long giveUpNanos = network.scheduler.nanos() + CONNECT_TIMEOUT_NANOS;
+    network.scheduler.after(
+        2 * network.delayNanos(from.host, to), () -> socket.connect(giveUpNanos));
+    return socket;
+  }
+
+  @Override
+  public void send(ByteBuffer frame) {
+    if (!open || process.loop.isDead()) {
+      return;
+    }
+    if (frame.remaining() > Network.MAX_FRAME_BYTES) {
+      throw new AssertionError("a frame of " + frame.remaining() + " bytes is too long to send");
+    }
+    byte[] bytes = new byte[frame.remaining()];
+    frame.get(frame.position(), bytes);
+    process.host.countSent(bytes);
+    unreadBytes += bytes.length;
+    enqueue(bytes, bytes.length);
+  }
+
+  @Override
+  public long queuedBytes() {
+    return Math.max(0, unreadBytes - KERNEL_BUFFER_BYTES);
+  }
+
+  @Override
+  public void close() {
+    handler = null;
+    abort();
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  /** Breaks the connection from outside. This end hears at once, the other when the news comes. */
+  void reset() {
+    abort();
+    tellClosed();
+  }
+
+  /** Forgets the connection without a word, as a machine that loses power does. */
+  void vanish() {
+    handler = null;
+    open = false;
+    outbound.clear();
+    process.host.sockets.remove(this);
+  }
+
+  void retransmitWithin(long nanos) {
+    if (!pumping && other != null && !outbound.isEmpty()) {
+      pumpAfter(network.random.nextLong(nanos));
+    }
+  }
+
+  private void connect(long giveUpNanos) {
+    if (!open) {
+      return;
+    }
+    if (!process.host.reaches(remote) || !remote.reaches(process.host)) {
+      if (network.scheduler.nanos() >= giveUpNanos) {
+        reset();
+      } else {
+        network.scheduler.after(seconds(1), () -> connect(giveUpNanos));
+      }
+      return;
+    }
+    Process server = remote.process();
+    var acceptor = server == null ? null : server.acceptor;
+    if (server == null || acceptor == null) {
+      reset();
+      return;
+    }
+    var accepted = new SimSocket(network, server, process.host);
+    accepted.other = this;
+    other = accepted;
+    server.loop.execute(() -> accepted.handler = acceptor.apply(accepted));
+    if (!outbound.isEmpty()) {
+      pumpAfter(network.delayNanos(process.host, remote));
+    }
+  }
+
+  private void abort() {
+    if (!open) {
+      return;
+    }
+    if (other == null) {
+      open = false;
+      outbound.clear();
+      process.host.sockets.remove(this);
+      return;
+    }
+    open = false;
+    while (!outbound.isEmpty() && network.random.nextBoolean()) {
+      outbound.removeLast();
+    }
+    enqueue(null, 0);
+  }
+
+  private void enqueue(byte @Nullable [] frame, int bytes) {
+    long nowNanos = network.scheduler.nanos();
+    long arrivalNanos = nowNanos + network.delayNanos(process.host, remote);
+    if (!outbound.isEmpty()) {
+      arrivalNanos = Math.max(arrivalNanos, outbound.getLast().arrivalNanos);
+    }
+    arrivalNanos += bytes / BYTES_PER_NANO;
+    outbound.add(new Packet(arrivalNanos, frame));
+    if (outbound.size() == 1 && other != null && !pumping) {
+      pumpAfter(arrivalNanos - nowNanos);
+    }
+  }
+
+  private void pumpAfter(long delayNanos) {
+    pumping = true;
+    network.scheduler.after(delayNanos, pump);
+  }
+
+  /** Hands over what has arrived. If the way is cut it stops, until the network restarts it. */
+  private void pump() {
+    while (other != null && !outbound.isEmpty() && process.host.reaches(remote)) {
+      long waitNanos = outbound.getFirst().arrivalNanos - network.scheduler.nanos();
+      if (waitNanos > 0) {
+        pumpAfter(waitNanos);
+        return;
+      }
+      byte[] frame = outbound.remove().frame;
+      if (frame == null) {
+        process.host.sockets.remove(this);
+        other.closedByPeer();
+      } else if (other.open) {
+        other.arrive(frame, this);
+      } else if (!remote.sockets.contains(other) && remote.reaches(process.host)) {
+        // The machine has restarted, and answers that it knows of no such connection.
+        closedByPeer();
+      }
+    }
+    pumping = false;
+  }
+
+  private void arrive(byte[] frame, SimSocket sender) {
+    process.loop.deliver(
+        () -> {
+          sender.unreadBytes -= frame.length;
+          if (handler != null) {
+            handler.received(ByteBuffer.wrap(frame));
+            // The buffer was only lent: spoil it, so that a handler that kept it is found out.
+            Arrays.fill(frame, (byte) 0xDB);
+          }
+        });
+  }
+
+  private void closedByPeer() {
+    open = false;
+    outbound.clear();
+    process.host.sockets.remove(this);
+    tellClosed();
+  }
+
+  private void tellClosed() {
+    process.loop.execute(
+        () -> {
+          Network.Handler told = handler;
+          handler = null;
+          if (told != null) {
+            told.closed();
+          }
+        });
+  }
+}
