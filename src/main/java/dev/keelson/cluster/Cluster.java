@@ -1,0 +1,48 @@
+package dev.keelson.cluster;
+
+import dev.keelson.peer.DiskReport.Fitness;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as one node sees it. Only {@link #submit} needs the controller. */
+public interface Cluster {
+  /** The controller's own stream, which belongs to no topic. */
+  long CONTROLLER_STREAM = 0;
+
+  /** This node's id. */
+  int self();
+
+  /** This node's copy, which may lag. Ask again in each cycle rather than keeping it. */
+  Metadata metadata();
+
+  /** True once the metadata shows this node as it now is, and it has heard who leads what. */
+  boolean isReady();
+
+  /**
+   * The newest leader heard of, which may since have died; before any, the preferred one at epoch
+   * 0. Null if there is no such stream.
+   */
+  @Nullable Leader leaderOf(long stream);
+
+  /**
+   * Whether the node is believed to be running. A death takes a second or two to be believed, and a
+   * node that is itself cut off believes its neighbours dead.
+   */
+  boolean isUp(int node);
+
+  /** What the node last said of its disk. */
+  Fitness fitnessOf(int node);
+
+  /** Runs {@code listener} after each change to the metadata. */
+  void onChange(Runnable listener);
+
+  /** Tells {@code listener} of each stream for which a newer leader has been heard of. */
+  void onLeaderChange(LongConsumer listener);
+
+  /**
+   * Has the controller carry out a command, at most once however often it must be resent. {@code
+   * done} is called once, later, within half a minute.
+   */
+  void submit(Command command, Consumer<Result> done);
+}

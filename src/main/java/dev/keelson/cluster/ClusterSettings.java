@@ -1,0 +1,18 @@
+package dev.keelson.cluster;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Address;
+
+/**
+ * What a node is told at start.
+ *
+ * @param rack empty if there is none
+ * @param kafka where clients reach this node; so too {@code http}, and {@code peer} for nodes
+ * @param rebuildAfterNanos how long a node may be down before its replicas are rebuilt elsewhere.
+ *     The value that counts is that of the node which leads the controller.
+ */
+public record ClusterSettings(
+    String rack, Address kafka, Address http, Address peer, long rebuildAfterNanos) {
+
+  public static final long DEFAULT_REBUILD_AFTER_NANOS = Nanos.seconds(600);
+}

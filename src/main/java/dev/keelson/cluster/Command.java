@@ -1,0 +1,80 @@
+package dev.keelson.cluster;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A change to the metadata that any node may ask for. */
+public sealed interface Command {
+  /** The most topics that one command may name. */
+  int MAX_ITEMS = 20_000;
+
+  /** The longest key and the longest value, in bytes. */
+  int MAX_VALUE_BYTES = 16 << 10;
+
+  /** How many verdicts the answer has. */
+  default int items() {
+    return 1;
+  }
+
+  /**
+   * A topic to create.
+   *
+   * @param replicas or {@link #DEFAULT_REPLICAS}
+   */
+  record NewTopic(String name, int partitions, int replicas, TopicSettings settings) {
+    /** Three, or as many as there are nodes if that is fewer. */
+    public static final int DEFAULT_REPLICAS = -1;
+
+    /** One partition, and every default. */
+    public static NewTopic named(String name) {
+      return new NewTopic(name, 1, DEFAULT_REPLICAS, TopicSettings.DEFAULT);
+    }
+  }
+
+  /** Each topic is judged by itself. With {@code validateOnly}, none is created. */
+  record CreateTopics(List<NewTopic> topics, boolean validateOnly) implements Command {
+    public CreateTopics(List<NewTopic> topics) {
+      this(topics, false);
+    }
+
+    @Override
+    public int items() {
+      return topics.size();
+    }
+  }
+
+  /** By id, so that a later topic of the same name is never deleted by mistake. */
+  record DeleteTopics(List<UUID> topics) implements Command {
+    @Override
+    public int items() {
+      return topics.size();
+    }
+  }
+
+  /** Raises a topic's number of partitions to {@code total}. */
+  record AddPartitions(UUID topic, int total) implements Command {}
+
+  /** A setting that is null stays as it is. */
+  record AlterSettings(
+      UUID topic,
+      @Nullable Long retentionMillis,
+      @Nullable Long retentionBytes,
+      @Nullable Integer maxMessageBytes)
+      implements Command {}
+
+  /** Starts to move a node's replicas elsewhere. {@link Metadata#streamsOn} shows the progress. */
+  record DrainNode(int node) implements Command {}
+
+  /** Undoes a drain: the node takes its share again. */
+  record ResumeNode(int node) implements Command {}
+
+  /** Forgets a node that has been drained. */
+  record RemoveNode(int node) implements Command {}
+
+  /** Keeps a small value, from position to limit, on every node. */
+  record PutValue(String key, ByteBuffer value, boolean onlyIfAbsent) implements Command {}
+
+  record DeleteValue(String key) implements Command {}
+}

@@ -1,0 +1,56 @@
+package dev.keelson.cluster;
+
+import dev.keelson.stream.Assignment;
+import dev.keelson.stream.Assignment.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Where a stream's replicas are meant to be. The fields are those of {@link Assignment}. */
+public record Placement(
+    long stream, long version, List<Seat> seats, List<Seat> leaving, List<Long> founders) {
+
+  /** The seats' nodes, the preferred leader first. */
+  public List<Integer> replicas() {
+    return seats.stream().map(Seat::node).toList();
+  }
+
+  public int preferredLeader() {
+    return seats.getFirst().node();
+  }
+
+  /** True from the start of a move until the stream's leader says that it has settled. */
+  public boolean isMoving() {
+    return !leaving.isEmpty();
+  }
+
+  /** Every seat whose node keeps a replica, wanted or leaving. */
+  List<Seat> holders() {
+    return isMoving() ? Stream.concat(seats.stream(), leaving.stream()).toList() : seats;
+  }
+
+  @Nullable Seat seatOf(int node) {
+    for (Seat seat : holders()) {
+      if (seat.node() == node) {
+        return seat;
+      }
+    }
+    return null;
+  }
+
+  /** A node that holds a replica keeps its seat, among the leaving if it is no longer wanted. */
+  Placement movedTo(List<Integer> nodes, long newVersion) {
+    var wanted = new ArrayList<Seat>();
+    for (int node : nodes) {
+      Seat held = seatOf(node);
+      wanted.add(held == null ? new Seat(node, newVersion) : held);
+    }
+    var unwanted = holders().stream().filter(seat -> !wanted.contains(seat)).toList();
+    return new Placement(stream, newVersion, List.copyOf(wanted), unwanted, founders);
+  }
+
+  Placement settled() {
+    return new Placement(stream, version, seats, List.of(), founders);
+  }
+}
