@@ -1,0 +1,115 @@
+package dev.keelson.kafka;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Objects;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, from its start to its answer. Calls may be answered in any order: the connection
+ * sends the answers in the order of the requests. Only a call's first answer counts.
+ */
+public final class Call {
+  private final Connection connection;
+  private final RequestHeaderData header;
+  private boolean answered;
+  private @Nullable Runnable onInterrupt;
+
+  // The connection's own bookkeeping.
+  final int frameBytes;
+  @Nullable Call next;
+  @Nullable ByteBuf answer;
+  boolean closesConnection;
+
+  Call(Connection connection, RequestHeaderData header, int frameBytes) {
+    this.connection = connection;
+    this.header = header;
+    this.frameBytes = frameBytes;
+  }
+
+  public short version() {
+    return header.requestApiVersion();
+  }
+
+  /** The name that the client gives itself, which proves nothing. */
+  public String clientId() {
+    return Objects.requireNonNullElse(header.clientId(), "");
+  }
+
+  public Client client() {
+    return connection.client();
+  }
+
+  /** The one place where requests are authorized. */
+  public boolean may(AclOperation operation, ResourceType type, String name) {
+    return connection.guard().allows(client(), operation, type, name);
+  }
+
+  /** Answers. The response is encoded at once, and fields that the version lacks must be unset. */
+  public void reply(ApiMessage response) {
+    reply(response, version());
+  }
+
+  /** Answers, starts no further request, and closes the connection once the answer has gone. */
+  public void replyAndClose(ApiMessage response) {
+    closesConnection = true;
+    reply(response);
+  }
+
+  /** Starts no later request on this connection until this one is answered. */
+  public void holdLaterRequests() {
+    if (!answered) {
+      connection.holdFor(this);
+    }
+  }
+
+  /**
+   * Sets what runs if the connection ends before the call is answered. If it is the node that is
+   * ending it, a reply made from {@code task} is still sent.
+   */
+  public void onInterrupt(Runnable task) {
+    onInterrupt = task;
+  }
+
+  public boolean isAnswered() {
+    return answered;
+  }
+
+  void reply(ApiMessage response, short version) {
+    if (!answered) {
+      answered = true;
+      connection.answer(this, response, version);
+    }
+  }
+
+  /** Ends a call to which the client expects no answer. */
+  void finishSilently() {
+    answered = true;
+    connection.finish(this);
+  }
+
+  /** Undoes {@link #holdLaterRequests}. */
+  void releaseLaterRequests() {
+    connection.release(this);
+  }
+
+  /** Says that the client awaits no answer, and so may hang up with requests still to start. */
+  void expectHangUp() {
+    connection.outliveClient();
+  }
+
+  int correlationId() {
+    return header.correlationId();
+  }
+
+  void interrupt() {
+    Runnable task = onInterrupt;
+    onInterrupt = null;
+    if (task != null && !answered) {
+      task.run();
+    }
+  }
+}

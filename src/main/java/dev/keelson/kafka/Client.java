@@ -1,0 +1,63 @@
+package dev.keelson.kafka;
+
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.net.InetSocketAddress;
+import java.util.function.Supplier;
+
+/** Whoever is at the other end of one connection. */
+public final class Client {
+  /** The principal of a client that has not signed in. */
+  public static final String ANONYMOUS = "";
+
+  private final Channel channel;
+  private String principal = ANONYMOUS;
+  private boolean java;
+
+  Client(Channel channel) {
+    this.channel = channel;
+  }
+
+  /** The user's name. */
+  public String principal() {
+    return principal;
+  }
+
+  public void signIn(String user) {
+    principal = user;
+  }
+
+  /** The client's IP address. No name is looked up. */
+  public String host() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : "unknown";
+  }
+
+  /** What an API remembers of this connection, made on first use. */
+  public <T> T state(AttributeKey<T> key, Supplier<T> initial) {
+    T state = channel.attr(key).get();
+    if (state == null) {
+      state = initial.get();
+      channel.attr(key).set(state);
+    }
+    return state;
+  }
+
+  public void onClose(Runnable task) {
+    var _ = channel.closeFuture().addListener(_ -> task.run());
+  }
+
+  public void disconnect() {
+    var _ = channel.close();
+  }
+
+  /** Whether this is Kafka's own client, which reads some errors differently from the others. */
+  boolean isJava() {
+    return java;
+  }
+
+  void introduce(String softwareName) {
+    java = softwareName.equals("apache-kafka-java");
+  }
+}

@@ -1,0 +1,99 @@
+package dev.keelson.kafka;
+
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.Map;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Readable;
+
+/** Decodes requests, and hands each to its API. */
+final class Dispatcher {
+  /** A request that the protocol has no way to answer, so that the connection must close. */
+  static final class BadRequestException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    BadRequestException(String reason) {
+      super(reason, null, false, false);
+    }
+  }
+
+  private record Route<R extends ApiMessage>(Api.Signature<R> signature, Api<R> api) {
+    boolean takes(short version) {
+      return version >= signature.oldestVersion() && version <= signature.newestVersion();
+    }
+
+    void start(Connection connection, short version, ByteBuffer frame) throws BadRequestException {
+      int frameBytes = frame.remaining();
+      Readable in = Frames.reader(signature.key(), frame);
+      var header = new RequestHeaderData();
+      R request = signature.blank().get();
+      try {
+        header.read(in, signature.key().requestHeaderVersion(version));
+        request.read(in, version);
+      } catch (RuntimeException e) {
+        throw new BadRequestException("malformed " + signature.key().name + " request: " + e);
+      }
+      api.handle(connection.begin(header, frameBytes), request);
+    }
+  }
+
+  private final Map<ApiKeys, Route<?>> routes = new EnumMap<>(ApiKeys.class);
+  private final ApiVersionsApi versions = new ApiVersionsApi(this::signatures);
+  private Guard guard = Guard.OPEN;
+
+  Dispatcher() {
+    register(versions);
+  }
+
+  <R extends ApiMessage> void register(Api<R> api) {
+    Api.Signature<R> signature = api.signature();
+    if (routes.put(signature.key(), new Route<>(signature, api)) != null) {
+      throw new IllegalArgumentException(signature.key() + " is registered twice");
+    }
+  }
+
+  Guard guard() {
+    return guard;
+  }
+
+  void guard(Guard guard) {
+    this.guard = guard;
+  }
+
+  /** Judges a request by its first bytes, and returns its API. */
+  ApiKeys admit(Client client, int length, short apiKey) throws BadRequestException {
+    if (length < 8 || length > Frames.MAX_REQUEST_BYTES) {
+      throw new BadRequestException("a request of " + length + " bytes; is this TLS or HTTP?");
+    }
+    if (!ApiKeys.hasId(apiKey) || !routes.containsKey(ApiKeys.forId(apiKey))) {
+      throw new BadRequestException("API " + apiKey + " is not supported");
+    }
+    ApiKeys api = ApiKeys.forId(apiKey);
+    if (!guard.admits(client, api, length)) {
+      throw new BadRequestException(api.name + " is not admitted");
+    }
+    return api;
+  }
+
+  /** Starts an admitted request. {@code frame} is all that follows the length. */
+  void start(Connection connection, ApiKeys api, ByteBuffer frame) throws BadRequestException {
+    Route<?> route = routes.get(api);
+    short version = frame.getShort(frame.position() + 2);
+    if (route != null && route.takes(version)) {
+      route.start(connection, version, frame);
+    } else if (api == ApiKeys.API_VERSIONS) {
+      // Nothing after the correlation ID can be read, since a later version may have changed it.
+      var header = new RequestHeaderData().setCorrelationId(frame.getInt(frame.position() + 4));
+      versions.refuseVersion(connection.begin(header, frame.remaining()));
+    } else {
+      throw new BadRequestException(api.name + " version " + version + " is not supported");
+    }
+  }
+
+  private Collection<Api.Signature<?>> signatures() {
+    return routes.values().stream().<Api.Signature<?>>map(Route::signature).toList();
+  }
+}

@@ -1,0 +1,11 @@
+package dev.keelson.kafka;
+
+/**
+ * The Kafka door at one moment.
+ *
+ * @param waitingConnections those that are not being read because the node is short of memory
+ * @param requestBytes what is in use of {@link DoorSettings#requestBytes}
+ * @param responseBytes what is in use of {@link DoorSettings#responseBytes}
+ */
+public record DoorStats(
+    int connections, int waitingConnections, long requestBytes, long responseBytes) {}

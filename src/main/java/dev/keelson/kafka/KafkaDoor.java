@@ -1,0 +1,88 @@
+package dev.keelson.kafka;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.stream.Streams;
+import io.netty.channel.Channel;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Speaks Kafka's protocol on the connections that it is given. Use it only on the loop. */
+public final class KafkaDoor {
+  private static final long PATROL_NANOS = Nanos.millis(50);
+
+  private final Streams streams;
+  private final DoorSettings settings;
+  private final Dispatcher dispatcher = new Dispatcher();
+  private final Intake intake;
+  private final Outflow outflow;
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Consumer<Connection> onClosed = connections::remove;
+  private PublishListener publishListener = (_, _, _, _) -> {};
+
+  /**
+   * Makes a door that serves topics. {@link Codecs#load} must have been called.
+   *
+   * @param background where large batches are unpacked. It gets at most one task a connection.
+   * @param onLoop runs a task on the loop, from any thread
+   */
+  public KafkaDoor(
+      Loop loop,
+      Streams streams,
+      Cluster cluster,
+      DoorSettings settings,
+      Executor background,
+      Executor onLoop) {
+    this.streams = streams;
+    this.settings = settings;
+    this.intake = new Intake(loop, streams, settings.requestBytes());
+    this.outflow = new Outflow(loop, settings.responseBytes());
+    loop.every(PATROL_NANOS, this::patrol);
+  }
+
+  public void register(Api<?> api) {
+    dispatcher.register(api);
+  }
+
+  /** Replaces {@link Guard#OPEN}. */
+  public void guard(Guard guard) {
+    dispatcher.guard(guard);
+  }
+
+  public void onPublish(PublishListener listener) {
+    publishListener = listener;
+  }
+
+  /** Takes a new connection, behind whatever handlers (such as TLS) its pipeline already has. */
+  public void serve(Channel channel) {
+    if (streams.isCutOff() || connections.size() >= settings.maxConnections()) {
+      var _ = channel.close();
+      return;
+    }
+    var connection = new Connection(channel, dispatcher, intake, outflow, onClosed);
+    connections.add(connection);
+    channel.config().setRecvByteBufAllocator(new ReadSizes(connection, intake));
+    channel.pipeline().addLast(connection);
+  }
+
+  /** Answers what is pending and closes every connection, so that clients look elsewhere. */
+  public void dismissClients() {
+    List.copyOf(connections).forEach(Connection::dismiss);
+  }
+
+  public DoorStats stats() {
+    return new DoorStats(
+        connections.size(), intake.waitingConnections(), intake.heldBytes(), outflow.heldBytes());
+  }
+
+  private void patrol() {
+    if (streams.isCutOff()) {
+      dismissClients();
+    }
+    intake.evictStalled();
+  }
+}
