@@ -1,0 +1,87 @@
+package dev.keelson.cli;
+
+import dev.keelson.local.LocalCluster;
+import dev.keelson.local.LocalNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "dev", description = "Run a cluster on this machine, until Ctrl-C.")
+final class DevCommand implements Callable<Integer> {
+  @Option(names = "--nodes", paramLabel = "N", description = "How many nodes (default: 3).")
+  int nodes = 3;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description =
+          "Keep data and logs here, for next time. Otherwise they are deleted at the end.")
+  @Nullable Path directory;
+
+  @Parameters(paramLabel = "SERVER_OPTION", description = "After --, options for every node.")
+  List<String> serverOptions = List.of();
+
+  private volatile boolean stopping;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (nodes < 1) {
+      throw new CommandFailure("a cluster needs a node. Give --nodes 1 or more.");
+    }
+    var builder = LocalCluster.ofNodes(nodes).usualPorts().flags("--faults");
+    builder.flags(serverOptions.toArray(String[]::new));
+    if (directory != null) {
+      builder.in(directory);
+    }
+    System.out.printf("Starting %d nodes...%n", nodes);
+    try (LocalCluster cluster = builder.start()) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster)));
+      welcome(cluster);
+      var running = new CountDownLatch(nodes);
+      for (LocalNode node : cluster.nodes()) {
+        node.onExit().thenRun(() -> report(node)).thenRun(running::countDown);
+      }
+      running.await();
+    }
+    return 0;
+  }
+
+  private void stop(LocalCluster cluster) {
+    stopping = true;
+    cluster.close();
+  }
+
+  private void report(LocalNode node) {
+    if (!stopping) {
+      System.out.printf("Node %d has stopped.%n", node.id());
+    }
+  }
+
+  private static void welcome(LocalCluster cluster) {
+    System.out.printf("%n  %-5s %-8s %-16s %s%n", "node", "pid", "Kafka", "HTTP");
+    for (LocalNode node : cluster.nodes()) {
+      System.out.printf(
+          "  %-5d %-8d %-16s %s%n", node.id(), node.pid(), node.kafka(), node.httpUri("/"));
+    }
+    LocalNode first = cluster.node(1);
+    System.out.printf(
+        """
+
+        Keelson is ready. Data and logs are in %3$s.
+
+          Watch it:       open %2$s in a browser
+          Make a stream:  curl -X PUT %2$sv1/streams/scans
+          Publish:        echo 'parcel 7 left the depot' | kcat -P -b %1$s -t scans
+          Read:           kcat -C -e -b %1$s -t scans
+          Slow a disk:    bin/keelson fault --help
+
+        Ctrl-C stops every node.
+        """,
+        first.kafka(), first.httpUri("/"), cluster.directory());
+  }
+}

@@ -1,0 +1,12 @@
+package dev.keelson.cli;
+
+import dev.keelson.node.Version;
+import picocli.CommandLine.Command;
+
+@Command(name = "version", description = "Print the version.")
+final class VersionCommand implements Runnable {
+  @Override
+  public void run() {
+    System.out.println("keelson " + Version.current() + " (Java " + Runtime.version() + ")");
+  }
+}

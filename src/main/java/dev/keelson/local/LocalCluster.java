@@ -1,0 +1,182 @@
+package dev.keelson.local;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes numbered from 1, each a process started by {@code bin/keelson server}. None outlives this
+ * process, however it ends.
+ *
+ * {@snippet :
+ * try (var cluster = LocalCluster.ofNodes(3).flags("--faults").start()) {
+ *   String bootstrapServers = cluster.bootstrapServers();
+ *   cluster.node(2).kill();
+ * }
+ * }
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final int MAX_SEEDS = 3;
+
+  private final Builder plan;
+  private final Path directory;
+  private final Reaper reaper;
+  private final String seeds;
+  private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
+
+  private LocalCluster(Builder plan) throws IOException {
+    this.plan = plan;
+    directory =
+        plan.directory == null
+            ? Files.createTempDirectory("keelson-")
+            : Files.createDirectories(plan.directory.toAbsolutePath());
+    reaper = new Reaper(plan.directory == null ? directory : null);
+    List<Ports> ports = IntStream.rangeClosed(1, plan.size).mapToObj(plan.ports).toList();
+    seeds = ports.stream().limit(MAX_SEEDS).map(p -> p.peer().toString()).collect(joining(","));
+    ports.forEach(this::define);
+  }
+
+  public static Builder ofNodes(int size) {
+    return new Builder(size);
+  }
+
+  /** The script that started this process, or else that of the checkout in the working folder. */
+  public static Path launcher() {
+    return Path.of(System.getProperty("keelson.launcher", "bin/keelson")).toAbsolutePath();
+  }
+
+  public List<LocalNode> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  public LocalNode node(int id) {
+    return nodes.get(id - 1);
+  }
+
+  /** Every node's Kafka address, in the form of a client's {@code bootstrap.servers}. */
+  public String bootstrapServers() {
+    return nodes.stream().map(node -> node.kafka().toString()).collect(joining(","));
+  }
+
+  /** Holds the folder {@code nID} and the file {@code nID.log} for each node. */
+  public Path directory() {
+    return directory;
+  }
+
+  /** Starts one more node, and waits until it has joined. */
+  public synchronized LocalNode addNode() {
+    LocalNode node = define(plan.ports.apply(nodes.size() + 1));
+    node.start();
+    node.awaitReady();
+    return node;
+  }
+
+  /** Starts, all at once, the nodes that are not running, and waits until every node is ready. */
+  public void startAll() {
+    nodes.stream().filter(node -> !node.isRunning()).forEach(LocalNode::launch);
+    // A node that cannot start says why, while those that wait for it say nothing.
+    nodes.forEach(node -> node.awaitLog("is listening"));
+    nodes.forEach(LocalNode::awaitReady);
+  }
+
+  /** Every node's log, for the message of a failed test. */
+  public String logs() {
+    return nodes.stream().map(n -> "--- node " + n.id() + "\n" + n.log()).collect(joining());
+  }
+
+  /** Kills every node, and deletes the folder unless the caller chose it. */
+  @Override
+  public synchronized void close() {
+    try {
+      for (LocalNode node : nodes) {
+        node.release();
+      }
+      reaper.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private LocalNode define(Ports ports) {
+    int id = nodes.size() + 1;
+    var flags = new ArrayList<>(List.of("--seeds", seeds));
+    plan.flags.forEach(source -> flags.addAll(source.apply(id)));
+    var node = new LocalNode(id, ports, directory, flags, plan.environment, reaper);
+    nodes.add(node);
+    return node;
+  }
+
+  /** What a cluster is to be like. */
+  public static final class Builder {
+    private final int size;
+    private final List<IntFunction<List<String>>> flags = new ArrayList<>();
+    private final Map<String, String> environment = new HashMap<>();
+    private IntFunction<Ports> ports = _ -> Ports.free();
+    private @Nullable Path directory;
+
+    private Builder(int size) {
+      this.size = size;
+    }
+
+    /** Keeps data and logs in this folder, and leaves it behind. The default is a temporary one. */
+    public Builder in(Path directory) {
+      this.directory = directory;
+      return this;
+    }
+
+    /** Adds options of {@code keelson server}, for every node. */
+    public Builder flags(String... words) {
+      return flagsByNode(_ -> List.of(words));
+    }
+
+    /** Adds options that depend on the node's id, such as its rack. */
+    public Builder flagsByNode(IntFunction<List<String>> words) {
+      flags.add(words);
+      return this;
+    }
+
+    /** Sets a variable, such as {@code KEELSON_JAVA_OPTS}, for every node. */
+    public Builder environment(String name, String value) {
+      environment.put(name, value);
+      return this;
+    }
+
+    /** Puts node 1 on 9092 (Kafka) and 8080 (HTTP), node 2 on the next, and so on, where free. */
+    public Builder usualPorts() {
+      ports = Ports::usual;
+      return this;
+    }
+
+    /** Chooses the ports and the folder, but starts no node. */
+    public LocalCluster build() {
+      try {
+        return new LocalCluster(this);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    /** Starts every node, and waits until all are ready. */
+    public LocalCluster start() {
+      LocalCluster cluster = build();
+      try {
+        cluster.startAll();
+        return cluster;
+      } catch (RuntimeException e) {
+        cluster.close();
+        throw e;
+      }
+    }
+  }
+}

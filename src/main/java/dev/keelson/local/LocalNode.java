@@ -1,0 +1,216 @@
+package dev.keelson.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.peer.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a {@link LocalCluster}. It keeps its id, ports, folder and log across restarts. */
+public final class LocalNode {
+  /** Only a hang takes this long. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final int id;
+  private final Ports ports;
+  private final Path data;
+  private final Path log;
+  private final ProcessBuilder command;
+  private final Reaper reaper;
+  private volatile @Nullable Process process;
+  private volatile long logStartBytes;
+
+  LocalNode(
+      int id,
+      Ports ports,
+      Path directory,
+      List<String> flags,
+      Map<String, String> environment,
+      Reaper reaper) {
+    this.id = id;
+    this.ports = ports;
+    this.data = directory.resolve("n" + id);
+    this.log = directory.resolve("n" + id + ".log");
+    this.reaper = reaper;
+    var words = new ArrayList<>(List.of(LocalCluster.launcher().toString(), "server"));
+    words.addAll(List.of("--id", String.valueOf(id), "--data", data.toString()));
+    words.addAll(List.of("--listen", kafka().toString(), "--peer-listen", peer().toString()));
+    words.addAll(List.of("--http-listen", http().toString()));
+    words.addAll(flags);
+    command = new ProcessBuilder(words).redirectErrorStream(true);
+    command.redirectOutput(Redirect.appendTo(log.toFile())).environment().putAll(environment);
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public Address kafka() {
+    return ports.kafka();
+  }
+
+  public Address peer() {
+    return ports.peer();
+  }
+
+  public Address http() {
+    return ports.http();
+  }
+
+  /** A plain HTTP address on this node. {@code path} starts with a slash. */
+  public URI httpUri(String path) {
+    return URI.create("http://" + http() + path);
+  }
+
+  public Path dataDirectory() {
+    return data;
+  }
+
+  /** Everything that the node has printed, in all its lives. */
+  public String log() {
+    return logFrom(0);
+  }
+
+  public long pid() {
+    return started().pid();
+  }
+
+  public boolean isRunning() {
+    Process current = process;
+    return current != null && current.isAlive();
+  }
+
+  /** Completes with the exit status of the present process. */
+  public CompletableFuture<Integer> onExit() {
+    return started().onExit().thenApply(Process::exitValue);
+  }
+
+  /** Starts the node and waits until it listens. It may not yet have reached the others. */
+  public void start() {
+    launch();
+    awaitLog("is listening");
+  }
+
+  /** Waits until the node has joined the cluster and knows its metadata. */
+  public void awaitReady() {
+    awaitLog("is ready");
+  }
+
+  /** Waits until the present process has printed {@code text}. Fails if it exits first. */
+  public void awaitLog(String text) {
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      boolean running = isRunning();
+      String printed = logFrom(logStartBytes);
+      if (printed.contains(text)) {
+        return;
+      }
+      if (!running || System.nanoTime() - deadlineNanos > 0) {
+        String what = running ? " never said '" + text + "'" : " has exited";
+        throw new UncheckedIOException(
+            new IOException("node " + id + what + ". It said:\n" + printed.strip()));
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** Sends SIGTERM, on which the node hands off its streams, and returns its exit status. */
+  public int stop() {
+    started().destroy();
+    return onExit().join();
+  }
+
+  /** Ends the process at once, if it is running. What it wrote but did not fsync survives. */
+  public void kill() {
+    Process current = process;
+    if (current != null) {
+      current.destroyForcibly().onExit().join();
+    }
+  }
+
+  /** Stops the node gracefully if it is running, and starts it again. */
+  public void restart() {
+    if (isRunning()) {
+      stop();
+    }
+    start();
+  }
+
+  public void pause() {
+    signal("STOP");
+  }
+
+  public void resume() {
+    signal("CONT");
+  }
+
+  /** Kills the node and deletes its data, as if its disk had been replaced. */
+  public void wipe() {
+    kill();
+    try (var files = Files.walk(data)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void launch() {
+    if (isRunning()) {
+      throw new IllegalStateException("node " + id + " is already running");
+    }
+    try {
+      logStartBytes = log.toFile().length();
+      Process launched = command.start();
+      process = launched;
+      reaper.watch(launched);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void release() throws IOException {
+    kill();
+    ports.claim().close();
+  }
+
+  private void signal(String name) {
+    try {
+      new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid()).start().onExit().join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String logFrom(long startBytes) {
+    try (var in = Files.newInputStream(log)) {
+      in.skipNBytes(startBytes);
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Process started() {
+    Process current = process;
+    if (current == null) {
+      throw new IllegalStateException("node " + id + " has never been started");
+    }
+    return current;
+  }
+}
