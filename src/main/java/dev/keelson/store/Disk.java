@@ -1,0 +1,55 @@
+package dev.keelson.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One flat folder of files. Every call may block for minutes, so only disk threads and start-up
+ * make them. A power cut may undo any part of what has not been synced, in any order.
+ */
+public interface Disk {
+  /** The most files that one call of {@link #syncTogether} takes. */
+  int MAX_SYNCS_TOGETHER = 16;
+
+  /** An open file. */
+  interface File extends Closeable {
+    /** Fills {@code into} from its position, stopping short only at the end of the file. */
+    void read(ByteBuffer into, long position) throws IOException;
+
+    /** Writes all that remains of {@code from}. */
+    void write(ByteBuffer from, long position) throws IOException;
+
+    long size() throws IOException;
+
+    /** Makes the contents and the size durable, but not the name. */
+    void sync() throws IOException;
+  }
+
+  /** Opens a file for reading and writing, creating it if it is missing. */
+  File openOrCreate(String name) throws IOException;
+
+  /** Opens a file for reading, or throws {@link java.nio.file.NoSuchFileException}. */
+  File open(String name) throws IOException;
+
+  /** The names of all files, sorted. */
+  List<String> list() throws IOException;
+
+  /** Renames atomically, replacing any file called {@code to}. */
+  void rename(String from, String to) throws IOException;
+
+  /** Deletes a file, if it exists. */
+  void delete(String name) throws IOException;
+
+  /** Makes every creation, renaming and deletion so far durable. */
+  void syncFolder() throws IOException;
+
+  /** Syncs several files at once, so that their waits overlap. Missing ones are skipped. */
+  void syncTogether(List<String> names) throws IOException;
+
+  long freeBytes() throws IOException;
+
+  /** A buffer that this disk can use without a copy. This alone never blocks. */
+  ByteBuffer allocate(int bytes);
+}

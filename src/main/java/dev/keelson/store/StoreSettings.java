@@ -1,0 +1,48 @@
+package dev.keelson.store;
+
+import dev.keelson.loop.Nanos;
+
+/**
+ * The sizes and periods of a store. They may change from one start to the next.
+ *
+ * @param memoryBytes the most that the newest entries of all logs take up
+ * @param chunkBytes the unit in which memory is taken, and the size of a large write or read
+ * @param indexStrideBytes how much of a segment lies between two points of its index
+ * @param checkpointBytes how much write-ahead log a checkpoint is due after
+ * @param reserveBytes the free space below which the disk counts as full
+ * @param sweepNanos the longest that entries wait to be moved to segments. The other background
+ *     work is timed in multiples of it.
+ */
+public record StoreSettings(
+    int nodeId,
+    long memoryBytes,
+    int chunkBytes,
+    long walFileBytes,
+    long segmentBytes,
+    int indexStrideBytes,
+    long checkpointBytes,
+    long reserveBytes,
+    long sweepNanos) {
+
+  public StoreSettings {
+    if (Integer.bitCount(chunkBytes) != 1 || chunkBytes < 256 || memoryBytes < 8L * chunkBytes) {
+      throw new IllegalArgumentException(
+          "the store needs 8 chunks or more, each a power of two from 256 bytes, but has %d bytes in chunks of %d"
+              .formatted(memoryBytes, chunkBytes));
+    }
+  }
+
+  /** The settings for a real disk. */
+  public static StoreSettings of(int nodeId, long memoryBytes) {
+    return new StoreSettings(
+        nodeId,
+        memoryBytes,
+        512 << 10,
+        16 << 20,
+        128 << 20,
+        32 << 10,
+        64 << 20,
+        2 * memoryBytes + (128 << 20),
+        Nanos.seconds(2));
+  }
+}

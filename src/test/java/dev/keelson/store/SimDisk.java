@@ -1,0 +1,387 @@
+package dev.keelson.store;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * A disk in memory and in simulated time, which does the worst that {@link Disk} allows. It
+ * outlives the processes that use it: after {@link #crash} or {@link #cutPower}, open a new store.
+ */
+public final class SimDisk implements Disk {
+  /** The kinds of file that a store keeps. */
+  public enum Kind {
+    WAL(".wal"),
+    CHECKPOINT(".checkpoint"),
+    SEGMENT(".segment"),
+    INDEX(".index");
+
+    private final String suffix;
+
+    Kind(String suffix) {
+      this.suffix = suffix;
+    }
+  }
+
+  /** A copy of all files. */
+  public static final class Backup {
+    private final Map<String, SimFile> files = new TreeMap<>();
+  }
+
+  /** Thrown out of start-up by {@link #interruptAfter}. Follow it with a crash or a power cut. */
+  public static final class Interrupted extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** A change to the folder that may not be durable yet. */
+  private static final class Change {
+    final long atNanos;
+    final Consumer<Map<String, SimFile>> action;
+    long durableAtNanos = Long.MAX_VALUE;
+
+    Change(long atNanos, Consumer<Map<String, SimFile>> action) {
+      this.atNanos = atNanos;
+      this.action = action;
+    }
+  }
+
+  private static final long CALL_NANOS = Nanos.micros(10);
+
+  private final RandomGenerator random;
+  private final SimLanes lanes;
+  private final Map<String, SimFile> visible = new TreeMap<>();
+  private final Map<String, SimFile> durable = new TreeMap<>();
+  private final List<Change> changes = new ArrayList<>();
+  private LongSupplier syncNanos = () -> Nanos.millis(2);
+  private long capacityBytes = 1L << 40;
+  private boolean failNextSync;
+  private long callsUntilInterrupt = -1;
+
+  /** {@code world} gives time and randomness, and goes on when a node is paused or dead. */
+  public SimDisk(Loop world) {
+    this.random = world.random();
+    this.lanes = new SimLanes(world);
+  }
+
+  /** Sizes so small that files roll, and checkpoints and retention happen, all the time. */
+  public static StoreSettings settings(int nodeId, long memoryBytes) {
+    return new StoreSettings(
+        nodeId,
+        memoryBytes,
+        4 << 10,
+        16 << 10,
+        8 << 10,
+        512,
+        Math.max(32 << 10, memoryBytes / 8),
+        2 * memoryBytes + (128 << 10),
+        Nanos.millis(200));
+  }
+
+  /** Lanes for one process, whose completions run on {@code node}. */
+  public Lane.Source lanes(Loop node) {
+    return _ -> lanes.open(node);
+  }
+
+  /** Sets how long syncs take from now on; at first, 2 ms. */
+  public void setSyncNanos(long nanos) {
+    syncNanos = () -> nanos;
+  }
+
+  /** As above, asking for each sync. */
+  public void setSyncNanos(LongSupplier nanos) {
+    syncNanos = nanos;
+  }
+
+  /** Stops all I/O, including what is under way. Only start-up is not held. */
+  public void freeze() {
+    lanes.freeze();
+  }
+
+  public void thaw() {
+    lanes.thaw();
+  }
+
+  /** The next sync of a file fails, and no later one saves the writes that it covered. */
+  public void failNextSync() {
+    failNextSync = true;
+  }
+
+  /** Writes that would take the files beyond this size fail. */
+  public void setCapacityBytes(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  public long usedBytes() {
+    return visible.values().stream().mapToLong(SimFile::size).sum();
+  }
+
+  /** Throws {@link Interrupted} after so many more calls, to stop a start-up. -1 means never. */
+  public void interruptAfter(int calls) {
+    callsUntilInterrupt = calls;
+  }
+
+  /** Kills the process. What it wrote stays in the page cache, readable but not durable. */
+  public void crash() {
+    lanes.kill();
+    long nowNanos = lanes.nowNanos();
+    changes.removeIf(change -> change.atNanos > nowNanos);
+    settleFolder();
+    visible.clear();
+    visible.putAll(durable);
+    durable.values().forEach(file -> file.crash(nowNanos));
+    for (Change change : changes) {
+      change.durableAtNanos = Long.MAX_VALUE;
+      change.action.accept(visible);
+      visible.values().forEach(file -> file.crash(nowNanos));
+    }
+  }
+
+  /** Kills the process, and keeps none, some, most or all of what was not synced. */
+  public void cutPower() {
+    crash();
+    double[] chances = {0, 0.5, 0.9, 1};
+    double keepChance = chances[random.nextInt(chances.length)];
+    for (Change change : changes) {
+      if (random.nextDouble() < keepChance) {
+        change.action.accept(durable);
+      }
+    }
+    changes.clear();
+    durable.values().forEach(file -> file.loseCache(keepChance, random));
+    visible.clear();
+    visible.putAll(durable);
+  }
+
+  /** Kills the process and empties the disk. */
+  public void wipe() {
+    restore(new Backup());
+  }
+
+  /** Copies the files as they are now. Take it while no process is running. */
+  public Backup backup() {
+    Backup backup = new Backup();
+    copy(visible, backup.files);
+    return backup;
+  }
+
+  /** Kills the process and puts back an older copy of the files. */
+  public void restore(Backup backup) {
+    lanes.kill();
+    changes.clear();
+    durable.clear();
+    copy(backup.files, durable);
+    visible.clear();
+    visible.putAll(durable);
+  }
+
+  private static void copy(Map<String, SimFile> from, Map<String, SimFile> to) {
+    from.forEach((name, file) -> to.put(name, new SimFile().become(file, file.size())));
+  }
+
+  /** The files of a kind that are not empty. */
+  public List<String> files(Kind kind) {
+    return visible.entrySet().stream()
+        .filter(file -> file.getKey().endsWith(kind.suffix) && file.getValue().size() > 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Flips one bit of one file of a kind. False if there is none. */
+  public boolean flipBit(Kind kind) {
+    return damage(kind, name -> flipBit(name, random.nextInt(file(name).size())));
+  }
+
+  public void flipBit(String name, int position) {
+    file(name).flip(position, random.nextInt(8));
+  }
+
+  /** Cuts the end off one file of a kind. False if there is none. */
+  public boolean truncate(Kind kind) {
+    return damage(kind, name -> file(name).become(file(name), random.nextInt(file(name).size())));
+  }
+
+  /** Removes one file of a kind. False if there is none. */
+  public boolean remove(Kind kind) {
+    return damage(kind, this::remove);
+  }
+
+  public void remove(String name) {
+    SimFile file = file(name);
+    visible.remove(name);
+    durable.values().remove(file);
+    changes.add(new Change(lanes.nowNanos(), files -> files.remove(name, file)));
+  }
+
+  private boolean damage(Kind kind, Consumer<String> how) {
+    List<String> names = files(kind);
+    if (!names.isEmpty()) {
+      how.accept(names.get(random.nextInt(names.size())));
+    }
+    return !names.isEmpty();
+  }
+
+  private SimFile file(String name) {
+    SimFile file = visible.get(name);
+    if (file == null) {
+      throw new IllegalArgumentException("no file " + name);
+    }
+    return file;
+  }
+
+  /** Counts one call, and returns the time at which it takes effect. */
+  private long call() {
+    if (callsUntilInterrupt >= 0 && callsUntilInterrupt-- == 0) {
+      throw new Interrupted();
+    }
+    return lanes.spend(CALL_NANOS);
+  }
+
+  private void change(Consumer<Map<String, SimFile>> action) {
+    changes.add(new Change(call(), action));
+    action.accept(visible);
+  }
+
+  private void settleFolder() {
+    long nowNanos = lanes.nowNanos();
+    for (Change change : changes) {
+      if (change.durableAtNanos <= nowNanos) {
+        change.action.accept(durable);
+      }
+    }
+    changes.removeIf(change -> change.durableAtNanos <= nowNanos);
+  }
+
+  private void sync(List<SimFile> files) throws IOException {
+    long startNanos = call();
+    long endNanos = lanes.spend(syncNanos.getAsLong());
+    if (failNextSync) {
+      failNextSync = false;
+      files.forEach(SimFile::failSync);
+      throw new IOException("Input/output error");
+    }
+    for (SimFile file : files) {
+      file.sync(startNanos, endNanos);
+      file.settle(lanes.nowNanos());
+    }
+  }
+
+  @Override
+  public File openOrCreate(String name) {
+    if (!visible.containsKey(name)) {
+      SimFile created = new SimFile();
+      change(files -> files.put(name, created));
+    }
+    return new OpenFile(file(name));
+  }
+
+  @Override
+  public File open(String name) throws IOException {
+    call();
+    if (!visible.containsKey(name)) {
+      throw new NoSuchFileException(name);
+    }
+    return new OpenFile(file(name));
+  }
+
+  @Override
+  public List<String> list() {
+    call();
+    return List.copyOf(visible.keySet());
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    SimFile file = visible.get(from);
+    if (file == null) {
+      throw new NoSuchFileException(from);
+    }
+    change(
+        files -> {
+          files.remove(from);
+          files.put(to, file);
+        });
+  }
+
+  @Override
+  public void delete(String name) {
+    change(files -> files.remove(name));
+  }
+
+  @Override
+  public void syncFolder() {
+    long startNanos = call();
+    long endNanos = lanes.spend(syncNanos.getAsLong());
+    for (Change change : changes) {
+      if (change.atNanos <= startNanos) {
+        change.durableAtNanos = Math.min(change.durableAtNanos, endNanos);
+      }
+    }
+    settleFolder();
+  }
+
+  @Override
+  public void syncTogether(List<String> names) throws IOException {
+    sync(names.stream().filter(visible::containsKey).map(this::file).toList());
+  }
+
+  @Override
+  public long freeBytes() {
+    call();
+    return Math.max(0, capacityBytes - usedBytes());
+  }
+
+  @Override
+  public ByteBuffer allocate(int bytes) {
+    return ByteBuffer.allocate(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return "the simulated folder";
+  }
+
+  private final class OpenFile implements File {
+    private final SimFile file;
+
+    OpenFile(SimFile file) {
+      this.file = file;
+    }
+
+    @Override
+    public void read(ByteBuffer into, long position) {
+      call();
+      file.read(into, position);
+    }
+
+    @Override
+    public void write(ByteBuffer from, long position) throws IOException {
+      long growth = position + from.remaining() - file.size();
+      if (growth > 0 && capacityBytes < 1L << 40 && usedBytes() + growth > capacityBytes) {
+        throw new IOException("No space left on device");
+      }
+      file.write(from, position, call());
+    }
+
+    @Override
+    public long size() {
+      return file.size();
+    }
+
+    @Override
+    public void sync() throws IOException {
+      SimDisk.this.sync(List.of(file));
+    }
+
+    @Override
+    public void close() {}
+  }
+}

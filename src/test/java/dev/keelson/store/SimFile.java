@@ -1,0 +1,146 @@
+package dev.keelson.store;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The contents of a simulated file: what a read sees, and what the medium holds. */
+final class SimFile {
+  /** Far smaller than a real sector, so that small writes tear too. */
+  private static final int SECTOR_BYTES = 64;
+
+  /** A write in the page cache. A failed sync leaves it readable, but no later sync takes it. */
+  private static final class Write {
+    final long atNanos;
+    final int position;
+    final byte[] bytes;
+    long durableAtNanos = Long.MAX_VALUE;
+    boolean dropped;
+
+    Write(long atNanos, int position, byte[] bytes) {
+      this.atNanos = atNanos;
+      this.position = position;
+      this.bytes = bytes;
+    }
+  }
+
+  private static final class Bytes {
+    byte[] array = new byte[0];
+    int size;
+
+    void put(int position, byte[] from, int offset, int length) {
+      size = Math.max(size, position + length);
+      if (size > array.length) {
+        array = Arrays.copyOf(array, Math.max(size, 2 * array.length));
+      }
+      System.arraycopy(from, offset, array, position, length);
+    }
+
+    void put(Write write) {
+      put(write.position, write.bytes, 0, write.bytes.length);
+    }
+
+    Bytes copy(int newSize) {
+      Bytes copy = new Bytes();
+      copy.size = Math.min(size, newSize);
+      copy.array = Arrays.copyOf(array, copy.size);
+      return copy;
+    }
+  }
+
+  private final List<Write> cached = new ArrayList<>();
+  private Bytes medium = new Bytes();
+  private Bytes visible = new Bytes();
+
+  int size() {
+    return visible.size;
+  }
+
+  void read(ByteBuffer into, long position) {
+    if (position < visible.size) {
+      int length = (int) Math.min(into.remaining(), visible.size - position);
+      into.put(visible.array, (int) position, length);
+    }
+  }
+
+  void write(ByteBuffer from, long position, long atNanos) {
+    Write write = new Write(atNanos, Math.toIntExact(position), new byte[from.remaining()]);
+    from.get(write.bytes);
+    cached.add(write);
+    visible.put(write);
+  }
+
+  void sync(long startNanos, long endNanos) {
+    for (Write write : cached) {
+      if (write.atNanos <= startNanos && !write.dropped) {
+        write.durableAtNanos = Math.min(write.durableAtNanos, endNanos);
+      }
+    }
+  }
+
+  void failSync() {
+    cached.forEach(write -> write.dropped |= write.durableAtNanos == Long.MAX_VALUE);
+  }
+
+  /** Moves the oldest writes to the medium, as far as their syncs have returned. */
+  void settle(long nowNanos) {
+    int settled = 0;
+    while (settled < cached.size() && cached.get(settled).durableAtNanos <= nowNanos) {
+      medium.put(cached.get(settled++));
+    }
+    cached.subList(0, settled).clear();
+  }
+
+  /** Undoes what the process had not yet done. The page cache stays. */
+  void crash(long nowNanos) {
+    settle(nowNanos);
+    cached.removeIf(write -> write.atNanos > nowNanos);
+    visible = medium.copy(medium.size);
+    for (Write write : cached) {
+      if (write.durableAtNanos > nowNanos) {
+        write.durableAtNanos = Long.MAX_VALUE;
+      }
+      visible.put(write);
+    }
+  }
+
+  /** After a {@link #crash}, keeps each sector of each unsynced write with the given chance. */
+  void loseCache(double keepChance, RandomGenerator random) {
+    for (Write write : cached) {
+      boolean synced = write.durableAtNanos != Long.MAX_VALUE;
+      int offset = 0;
+      while (offset < write.bytes.length) {
+        int position = write.position + offset;
+        int length = Math.min(write.bytes.length - offset, SECTOR_BYTES - position % SECTOR_BYTES);
+        if (synced || random.nextDouble() < keepChance) {
+          medium.put(position, write.bytes, offset, length);
+        }
+        offset += length;
+      }
+    }
+    cached.clear();
+    visible = medium.copy(medium.size);
+  }
+
+  void flip(int position, int bit) {
+    visible.array[position] ^= (byte) (1 << bit);
+    if (position < medium.size) {
+      medium.array[position] ^= (byte) (1 << bit);
+    }
+    for (Write write : cached) {
+      if (position >= write.position && position < write.position + write.bytes.length) {
+        write.bytes[position - write.position] ^= (byte) (1 << bit);
+      }
+    }
+  }
+
+  /** Becomes the first {@code size} bytes that a read of {@code other} sees, all durable. */
+  SimFile become(SimFile other, int size) {
+    medium = other.visible.copy(size);
+    visible = medium.copy(size);
+    cached.clear();
+    return this;
+  }
+}
