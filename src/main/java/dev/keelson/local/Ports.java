@@ -3,7 +3,7 @@ package dev.keelson.local;
 import dev.keelson.peer.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +48,6 @@ record Ports(Address kafka, Address peer, Address http, ServerSocket claim) {
   }
 
   private static ServerSocket bind(int port) throws IOException {
-    return new ServerSocket(port, 1, new InetSocketAddress(HOST, port).getAddress());
+    return new ServerSocket(port, 1, InetAddress.ofLiteral(HOST));
   }
 }

@@ -2,9 +2,11 @@ package dev.keelson.node;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -13,6 +15,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
@@ -60,7 +63,7 @@ final class EventLoop implements Loop, Executor {
     }
   }
 
-  private void cycle() {
+  void cycle() {
     long endedNanos = clock();
     longestCycleNanos = Math.max(longestCycleNanos, endedNanos - nanos());
     long waitNanos = timers.isEmpty() ? MAX_WAIT_NANOS : timers.first().dueNanos - endedNanos;
@@ -150,10 +153,15 @@ final class EventLoop implements Loop, Executor {
         .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class);
   }
 
-  Bootstrap clientSocket() {
-    return new Bootstrap()
-        .group(sockets)
-        .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class);
+  /** A socket that is served by this loop, and not yet connected. */
+  Channel newSocket() throws IOException {
+    try {
+      Channel channel = epoll ? new EpollSocketChannel() : new NioSocketChannel();
+      ((EventLoopGroup) sockets).register(channel);
+      return channel;
+    } catch (ChannelException e) {
+      throw new IOException(e);
+    }
   }
 
   /** Lets Netty finish an operation that needs no waiting, such as a bind. Only for start-up. */

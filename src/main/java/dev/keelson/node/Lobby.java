@@ -1,0 +1,47 @@
+package dev.keelson.node;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import io.netty.channel.Channel;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * Limits the number and the stay of connections that have not yet shown who they are. When it is
+ * full the oldest goes, so that a crowd of silent ones cannot lock out those that would sign in.
+ */
+final class Lobby {
+  static final int MAX_STRANGERS = 2_048;
+  static final long MAX_STAY_NANOS = Nanos.seconds(10);
+
+  private final Loop loop;
+  private final SequencedMap<Channel, Long> enteredAtNanos = new LinkedHashMap<>();
+
+  Lobby(Loop loop) {
+    this.loop = loop;
+    loop.every(MAX_STAY_NANOS / 10, this::expelOverstayers);
+  }
+
+  void enter(Channel channel) {
+    if (enteredAtNanos.size() == MAX_STRANGERS) {
+      expelOldest();
+    }
+    enteredAtNanos.put(channel, loop.nanos());
+    channel.closeFuture().addListener(_ -> leave(channel));
+  }
+
+  void leave(Channel channel) {
+    enteredAtNanos.remove(channel);
+  }
+
+  private void expelOverstayers() {
+    while (!enteredAtNanos.isEmpty()
+        && loop.nanos() - enteredAtNanos.firstEntry().getValue() >= MAX_STAY_NANOS) {
+      expelOldest();
+    }
+  }
+
+  private void expelOldest() {
+    enteredAtNanos.pollFirstEntry().getKey().close();
+  }
+}

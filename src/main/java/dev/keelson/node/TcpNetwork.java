@@ -1,0 +1,158 @@
+package dev.keelson.node;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.peer.Address;
+import dev.keelson.peer.Network;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The real network between nodes. */
+final class TcpNetwork implements Network {
+  private static final Logger log = LoggerFactory.getLogger(TcpNetwork.class);
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int RESOLVER_THREADS = 4;
+  private static final int MAX_WAITING_LOOKUPS = 1_024;
+
+  private final EventLoop loop;
+  private final Address listenAddress;
+  private final Lobby lobby;
+  private final Executor resolver = resolver();
+  private final Set<Channel> channels = new HashSet<>();
+
+  TcpNetwork(EventLoop loop, Address listenAddress) {
+    this.loop = loop;
+    this.listenAddress = listenAddress;
+    this.lobby = new Lobby(loop);
+  }
+
+  @Override
+  public void listen(Function<Connection, Handler> acceptor) {
+    track(
+        Listener.bind(loop, listenAddress, "--peer-listen", channel -> accept(channel, acceptor)));
+  }
+
+  private void accept(Channel channel, Function<Connection, Handler> acceptor) {
+    configure(channel);
+    lobby.enter(channel);
+    var socket = new PeerSocket(loop, channel, () -> lobby.leave(channel));
+    socket.attach(acceptor.apply(socket));
+  }
+
+  @Override
+  public Connection dial(Address address, Handler handler) {
+    Channel channel;
+    try {
+      channel = loop.newSocket();
+    } catch (IOException e) {
+      log.warn("Cannot open a socket to {}: {}", address, e.getMessage());
+      return new FailedConnection(loop, handler);
+    }
+    configure(channel);
+    channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    var socket = new PeerSocket(loop, channel, null);
+    socket.attach(handler);
+    connect(channel, address);
+    return socket;
+  }
+
+  /** Resets every connection. Exiting would not, while a thread is stuck in a frozen disk. */
+  void close() {
+    List.copyOf(channels).forEach(Channel::close);
+  }
+
+  private void connect(Channel channel, Address address) {
+    Runnable lookUp =
+        () -> {
+          var resolved = new InetSocketAddress(address.host(), address.port());
+          loop.execute(() -> connect(channel, resolved));
+        };
+    if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
+      lookUp.run();
+      return;
+    }
+    try {
+      resolver.execute(lookUp);
+    } catch (RejectedExecutionException tooMany) {
+      channel.close();
+    }
+  }
+
+  private static void connect(Channel channel, InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      log.debug("Cannot find the address of {}", address.getHostString());
+      channel.close();
+    } else if (channel.isOpen()) {
+      channel.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+  }
+
+  private void configure(Channel channel) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    // Closing, or dying, sends a reset: the other end hears at once, however much is unsent.
+    channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, MAX_READ_BYTES));
+    track(channel);
+  }
+
+  private void track(Channel channel) {
+    channels.add(channel);
+    channel.closeFuture().addListener(_ -> channels.remove(channel));
+  }
+
+  private static Executor resolver() {
+    var pool =
+        new ThreadPoolExecutor(
+            RESOLVER_THREADS,
+            RESOLVER_THREADS,
+            1,
+            TimeUnit.MINUTES,
+            new ArrayBlockingQueue<>(MAX_WAITING_LOOKUPS),
+            Thread.ofPlatform().name("keelson-dns-", 0).daemon().factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  /** A dial that got no socket, as when the process has too many files open. */
+  private static final class FailedConnection implements Connection {
+    private final Loop.Timer report;
+
+    FailedConnection(Loop loop, Handler handler) {
+      report = loop.schedule(0, handler::closed);
+    }
+
+    @Override
+    public void send(ByteBuffer frame) {}
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void close() {
+      report.cancel();
+    }
+  }
+}
