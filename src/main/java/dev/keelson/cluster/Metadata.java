@@ -150,7 +150,8 @@ public final class Metadata {
     return nextStream;
   }
 
-  boolean isDeleted(long stream) {
+  /** False for a stream so new that this copy has not heard of it. */
+  public boolean isDeleted(long stream) {
     return stream < nextStream && !placements.containsKey(stream);
   }
 

@@ -26,7 +26,7 @@ public record Placement(
   }
 
   /** Every seat whose node keeps a replica, wanted or leaving. */
-  List<Seat> holders() {
+  public List<Seat> holders() {
     return isMoving() ? Stream.concat(seats.stream(), leaving.stream()).toList() : seats;
   }
 

@@ -1,0 +1,102 @@
+package dev.keelson.group;
+
+import dev.keelson.group.Fact.Membership;
+import dev.keelson.group.Fact.Protocol;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Decides who may join a group, and under what member ID. */
+final class Admission {
+  private static final int MAX_PROTOCOLS = 32;
+
+  /** From this version a new member can be told its ID first, and asked to come back with it. */
+  private static final int TWO_STEP_VERSION = 4;
+
+  private Admission() {}
+
+  static void join(
+      Group group,
+      Table table,
+      Envelope envelope,
+      JoinGroupRequestData request,
+      Reply<? super JoinGroupResponseData> reply) {
+    String instance = request.groupInstanceId();
+    boolean nameless = request.memberId().isEmpty();
+    // The nonce is the same each time a request is forwarded, so a retry adds no second member.
+    String memberId =
+        nameless
+            ? envelope.caller().clientId() + "-" + HexFormat.of().toHexDigits(envelope.nonce())
+            : request.memberId();
+    // An ID says in which generation it was offered, so offers need not be stored or expired. One
+    // that has ever been given partitions is of an earlier generation, and cannot get back in.
+    String offerSuffix = "-g" + group.summary().generation();
+    Member known = group.roster.inSlot(Membership.slot(memberId, instance));
+    Membership applicant =
+        new Membership(
+            memberId,
+            instance,
+            envelope.caller(),
+            request.sessionTimeoutMs(),
+            envelope.version() == 0 ? request.sessionTimeoutMs() : request.rebalanceTimeoutMs(),
+            protocolsOf(request),
+            known == null ? Group.NO_BYTES : known.fact.assignment());
+    boolean recognised =
+        known == null
+            ? instance == null && memberId.endsWith(offerSuffix)
+            : known.fact.memberId().equals(memberId);
+    Errors error =
+        nameless || recognised
+            ? objection(group, table, applicant, request.protocolType())
+            : group.roster.whyNotFound(instance);
+    if (error != Errors.NONE) {
+      reply.refuse(error);
+    } else if (nameless && instance == null && envelope.version() >= TWO_STEP_VERSION) {
+      reply.answer(
+          new JoinGroupResponseData()
+              .setErrorCode(Errors.MEMBER_ID_REQUIRED.code())
+              .setMemberId(memberId + offerSuffix));
+    } else {
+      group.join(applicant, request.protocolType(), reply);
+    }
+  }
+
+  private static List<Protocol> protocolsOf(JoinGroupRequestData request) {
+    return request.protocols().stream()
+        .map(protocol -> new Protocol(protocol.name(), ByteBuffer.wrap(protocol.metadata())))
+        .toList();
+  }
+
+  private static Errors objection(Group group, Table table, Membership applicant, String type) {
+    if (applicant.sessionMillis() < Limits.MIN_SESSION_MILLIS
+        || applicant.sessionMillis() > Limits.MAX_SESSION_MILLIS) {
+      return Errors.INVALID_SESSION_TIMEOUT;
+    }
+    if (isOversized(applicant) || type.length() > Limits.NAME_CHARS) {
+      return Errors.INVALID_REQUEST;
+    }
+    if (type.isEmpty()
+        || !(group.isEmpty() || type.equals(group.summary().protocolType()))
+        || !group.roster.sharesProtocolWith(applicant)) {
+      return Errors.INCONSISTENT_GROUP_PROTOCOL;
+    }
+    boolean hasSeat =
+        group.roster.inSlot(applicant.slot()) != null
+            || group.roster.all().size() < Limits.MEMBERS_PER_GROUP;
+    return hasSeat && table.hasRoom(group.id, group.roster.growthBytes(applicant))
+        ? Errors.NONE
+        : Errors.GROUP_MAX_SIZE_REACHED;
+  }
+
+  private static boolean isOversized(Membership applicant) {
+    List<Protocol> protocols = applicant.protocols();
+    return applicant.memberId().length() > Limits.NAME_CHARS
+        || (applicant.instance() != null && applicant.instance().length() > Limits.NAME_CHARS)
+        || protocols.size() > MAX_PROTOCOLS
+        || protocols.stream().anyMatch(protocol -> protocol.name().length() > Limits.NAME_CHARS)
+        || protocols.stream().mapToLong(p -> p.metadata().remaining()).sum() > Limits.MEMBER_BYTES;
+  }
+}

@@ -1,0 +1,196 @@
+package dev.keelson.group;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.group.Fact.Key;
+import dev.keelson.group.Fact.Phase;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.stream.Tenure;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Carries out requests on the groups of one stream. It acts and answers as if every change were
+ * saved at once: its {@link Desk} holds the answers back. Each request names one group.
+ */
+final class Coordinator {
+  private static final long REBALANCE_TICK_NANOS = Nanos.millis(50);
+  private static final long STABLE_TICK_NANOS = Nanos.millis(500);
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final Tenure tenure;
+  private final Ledger ledger;
+  private final Table table;
+  private final Offsets offsets;
+
+  /** The groups that are not empty, and have been touched in this tenure. */
+  private final Map<String, Group> awake = new HashMap<>();
+
+  Coordinator(Loop loop, Cluster cluster, Tenure tenure, Ledger ledger) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.tenure = tenure;
+    this.ledger = ledger;
+    this.table = ledger.table();
+    this.offsets = new Offsets(loop, cluster, ledger);
+  }
+
+  void startSweeping() {
+    new Sweep(loop, cluster, tenure, ledger, id -> with(id, _ -> {})).start();
+  }
+
+  void handle(Envelope envelope, Reply<ApiMessage> reply) {
+    switch (envelope.request()) {
+      case JoinGroupRequestData join ->
+          with(join.groupId(), group -> Admission.join(group, table, envelope, join, reply));
+      case SyncGroupRequestData sync -> with(sync.groupId(), group -> group.sync(sync, reply));
+      case HeartbeatRequestData beat ->
+          with(beat.groupId(), group -> reply.answer(heartbeat(group, beat)));
+      case LeaveGroupRequestData leave ->
+          with(leave.groupId(), group -> reply.answer(leave(group, leave)));
+      case OffsetCommitRequestData commit ->
+          with(commit.groupId(), group -> commit(group, commit, reply));
+      case OffsetFetchRequestData fetch -> reply.answer(offsets.fetch(fetch));
+      case OffsetDeleteRequestData delete ->
+          with(delete.groupId(), group -> deleteOffsets(group, delete, reply));
+      case DescribeGroupsRequestData describe ->
+          with(describe.groups().getFirst(), group -> reply.answer(describe(group)));
+      case DeleteGroupsRequestData delete ->
+          with(delete.groupsNames().getFirst(), group -> delete(group, reply));
+      case ListGroupsRequestData _ -> reply.answer(list());
+      default -> reply.refuse(Errors.INVALID_REQUEST);
+    }
+  }
+
+  private void with(String id, Consumer<Group> action) {
+    Group group = awake.get(id);
+    if (group == null) {
+      group = new Group(id, loop, ledger);
+    }
+    action.accept(group);
+    if (group.isEmpty()) {
+      awake.remove(id);
+    } else if (awake.put(id, group) == null) {
+      tickLater(group);
+    }
+  }
+
+  private void tickLater(Group group) {
+    loop.schedule(
+        group.summary().phase() == Phase.STABLE ? STABLE_TICK_NANOS : REBALANCE_TICK_NANOS,
+        () -> {
+          if (!tenure.isOver() && group.equals(awake.get(group.id))) {
+            with(group.id, Group::tick);
+            tickLater(group);
+          }
+        });
+  }
+
+  private static HeartbeatResponseData heartbeat(Group group, HeartbeatRequestData beat) {
+    Errors error = group.heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId());
+    return new HeartbeatResponseData().setErrorCode(error.code());
+  }
+
+  private static LeaveGroupResponseData leave(Group group, LeaveGroupRequestData request) {
+    var response = new LeaveGroupResponseData();
+    if (request.members().isEmpty()) {
+      // Before version 3 a request names one member, and not in a list.
+      return response.setErrorCode(group.leave(request.memberId(), null).code());
+    }
+    for (var member : request.members()) {
+      response
+          .members()
+          .add(
+              new MemberResponse()
+                  .setMemberId(member.memberId())
+                  .setGroupInstanceId(member.groupInstanceId())
+                  .setErrorCode(group.leave(member.memberId(), member.groupInstanceId()).code()));
+    }
+    return response;
+  }
+
+  private void commit(Group group, OffsetCommitRequestData request, Reply<ApiMessage> reply) {
+    Errors error =
+        group.mayCommit(
+            request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
+    if (error == Errors.NONE) {
+      reply.answer(offsets.commit(request));
+    } else {
+      reply.refuse(error);
+    }
+  }
+
+  private void deleteOffsets(
+      Group group, OffsetDeleteRequestData request, Reply<ApiMessage> reply) {
+    if (!exists(group)) {
+      reply.refuse(Errors.GROUP_ID_NOT_FOUND);
+    } else if (!group.isEmpty() && !group.summary().protocolType().equals("consumer")) {
+      reply.refuse(Errors.NON_EMPTY_GROUP);
+    } else {
+      reply.answer(offsets.delete(request, group.roster.subscribedTopics()));
+    }
+  }
+
+  private DescribeGroupsResponseData describe(Group group) {
+    var response = new DescribeGroupsResponseData();
+    var described = group.describe();
+    response.groups().add(exists(group) ? described : described.setGroupState("Dead"));
+    return response;
+  }
+
+  private void delete(Group group, Reply<ApiMessage> reply) {
+    if (!exists(group)) {
+      reply.refuse(Errors.GROUP_ID_NOT_FOUND);
+    } else if (!group.isEmpty()) {
+      reply.refuse(Errors.NON_EMPTY_GROUP);
+    } else {
+      // The summary goes last, so that a group that is half deleted can still be found.
+      table.offsetKeys(group.id).forEach(key -> ledger.put(key, null));
+      ledger.put(Key.summary(group.id), null);
+      var response = new DeleteGroupsResponseData();
+      response.results().add(new DeletableGroupResult().setGroupId(group.id));
+      reply.answer(response);
+    }
+  }
+
+  private ListGroupsResponseData list() {
+    var response = new ListGroupsResponseData();
+    for (var group : table.summaries().entrySet()) {
+      response
+          .groups()
+          .add(
+              new ListedGroup()
+                  .setGroupId(group.getKey())
+                  .setProtocolType(group.getValue().protocolType())
+                  .setGroupState(group.getValue().phase().kafkaName)
+                  .setGroupType("classic"));
+    }
+    return response;
+  }
+
+  private boolean exists(Group group) {
+    return table.summaries().containsKey(group.id);
+  }
+}

@@ -1,0 +1,145 @@
+package dev.keelson.group;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.loop.Loop;
+import dev.keelson.stream.Tenure;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Stands in front of a {@link Coordinator} for one tenure, and decides when each request may start
+ * and when its answer may leave. Requests start in order, once the ledger is loaded. An answer
+ * leaves once all that it could reflect is saved. If the tenure ends first, it is NOT_COORDINATOR.
+ */
+final class Desk {
+  private static final int MAX_OPEN_BYTES = 16 << 20;
+  private static final int TICKET_OVERHEAD_BYTES = 256;
+
+  /** Tells this tenure from every other, on this node or another. */
+  final long id;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final Tenure tenure;
+  private final Ledger ledger;
+  private final Coordinator coordinator;
+  private final Compaction compaction;
+  private final Set<Ticket> open = new LinkedHashSet<>();
+  private final Deque<Ticket> unstarted = new ArrayDeque<>();
+  private long openBytes;
+  private boolean loaded;
+
+  Desk(Loop loop, Cluster cluster, Tenure tenure) {
+    this.id = loop.random().nextLong(Envelope.PROBE + 1, Long.MAX_VALUE);
+    this.loop = loop;
+    this.cluster = cluster;
+    this.tenure = tenure;
+    this.ledger = new Ledger(loop, tenure);
+    this.coordinator = new Coordinator(loop, cluster, tenure, ledger);
+    this.compaction = new Compaction(ledger, tenure);
+  }
+
+  void open() {
+    ledger.load(
+        () -> {
+          loaded = true;
+          startRequests();
+          coordinator.startSweeping();
+        });
+  }
+
+  void close() {
+    open.stream().toList().forEach(ticket -> ticket.send(Envelope.refusal(Errors.NOT_COORDINATOR)));
+    unstarted.clear();
+  }
+
+  void take(ByteBuffer message, Consumer<ByteBuffer> reply) {
+    var ticket = new Ticket(TICKET_OVERHEAD_BYTES + message.remaining(), message, reply);
+    boolean busy = openBytes > MAX_OPEN_BYTES || ledger.isBacklogged();
+    if (busy && !(loaded && unstarted.isEmpty() && ticket.api() == ApiKeys.HEARTBEAT)) {
+      reply.accept(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+      return;
+    }
+    open.add(ticket);
+    openBytes += ticket.weightBytes;
+    unstarted.add(ticket);
+    startRequests();
+  }
+
+  void startRequests() {
+    if (!loaded) {
+      return;
+    }
+    while (!unstarted.isEmpty()
+        && unstarted.element().envelope.metadataVersion() <= cluster.metadata().version()) {
+      Ticket ticket = unstarted.remove();
+      coordinator.handle(ticket.envelope, ticket);
+    }
+    compaction.startIfDue();
+  }
+
+  private final class Ticket implements Reply<ApiMessage> {
+    private final Envelope envelope;
+    private final Consumer<ByteBuffer> reply;
+    private int weightBytes;
+
+    Ticket(int weightBytes, ByteBuffer message, Consumer<ByteBuffer> reply) {
+      this.weightBytes = weightBytes;
+      this.envelope = Envelope.decode(message);
+      this.reply = reply;
+    }
+
+    ApiKeys api() {
+      return ApiKeys.forId(envelope.request().apiKey());
+    }
+
+    @Override
+    public void answer(ApiMessage response) {
+      release(envelope.answer(response));
+    }
+
+    @Override
+    public void refuse(Errors error) {
+      release(Envelope.refusal(error));
+    }
+
+    private void release(ByteBuffer answer) {
+      weightBytes += answer.remaining();
+      openBytes += answer.remaining();
+      if (api() == ApiKeys.HEARTBEAT) {
+        // It promises nothing that must last, so no disk may hold it up.
+        send(answer);
+      } else {
+        // Saving a batch that is appended after now proves that this node still led. If there is
+        // none to come, a majority must be asked, or a deposed leader could give a stale answer.
+        boolean proven = ledger.hasUnsentChanges();
+        ledger.whenSaved(proven ? () -> send(answer) : () -> confirmAndSend(answer));
+      }
+    }
+
+    private void confirmAndSend(ByteBuffer answer) {
+      tenure.confirm(
+          leads -> {
+            if (leads) {
+              send(answer);
+            } else if (!tenure.isOver()) {
+              loop.schedule(Ledger.RETRY_NANOS, () -> confirmAndSend(answer));
+            }
+          });
+    }
+
+    void send(ByteBuffer answer) {
+      if (open.remove(this)) {
+        openBytes -= weightBytes;
+        reply.accept(answer);
+      }
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.keelson.group;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+
+/**
+ * A client's request on its way to a coordinator. The request, and the response that comes back
+ * behind an error code, keep Kafka's encoding at the client's version.
+ *
+ * @param nonce random, and the same each time this request is sent
+ * @param metadataVersion the coordinator waits until it knows at least as much of the topics
+ */
+record Envelope(
+    Caller caller, long nonce, long metadataVersion, short version, ApiMessage request) {
+
+  /** The coordinator in an {@link #address} that only asks who the coordinator is. */
+  static final long PROBE = 0;
+
+  private static final int ADDRESS_BYTES = 2 * Long.BYTES;
+
+  static ByteBuffer probe(long stream) {
+    return address(ByteBuffer.allocate(ADDRESS_BYTES), stream, PROBE);
+  }
+
+  /** Fills in the front of an encoded envelope. */
+  static ByteBuffer address(ByteBuffer message, long stream, long coordinator) {
+    return message.duplicate().putLong(0, stream).putLong(Long.BYTES, coordinator);
+  }
+
+  ByteBuffer encode() {
+    byte[] clientId = caller.clientId().getBytes(StandardCharsets.UTF_8);
+    byte[] host = caller.host().getBytes(StandardCharsets.UTF_8);
+    var sizes = new ObjectSerializationCache();
+    int headerBytes = ADDRESS_BYTES + 2 * Long.BYTES + 4 * Short.BYTES;
+    ByteBuffer out =
+        ByteBuffer.allocate(
+            headerBytes + clientId.length + host.length + request.size(sizes, version));
+    out.position(ADDRESS_BYTES).putLong(nonce).putLong(metadataVersion);
+    out.putShort((short) clientId.length).put(clientId).putShort((short) host.length).put(host);
+    out.putShort(request.apiKey()).putShort(version);
+    request.write(new ByteBufferAccessor(out), sizes, version);
+    return out.flip();
+  }
+
+  /** Reads what follows the address. The result shares no bytes with {@code message}. */
+  static Envelope decode(ByteBuffer message) {
+    var in = new ByteBufferAccessor(message);
+    long nonce = in.readLong();
+    long metadataVersion = in.readLong();
+    var caller = new Caller(in.readString(in.readShort()), in.readString(in.readShort()));
+    ApiMessage request = ApiMessageType.fromApiKey(in.readShort()).newRequest();
+    short version = in.readShort();
+    request.read(in, version);
+    return new Envelope(caller, nonce, metadataVersion, version, request);
+  }
+
+  ByteBuffer answer(ApiMessage response) {
+    var sizes = new ObjectSerializationCache();
+    ByteBuffer out = ByteBuffer.allocate(Short.BYTES + response.size(sizes, version));
+    response.write(new ByteBufferAccessor(out.putShort(Errors.NONE.code())), sizes, version);
+    return out.flip();
+  }
+
+  static ByteBuffer refusal(Errors error) {
+    return ByteBuffer.allocate(Short.BYTES).putShort(0, error.code());
+  }
+}

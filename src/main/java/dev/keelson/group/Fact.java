@@ -1,0 +1,165 @@
+package dev.keelson.group;
+
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thing that is durably known of a group. A fact replaces the last with the same {@link Key},
+ * so writing it again does no harm: retries and compaction both rest on that.
+ */
+sealed interface Fact {
+  /** What a fact costs in a table besides its strings, roughly. */
+  int OVERHEAD_BYTES = 160;
+
+  /** The memory to charge for it. */
+  int weightBytes();
+
+  /** The ordinal is stored. */
+  enum Kind {
+    SUMMARY,
+    MEMBERSHIP,
+    OFFSET
+  }
+
+  /** Names a fact. Keys sort by group and then by kind. */
+  record Key(String group, Kind kind, String name, int partition) implements Comparable<Key> {
+    private static final Comparator<Key> ORDER =
+        Comparator.comparing(Key::group)
+            .thenComparing(Key::kind)
+            .thenComparing(Key::name)
+            .thenComparingInt(Key::partition);
+
+    static Key summary(String group) {
+      return new Key(group, Kind.SUMMARY, "", 0);
+    }
+
+    static Key membership(String group, String slot) {
+      return new Key(group, Kind.MEMBERSHIP, slot, 0);
+    }
+
+    static Key offset(String group, String topic, int partition) {
+      return new Key(group, Kind.OFFSET, topic, partition);
+    }
+
+    @Override
+    public int compareTo(Key other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  /** Where a group is in the cycle of a rebalance. The ordinal is stored. */
+  enum Phase {
+    EMPTY("Empty"),
+    /** Waiting for every member to join. */
+    JOINING("PreparingRebalance"),
+    /** Waiting for the leader's assignment. */
+    SYNCING("CompletingRebalance"),
+    STABLE("Stable");
+
+    final String kafkaName;
+
+    Phase(String kafkaName) {
+      this.kafkaName = kafkaName;
+    }
+  }
+
+  /**
+   * The group as a whole.
+   *
+   * @param leaderSlot the {@link Membership#slot} of the member that assigns the partitions
+   * @param sinceMillis when the phase began
+   */
+  record Summary(
+      Phase phase,
+      int generation,
+      String protocolType,
+      String protocol,
+      String leaderSlot,
+      long sinceMillis)
+      implements Fact {
+
+    static Summary ofNewGroup(long nowMillis) {
+      return new Summary(Phase.EMPTY, 0, "", "", "", nowMillis);
+    }
+
+    Summary entering(Phase next, long nowMillis) {
+      return new Summary(next, generation, protocolType, protocol, leaderSlot, nowMillis);
+    }
+
+    Summary withProtocolType(String type) {
+      return new Summary(phase, generation, type, protocol, leaderSlot, sinceMillis);
+    }
+
+    @Override
+    public int weightBytes() {
+      return OVERHEAD_BYTES + 2 * (protocolType.length() + protocol.length() + leaderSlot.length());
+    }
+  }
+
+  /** A way of assigning partitions that a member offers, with its subscription. */
+  record Protocol(String name, ByteBuffer metadata) {}
+
+  /**
+   * One member. Its buffers wrap whole arrays, which never change.
+   *
+   * @param instance the name under which a static member outlives its process
+   * @param protocols in order of preference
+   */
+  record Membership(
+      String memberId,
+      @Nullable String instance,
+      Caller caller,
+      int sessionMillis,
+      int rebalanceMillis,
+      List<Protocol> protocols,
+      ByteBuffer assignment)
+      implements Fact {
+
+    /** A static member's slot outlasts its member IDs, so that one write replaces it. */
+    static String slot(String memberId, @Nullable String instance) {
+      return instance == null ? "m" + memberId : "i" + instance;
+    }
+
+    String slot() {
+      return slot(memberId, instance);
+    }
+
+    Membership withAssignment(ByteBuffer given) {
+      return new Membership(
+          memberId, instance, caller, sessionMillis, rebalanceMillis, protocols, given);
+    }
+
+    @Nullable ByteBuffer metadataFor(String protocol) {
+      for (Protocol offered : protocols) {
+        if (offered.name().equals(protocol)) {
+          return offered.metadata();
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public int weightBytes() {
+      int bytes = 4 * OVERHEAD_BYTES + 2 * memberId.length() + assignment.remaining();
+      for (Protocol protocol : protocols) {
+        bytes += OVERHEAD_BYTES + 2 * protocol.name().length() + protocol.metadata().remaining();
+      }
+      return bytes;
+    }
+  }
+
+  /**
+   * A committed offset.
+   *
+   * @param stream tells the partition from that of a later topic with the same name
+   */
+  record Offset(long stream, long offset, int leaderEpoch, String metadata, long commitMillis)
+      implements Fact {
+    @Override
+    public int weightBytes() {
+      return OVERHEAD_BYTES + 2 * metadata.length();
+    }
+  }
+}

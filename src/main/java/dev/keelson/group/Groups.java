@@ -1,0 +1,206 @@
+package dev.keelson.group;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command.CreateTopics;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Leader;
+import dev.keelson.cluster.Node;
+import dev.keelson.cluster.Topic;
+import dev.keelson.cluster.TopicSettings;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Peers;
+import dev.keelson.stream.Streams;
+import dev.keelson.stream.Tenure;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** A node's part in consumer groups: it coordinates some, and takes requests for all. */
+public final class Groups {
+  /** Created when the first consumer looks for its group. */
+  public static final String TOPIC = "__consumer_groups";
+
+  /** Fixed, because a group's stream follows from its name. */
+  private static final int STREAMS = 8;
+
+  private static final int MAX_AWAITING_TOPIC = 10_000;
+  private static final long REQUEST_TIMEOUT_NANOS = Nanos.seconds(10);
+
+  /** Longer than clients allow for a rebalance by default. After it, a client joins again. */
+  private static final long REBALANCE_TIMEOUT_NANOS = Nanos.seconds(600);
+
+  private final Loop loop;
+  private final Peers peers;
+  private final Streams streams;
+  private final Cluster cluster;
+  private final Map<Long, Desk> desks = new TreeMap<>();
+  private final Map<Long, Route> routes = new HashMap<>();
+  private final List<Runnable> awaitingTopic = new ArrayList<>();
+
+  public Groups(Loop loop, Peers peers, Streams streams, Cluster cluster) {
+    this.loop = loop;
+    this.peers = peers;
+    this.streams = streams;
+    this.cluster = cluster;
+    peers.respond(Peers.Service.GROUPS, (_, message, reply) -> called(message, reply));
+    streams.onTenure(this::coordinate);
+    cluster.onChange(() -> List.copyOf(desks.values()).forEach(Desk::startRequests));
+  }
+
+  /** Creates the topic if need be, and calls back whether or not that worked. */
+  public void prepare(Runnable done) {
+    if (topic() != null || awaitingTopic.size() >= MAX_AWAITING_TOPIC) {
+      done.run();
+      return;
+    }
+    awaitingTopic.add(done);
+    if (awaitingTopic.size() == 1) {
+      var settings = new TopicSettings(-1, -1, Streams.MAX_BATCH_BYTES, true);
+      var topic = new NewTopic(TOPIC, STREAMS, NewTopic.DEFAULT_REPLICAS, settings);
+      cluster.submit(
+          new CreateTopics(List.of(topic)),
+          _ -> {
+            List<Runnable> waiting = List.copyOf(awaitingTopic);
+            awaitingTopic.clear();
+            waiting.forEach(Runnable::run);
+          });
+    }
+  }
+
+  /** The group's stream, or -1 before {@link #prepare} has worked. */
+  public long streamOf(String group) {
+    Topic topic = topic();
+    return topic == null ? -1 : topic.stream(Math.floorMod(group.hashCode(), STREAMS));
+  }
+
+  /** Where a group's requests are best sent: to its coordinator, or else here, to be forwarded. */
+  public @Nullable Node nodeFor(String group) {
+    Leader leader = cluster.leaderOf(streamOf(group));
+    if (leader == null) {
+      return null;
+    }
+    return cluster.metadata().node(cluster.isUp(leader.node()) ? leader.node() : cluster.self());
+  }
+
+  /** The streams whose groups this node lists. A client asks every node, and joins the lists. */
+  public List<Long> listedStreams() {
+    Topic topic = topic();
+    return topic == null ? List.of() : topic.streams().stream().filter(this::isLedHere).toList();
+  }
+
+  /**
+   * Has a group's coordinator carry out a Kafka request, which must name no other group. Calls for
+   * one group keep their order. {@code reply} may be called before this returns.
+   *
+   * @param <R> the class of the request's response
+   */
+  public <R extends ApiMessage> void call(
+      String group, Caller caller, ApiMessage request, short version, Reply<R> reply) {
+    if (group.isEmpty() || group.length() > Limits.NAME_CHARS) {
+      reply.refuse(Errors.INVALID_GROUP_ID);
+    } else {
+      send(streamOf(group), caller, request, version, reply);
+    }
+  }
+
+  /** Lists the groups in one stream. */
+  public void list(long stream, short version, Reply<ListGroupsResponseData> reply) {
+    var request = new ListGroupsRequestData();
+    send(stream, new Caller("", ""), request, version, reply);
+  }
+
+  private <R extends ApiMessage> void send(
+      long stream, Caller caller, ApiMessage request, short version, Reply<R> reply) {
+    if (stream < 0) {
+      reply.refuse(Errors.NOT_COORDINATOR);
+      return;
+    }
+    boolean namesTopics =
+        request instanceof OffsetCommitRequestData || request instanceof OffsetFetchRequestData;
+    boolean awaitsMembers =
+        request instanceof JoinGroupRequestData || request instanceof SyncGroupRequestData;
+    long metadataVersion = namesTopics ? cluster.metadata().version() : 0;
+    var envelope =
+        new Envelope(caller, loop.random().nextLong(), metadataVersion, version, request);
+    short apiKey = request.apiKey();
+    Route route = routes.computeIfAbsent(stream, _ -> new Route(loop, peers, cluster, stream));
+    route.send(
+        envelope.encode(),
+        awaitsMembers ? REBALANCE_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
+        answer -> {
+          Errors error = Errors.forCode(answer.getShort());
+          if (error == Errors.NONE) {
+            @SuppressWarnings("unchecked") // The caller names the class that goes with the API.
+            R response = (R) ApiMessageType.fromApiKey(apiKey).newResponse();
+            response.read(new ByteBufferAccessor(answer), version);
+            reply.answer(response);
+          } else {
+            reply.refuse(error);
+          }
+        });
+  }
+
+  private void called(ByteBuffer message, Consumer<ByteBuffer> reply) {
+    long stream = message.getLong();
+    long addressee = message.getLong();
+    coordinate(streams.tenure(stream));
+    Desk desk = desks.get(stream);
+    if (addressee == Envelope.PROBE) {
+      reply.accept(
+          desk == null
+              ? ByteBuffer.allocate(0)
+              : ByteBuffer.allocate(Long.BYTES).putLong(0, desk.id));
+    } else if (desk != null && desk.id == addressee) {
+      desk.take(message, reply);
+    } else {
+      reply.accept(Envelope.refusal(Errors.NOT_COORDINATOR));
+    }
+  }
+
+  /** Also tried on each call, since a tenure may begin before the metadata names its topic. */
+  private void coordinate(@Nullable Tenure tenure) {
+    Topic topic = topic();
+    if (tenure == null
+        || tenure.isOver()
+        || desks.containsKey(tenure.stream())
+        || topic == null
+        || !topic.streams().contains(tenure.stream())) {
+      return;
+    }
+    var desk = new Desk(loop, cluster, tenure);
+    desks.put(tenure.stream(), desk);
+    tenure.watch(
+        () -> {
+          if (tenure.isOver() && desks.remove(tenure.stream(), desk)) {
+            desk.close();
+          }
+        });
+    desk.open();
+  }
+
+  private boolean isLedHere(long stream) {
+    Leader leader = cluster.leaderOf(stream);
+    return leader != null && leader.node() == cluster.self();
+  }
+
+  private @Nullable Topic topic() {
+    Topic topic = cluster.metadata().topic(TOPIC);
+    return topic != null && topic.settings().internal() ? topic : null;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.keelson.group;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Placement;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Peers;
+import dev.keelson.peer.Peers.Service;
+import dev.keelson.stream.Assignment.Seat;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries this node's requests to one stream's coordinator, wherever it moves. A client that was
+ * told NOT_COORDINATOR would back off for 100 ms, so it is told that only when there is none.
+ *
+ * <p>Requests are addressed to one coordinator, not to a node. Once that coordinator has refused a
+ * request it refuses all later ones, so when they are sent again, in order, to its successor, an
+ * old commit cannot overwrite a newer one that has been acknowledged.
+ */
+final class Route {
+  private static final int MAX_BYTES = 8 << 20;
+  private static final int ERRAND_OVERHEAD_BYTES = 256;
+  private static final long PROBE_TIMEOUT_NANOS = Nanos.seconds(1);
+  private static final long GIVE_UP_NANOS = Nanos.seconds(5);
+
+  private record Target(int node, long coordinator) {}
+
+  private static final class Errand {
+    final ByteBuffer message;
+    final long deadlineNanos;
+    final Consumer<ByteBuffer> done;
+
+    Errand(ByteBuffer message, long deadlineNanos, Consumer<ByteBuffer> done) {
+      this.message = message;
+      this.deadlineNanos = deadlineNanos;
+      this.done = done;
+    }
+  }
+
+  private final Loop loop;
+  private final Peers peers;
+  private final Cluster cluster;
+  private final long stream;
+  private final Set<Errand> errands = new LinkedHashSet<>();
+  private long heldBytes;
+  private @Nullable Target target;
+  private boolean searching;
+
+  /** Counts searches. What was sent before the latest began is no longer listened to. */
+  private long search;
+
+  Route(Loop loop, Peers peers, Cluster cluster, long stream) {
+    this.loop = loop;
+    this.peers = peers;
+    this.cluster = cluster;
+    this.stream = stream;
+  }
+
+  /** Calls back once, with the coordinator's answer to an {@link Envelope} or with a refusal. */
+  void send(ByteBuffer message, long timeoutNanos, Consumer<ByteBuffer> done) {
+    if (heldBytes + weightBytes(message) > MAX_BYTES) {
+      Errors error = heldBytes == 0 ? Errors.INVALID_REQUEST : Errors.COORDINATOR_LOAD_IN_PROGRESS;
+      done.accept(Envelope.refusal(error));
+      return;
+    }
+    var errand = new Errand(message, loop.nanos() + timeoutNanos, done);
+    errands.add(errand);
+    heldBytes += weightBytes(message);
+    if (target != null) {
+      dispatch(errand, target);
+    } else if (!searching) {
+      beginSearch();
+    }
+  }
+
+  private void dispatch(Errand errand, Target to) {
+    long sentIn = search;
+    peers.call(
+        to.node(),
+        Service.GROUPS,
+        Envelope.address(errand.message, stream, to.coordinator()),
+        Math.max(1, errand.deadlineNanos - loop.nanos()),
+        answer -> {
+          if (sentIn != search) {
+            return;
+          }
+          if (answer != null
+              && answer.getShort(answer.position()) != Errors.NOT_COORDINATOR.code()) {
+            finish(errand, answer);
+          } else if (loop.nanos() >= errand.deadlineNanos) {
+            finish(errand, Envelope.refusal(Errors.NOT_COORDINATOR));
+          } else {
+            beginSearch();
+          }
+        });
+  }
+
+  private void beginSearch() {
+    target = null;
+    searching = true;
+    probe(++search, loop.nanos());
+  }
+
+  /** Asks every replica, since they learn of a hand-off sooner than gossip can tell of it. */
+  private void probe(long thisSearch, long beganNanos) {
+    if (thisSearch != search || !searching) {
+      return;
+    }
+    long waitedNanos = loop.nanos() - beganNanos;
+    Placement placement = cluster.metadata().placement(stream);
+    if (placement == null || waitedNanos > GIVE_UP_NANOS) {
+      searching = false;
+      List.copyOf(errands).forEach(e -> finish(e, Envelope.refusal(Errors.NOT_COORDINATOR)));
+      return;
+    }
+    for (Seat seat : placement.holders()) {
+      peers.call(
+          seat.node(),
+          Service.GROUPS,
+          Envelope.probe(stream),
+          PROBE_TIMEOUT_NANOS,
+          answer -> {
+            if (answer != null && answer.hasRemaining() && thisSearch == search && searching) {
+              found(new Target(seat.node(), answer.getLong()));
+            }
+          });
+    }
+    long pauseNanos = Math.clamp(waitedNanos / 8, Nanos.millis(1), Nanos.millis(50));
+    loop.schedule(pauseNanos, () -> probe(thisSearch, beganNanos));
+  }
+
+  private void found(Target coordinator) {
+    target = coordinator;
+    searching = false;
+    errands.forEach(errand -> dispatch(errand, coordinator));
+  }
+
+  private void finish(Errand errand, ByteBuffer answer) {
+    errands.remove(errand);
+    heldBytes -= weightBytes(errand.message);
+    errand.done.accept(answer);
+  }
+
+  private static int weightBytes(ByteBuffer message) {
+    return ERRAND_OVERHEAD_BYTES + message.remaining();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.keelson.kafka.groups;
+
+import dev.keelson.kafka.Api;
+import dev.keelson.kafka.Call;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Deletes groups that have no members, with their offsets. */
+record DeleteGroupsApi(Relay relay) implements Api<DeleteGroupsRequestData> {
+  @Override
+  public Signature<DeleteGroupsRequestData> signature() {
+    return new Signature<>(ApiKeys.DELETE_GROUPS, 0, 2, DeleteGroupsRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, DeleteGroupsRequestData request) {
+
+    var response = new DeleteGroupsResponseData();
+    Relay.forEach(
+        new LinkedHashSet<>(request.groupsNames()),
+        (group, finished) ->
+            relay.send(
+                call,
+                AclOperation.DELETE,
+                group,
+                new DeleteGroupsRequestData().setGroupsNames(List.of(group)),
+                error -> failed(group, error),
+                one -> {
+                  one.results().forEach(result -> response.results().add(result.duplicate()));
+                  finished.run();
+                }),
+        () -> call.reply(response));
+  }
+
+  private static DeleteGroupsResponseData failed(String group, Errors error) {
+    var response = new DeleteGroupsResponseData();
+    response.results().add(new DeletableGroupResult().setGroupId(group).setErrorCode(error.code()));
+    return response;
+  }
+}

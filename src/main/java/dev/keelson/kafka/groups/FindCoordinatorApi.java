@@ -1,0 +1,78 @@
+package dev.keelson.kafka.groups;
+
+import dev.keelson.cluster.Node;
+import dev.keelson.group.Groups;
+import dev.keelson.kafka.Api;
+import dev.keelson.kafka.Call;
+import java.util.List;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.resource.ResourceType;
+
+/** Names the node to which a group's requests should go. */
+record FindCoordinatorApi(Groups groups) implements Api<FindCoordinatorRequestData> {
+  @Override
+  public Signature<FindCoordinatorRequestData> signature() {
+    return new Signature<>(ApiKeys.FIND_COORDINATOR, 0, 4, FindCoordinatorRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, FindCoordinatorRequestData request) {
+
+    boolean batched = call.version() >= 4;
+    List<String> keys = batched ? request.coordinatorKeys() : List.of(request.key());
+    Runnable answer =
+        () -> {
+          List<Coordinator> found =
+              keys.stream().map(key -> find(call, request.keyType(), key)).toList();
+          call.reply(
+              batched
+                  ? new FindCoordinatorResponseData().setCoordinators(found)
+                  : single(found.getFirst()));
+        };
+    if (keys.stream().anyMatch(key -> objection(call, request.keyType(), key) == Errors.NONE)) {
+      groups.prepare(answer);
+    } else {
+      answer.run();
+    }
+  }
+
+  private Coordinator find(Call call, byte keyType, String key) {
+    var result = new Coordinator().setKey(key).setNodeId(-1).setPort(-1);
+    Errors error = objection(call, keyType, key);
+    if (error == Errors.INVALID_REQUEST) {
+      result.setErrorMessage(
+          "Keelson has no transactions or share groups. Unset transactional.id.");
+    }
+    if (error != Errors.NONE) {
+      return result.setErrorCode(error.code());
+    }
+    Node node = groups.nodeFor(key);
+    return node == null
+        ? result.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
+        : result.setNodeId(node.id()).setHost(node.kafka().host()).setPort(node.kafka().port());
+  }
+
+  private static Errors objection(Call call, byte keyType, String key) {
+    if (keyType != CoordinatorType.GROUP.id()) {
+      return Errors.INVALID_REQUEST;
+    }
+    return call.may(AclOperation.DESCRIBE, ResourceType.GROUP, key)
+        ? Errors.NONE
+        : Errors.GROUP_AUTHORIZATION_FAILED;
+  }
+
+  private static FindCoordinatorResponseData single(Coordinator found) {
+    return new FindCoordinatorResponseData()
+        .setErrorCode(found.errorCode())
+        .setErrorMessage(found.errorMessage())
+        .setNodeId(found.nodeId())
+        .setHost(found.host())
+        .setPort(found.port());
+  }
+}

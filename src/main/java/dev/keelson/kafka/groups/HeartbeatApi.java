@@ -1,0 +1,27 @@
+package dev.keelson.kafka.groups;
+
+import dev.keelson.kafka.Api;
+import dev.keelson.kafka.Call;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** Keeps a member's session alive, and tells it of a rebalance. */
+record HeartbeatApi(Relay relay) implements Api<HeartbeatRequestData> {
+  @Override
+  public Signature<HeartbeatRequestData> signature() {
+    return new Signature<>(ApiKeys.HEARTBEAT, 0, 4, HeartbeatRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, HeartbeatRequestData request) {
+    relay.send(
+        call,
+        AclOperation.READ,
+        request.groupId(),
+        request,
+        error -> new HeartbeatResponseData().setErrorCode(error.code()),
+        call::reply);
+  }
+}

@@ -1,0 +1,59 @@
+package dev.keelson.kafka.groups;
+
+import dev.keelson.group.Groups;
+import dev.keelson.group.Reply;
+import dev.keelson.kafka.Api;
+import dev.keelson.kafka.Call;
+import java.util.List;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourceType;
+
+/** Lists the groups that this node coordinates, and that the client may see. */
+record ListGroupsApi(Groups groups) implements Api<ListGroupsRequestData> {
+  @Override
+  public Signature<ListGroupsRequestData> signature() {
+    return new Signature<>(ApiKeys.LIST_GROUPS, 0, 5, ListGroupsRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, ListGroupsRequestData request) {
+
+    var response = new ListGroupsResponseData();
+    Relay.forEach(
+        groups.listedStreams(),
+        (stream, finished) ->
+            groups.list(
+                stream,
+                call.version(),
+                Reply.to(
+                    some -> {
+                      some.groups().stream()
+                          .filter(group -> shows(call, request, group))
+                          .forEach(response.groups()::add);
+                      if (some.errorCode() != Errors.NONE.code()) {
+                        // Unlike NOT_COORDINATOR, this makes a client ask the same node again.
+                        response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+                      }
+                      finished.run();
+                    },
+                    error -> new ListGroupsResponseData().setErrorCode(error.code()))),
+        () -> call.reply(response));
+  }
+
+  private static boolean shows(Call call, ListGroupsRequestData request, ListedGroup group) {
+    return passes(request.statesFilter(), group.groupState())
+        && passes(request.typesFilter(), group.groupType())
+        && (call.may(AclOperation.DESCRIBE, ResourceType.CLUSTER, Resource.CLUSTER_NAME)
+            || call.may(AclOperation.DESCRIBE, ResourceType.GROUP, group.groupId()));
+  }
+
+  private static boolean passes(List<String> filter, String value) {
+    return filter.isEmpty() || filter.stream().anyMatch(value::equalsIgnoreCase);
+  }
+}

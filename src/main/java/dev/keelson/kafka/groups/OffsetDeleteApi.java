@@ -1,0 +1,58 @@
+package dev.keelson.kafka.groups;
+
+import dev.keelson.kafka.Api;
+import dev.keelson.kafka.Call;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
+
+/** Forgets a group's offsets in topics that it no longer reads. */
+record OffsetDeleteApi(Relay relay) implements Api<OffsetDeleteRequestData> {
+  @Override
+  public Signature<OffsetDeleteRequestData> signature() {
+    return new Signature<>(ApiKeys.OFFSET_DELETE, 0, 0, OffsetDeleteRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, OffsetDeleteRequestData request) {
+
+    var allowed = new OffsetDeleteRequestData().setGroupId(request.groupId());
+    List<OffsetDeleteResponseTopic> denied = new ArrayList<>();
+    for (var topic : request.topics()) {
+      if (call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
+        allowed.topics().add(topic.duplicate());
+      } else {
+        denied.add(denied(topic));
+      }
+    }
+    relay.send(
+        call,
+        AclOperation.DELETE,
+        request.groupId(),
+        allowed,
+        error -> new OffsetDeleteResponseData().setErrorCode(error.code()),
+        response -> {
+          response.topics().addAll(denied);
+          call.reply(response);
+        });
+  }
+
+  private static OffsetDeleteResponseTopic denied(OffsetDeleteRequestTopic topic) {
+    var result = new OffsetDeleteResponseTopic().setName(topic.name());
+    for (var partition : topic.partitions()) {
+      var denial =
+          new OffsetDeleteResponsePartition()
+              .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+      result.partitions().add(denial.setPartitionIndex(partition.partitionIndex()));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.keelson.kafka.groups;
+
+import dev.keelson.kafka.Api;
+import dev.keelson.kafka.Call;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** Gives a member its partitions, once the group's leader has assigned them. */
+record SyncGroupApi(Relay relay) implements Api<SyncGroupRequestData> {
+  @Override
+  public Signature<SyncGroupRequestData> signature() {
+    return new Signature<>(ApiKeys.SYNC_GROUP, 0, 5, SyncGroupRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, SyncGroupRequestData request) {
+    relay.send(
+        call,
+        AclOperation.READ,
+        request.groupId(),
+        request,
+        error -> new SyncGroupResponseData().setErrorCode(error.code()),
+        call::reply);
+  }
+}
