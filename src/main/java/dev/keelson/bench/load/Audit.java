@@ -1,0 +1,99 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.result.Findings;
+import dev.keelson.bench.result.Findings.Violation;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds what one consumer reads from one stream against what its producers were told.
+ *
+ * <p>Memory does not grow with the run, or with the consumer's lag. Bytes and order are checked as
+ * they are read. Offsets are folded into a digest for each producer, which at the end must equal
+ * that of its {@link Receipts}. A consumer can be ahead of the receipts only by the messages in
+ * flight, so the last few digests are enough to compare at the same count.
+ */
+final class Audit {
+  private static final int DIGESTS_KEPT = Producer.MAX_IN_FLIGHT + 1;
+
+  private final Target target;
+  private final Payloads payloads;
+  private final Findings findings;
+  private final int[] nextSequences;
+  private final long[] digests;
+  private long nextOffset;
+
+  Audit(Target target, Payloads payloads, Findings findings) {
+    this.target = target;
+    this.payloads = payloads;
+    this.findings = findings;
+    this.nextSequences = new int[target.producers()];
+    this.digests = new long[target.producers() * DIGESTS_KEPT];
+    this.nextOffset = target.startOffset();
+  }
+
+  long nextOffset() {
+    return nextOffset;
+  }
+
+  /** Checks the next message, and says whether its bytes can be trusted. */
+  boolean read(long offset, @Nullable ByteBuffer message) {
+    if (offset != nextOffset) {
+      report(Violation.GAP, 1, "offset %d came where %d was due".formatted(offset, nextOffset));
+    }
+    nextOffset = offset + 1;
+    if (message == null
+        || !payloads.isIntact(target.index(), message)
+        || Payloads.producer(message) >= nextSequences.length) {
+      report(Violation.CORRUPT, 1, "offset %d holds bytes that were not sent".formatted(offset));
+      return false;
+    }
+    int producer = Payloads.producer(message);
+    int sequence = Payloads.sequence(message);
+    int expected = nextSequences[producer];
+    if (sequence != expected) {
+      report(
+          sequence < expected ? Violation.DUPLICATED : Violation.OUT_OF_ORDER,
+          1,
+          "offset %d holds message %d of producer %d, whose next was %d"
+              .formatted(offset, sequence, producer, expected));
+    }
+    if (sequence >= expected) {
+      digests[slot(producer, sequence + 1)] =
+          Receipts.fold(digests[slot(producer, expected)], offset);
+      nextSequences[producer] = sequence + 1;
+    }
+    findings.countVerifiedRead();
+    return true;
+  }
+
+  /** Ends the audit, once the producers have stopped and the consumer has read all that it can. */
+  void settle(List<Receipts> byProducer) {
+    for (int producer = 0; producer < byProducer.size(); producer++) {
+      Receipts receipts = byProducer.get(producer);
+      int read = nextSequences[producer];
+      if (read < receipts.count()) {
+        report(
+            Violation.LOST,
+            receipts.count() - read,
+            "producer %d had %d messages acknowledged, but only %d could be read"
+                .formatted(producer, receipts.count(), read));
+      } else if (receipts.offsetsKnown()
+          && digests[slot(producer, receipts.count())] != receipts.digest()) {
+        report(
+            Violation.MOVED,
+            1,
+            "producer %d was told other offsets than its messages have".formatted(producer));
+      }
+    }
+  }
+
+  private static int slot(int producer, int count) {
+    return producer * DIGESTS_KEPT + count % DIGESTS_KEPT;
+  }
+
+  private void report(Violation violation, long count, String what) {
+    findings.report(violation, count, target.topic() + ": " + what);
+  }
+}

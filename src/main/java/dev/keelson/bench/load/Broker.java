@@ -1,0 +1,4 @@
+package dev.keelson.bench.load;
+
+/** Where a node listens for clients. */
+public record Broker(int id, String host, int port) {}

@@ -1,0 +1,31 @@
+package dev.keelson.bench.load;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the generator's clients connect and behave.
+ *
+ * @param patienceSeconds how long to wait, once the load has ended, for answers and for reads
+ * @param sourceAddresses local addresses to connect from, in turn; empty to let the system choose
+ * @param trustedCaFile turns TLS on, trusting the certificates in this PEM file
+ */
+public record Clients(
+    int requestTimeoutMillis,
+    int patienceSeconds,
+    List<String> sourceAddresses,
+    @Nullable String trustedCaFile,
+    Readers readers) {
+
+  /**
+   * Who reads. Each of them reads every stream from where the run began.
+   *
+   * @param replayAtSecond when one more consumer starts, far behind
+   * @param stallAtSecond when one more consumer asks for data and never takes it from its socket
+   * @param reread whether one more consumer reads everything after the run
+   */
+  public record Readers(
+      int live, @Nullable Integer replayAtSecond, @Nullable Integer stallAtSecond, boolean reread) {
+    public static final Readers NONE = new Readers(0, null, null, false);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.result.Watch;
+import dev.keelson.bench.result.Workload;
+import java.util.List;
+
+/** Some streams of a workload, and all that it takes to load them. */
+public record Job(
+    Protocol protocol,
+    Workload workload,
+    Clients clients,
+    List<Watch> watches,
+    List<Broker> brokers,
+    List<Target> targets,
+    long seed,
+    int threads) {
+
+  /** What the targets' nodes speak. */
+  public enum Protocol {
+    KAFKA,
+    ECHO
+  }
+
+  public int producers() {
+    return targets.stream().mapToInt(Target::producers).sum();
+  }
+
+  /** The same job for some of the streams. */
+  public Job part(List<Target> someTargets, int someThreads) {
+    return new Job(protocol, workload, clients, watches, brokers, someTargets, seed, someThreads);
+  }
+
+  int exposure(Target target) {
+    return Watch.exposure(watches, target.replicas());
+  }
+}

@@ -1,0 +1,48 @@
+package dev.keelson.bench.load;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A stream to load, as it stood before the run.
+ *
+ * @param index its rank by rate in the whole workload
+ * @param startOffset the offset that the run's first message will get
+ */
+public record Target(
+    int index,
+    String topic,
+    String topicId,
+    List<Integer> replicas,
+    Route route,
+    long startOffset,
+    double rate,
+    int producers) {
+
+  public Target startingAt(long offset) {
+    return new Target(index, topic, topicId, replicas, route, offset, rate, producers);
+  }
+
+  /**
+   * Cuts streams into parts of about equal rate. Streams with the same first replica stay together,
+   * so that one fetch serves many; it is not by leader, on which two machines might disagree.
+   */
+  public static List<List<Target>> split(List<Target> targets, int count) {
+    var parts = new ArrayList<List<Target>>();
+    for (int i = 0; i < count; i++) {
+      parts.add(new ArrayList<>());
+    }
+    var ordered = new ArrayList<>(targets);
+    ordered.sort(
+        Comparator.comparing((Target target) -> target.replicas().getFirst())
+            .thenComparing(Target::index));
+    double total = ordered.stream().mapToDouble(Target::rate).sum();
+    double before = 0;
+    for (Target target : ordered) {
+      parts.get((int) ((before + target.rate() / 2) / total * count)).add(target);
+      before += target.rate();
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,20 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.result.Result;
+import dev.keelson.bench.result.Second;
+import java.util.List;
+
+/**
+ * A first look at a second that has just ended. Answers that come later are only in the result.
+ *
+ * @param second counted from the end of the warm-up, and so negative within it
+ * @param waiting how many messages, of any second, are due and not yet acknowledged
+ */
+public record Tick(int second, Second sofar, long waiting) {
+  /** How long after the end of its second a tick is taken. */
+  public static final int DELAY_MILLIS = 250;
+
+  public Tick plus(Tick other) {
+    return new Tick(second, Result.total(List.of(sofar, other.sofar)), waiting + other.waiting);
+  }
+}

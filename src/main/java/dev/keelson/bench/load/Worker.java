@@ -1,0 +1,121 @@
+package dev.keelson.bench.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.bench.result.Json;
+import dev.keelson.bench.result.Result;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/**
+ * A process that generates load. Being its own process gives it its own limit on open files, and a
+ * collector that does not pause it.
+ *
+ * <p>Both ends of the conversation are here, in lines of JSON on its standard streams: it is told a
+ * job, says when it has connected, is told when to start, and gives a tick each second and then the
+ * result. It exits when its input closes, so it never outlives its parent.
+ */
+public final class Worker implements AutoCloseable {
+  private final Process process;
+  private final BufferedReader answers;
+  private final PrintStream orders;
+
+  public Worker(Job job) throws IOException {
+    process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseZGC",
+                "-Xms512m",
+                "-Xmx2g",
+                "-XX:+PerfDisableSharedMem",
+                "-Xlog:disable",
+                "-Xlog:all=warning:stderr",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Dio.netty.leakDetection.level=disabled",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Worker.class.getName())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    answers = process.inputReader(UTF_8);
+    orders = new PrintStream(process.getOutputStream(), false, UTF_8);
+    say(orders, job);
+  }
+
+  public void awaitConnected() throws IOException {
+    String problem = hear(answers, String.class);
+    if (!problem.isEmpty()) {
+      throw new IOException(problem);
+    }
+  }
+
+  public void startAt(long epochMillis) {
+    say(orders, epochMillis);
+  }
+
+  public Tick awaitTick() throws IOException {
+    return hear(answers, Tick.class);
+  }
+
+  public Result awaitResult() throws IOException {
+    return hear(answers, Result.class);
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly();
+  }
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    var in = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    PrintStream out = System.out;
+    System.setOut(System.err);
+    Load load;
+    try {
+      load = new Load(hear(in, Job.class));
+      load.connect();
+    } catch (IOException | IllegalArgumentException e) {
+      say(out, String.valueOf(e.getMessage()));
+      return;
+    }
+    say(out, "");
+    long startEpochMillis = hear(in, Long.class);
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              in.lines().forEach(_ -> {});
+              Runtime.getRuntime().halt(1);
+            });
+    say(out, load.run(startEpochMillis, tick -> say(out, tick)));
+  }
+
+  /** A generator that has lost one of its tasks must not go on to report figures. */
+  static void abort(Throwable bug) {
+    System.err.println("keelson: the load generator failed. Please report this.");
+    bug.printStackTrace(System.err);
+    Runtime.getRuntime().halt(1);
+  }
+
+  private static void say(PrintStream to, Object value) {
+    try {
+      to.println(Json.MAPPER.writeValueAsString(value));
+      to.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static <T> T hear(BufferedReader from, Class<T> type) throws IOException {
+    String line = from.readLine();
+    if (line == null) {
+      throw new IOException("a process of the load generator ended early. Its reason is above.");
+    }
+    return Json.MAPPER.readValue(line, type);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.keelson.bench.result;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the check of consumers' reads against producers' acknowledgments found. */
+public final class Findings {
+  private static final int MAX_EXAMPLES = 10;
+
+  /** A way to break a promise. */
+  public enum Violation {
+    /** Acknowledged, but never read. */
+    LOST,
+    /** Read more than once, or after a later message of its producer. */
+    DUPLICATED,
+    /** Read before an earlier message of its producer. */
+    OUT_OF_ORDER,
+    /** Read at an offset that does not follow the one before. */
+    GAP,
+    /** Read at another offset than it was acknowledged at. */
+    MOVED,
+    /** Read with bytes that no producer sent. */
+    CORRUPT
+  }
+
+  private final Map<Violation, Long> violations = new EnumMap<>(Violation.class);
+  private final List<String> examples = new ArrayList<>();
+  private long verifiedReads;
+
+  public void report(Violation violation, long count, String example) {
+    violations.merge(violation, count, Long::sum);
+    if (examples.size() < MAX_EXAMPLES) {
+      examples.add(violation + ": " + example);
+    }
+  }
+
+  public void countVerifiedRead() {
+    verifiedReads++;
+  }
+
+  public void add(Findings other) {
+    other.violations.forEach((violation, count) -> violations.merge(violation, count, Long::sum));
+    other.examples.stream().limit(MAX_EXAMPLES - examples.size()).forEach(examples::add);
+    verifiedReads += other.verifiedReads;
+  }
+
+  public Map<Violation, Long> violations() {
+    return violations;
+  }
+
+  public long violationCount() {
+    return violations.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  public List<String> examples() {
+    return examples;
+  }
+
+  public long verifiedReads() {
+    return verifiedReads;
+  }
+}
