@@ -153,7 +153,8 @@ public final class Topics implements AutoCloseable {
       try {
         return admin.listOffsets(latest).all().get();
       } catch (ExecutionException e) {
-        if (!(e.getCause() instanceof RetriableException) || System.nanoTime() - deadlineNanos > 0) {
+        if (!(e.getCause() instanceof RetriableException)
+            || System.nanoTime() - deadlineNanos > 0) {
           throw failure("not every stream is led", e.getCause());
         }
         Thread.sleep(RETRY_PAUSE);

@@ -116,7 +116,8 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try {
-      return output.deliver(localNodes > 0 ? runOnLocalNodes(workload()) : runOnCluster(workload()));
+      return output.deliver(
+          localNodes > 0 ? runOnLocalNodes(workload()) : runOnCluster(workload()));
     } catch (IllegalArgumentException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }

@@ -30,7 +30,11 @@ final class BenchEchoCommand implements Callable<Integer> {
   @Option(names = "--serve", paramLabel = "HOST:PORT", description = "Be a server, until killed.")
   @Nullable Address listen;
 
-  @Option(names = "--to", paramLabel = "HOST:PORT", split = ",", description = "Load these servers.")
+  @Option(
+      names = "--to",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Load these servers.")
   List<Address> servers = List.of();
 
   @Option(names = "--connections", description = "Over all servers and shards (default: 1000).")
@@ -58,12 +62,21 @@ final class BenchEchoCommand implements Callable<Integer> {
     }
   }
 
-  /** Each connection stands as a stream with one producer, so that shards and reports work alike. */
+  /**
+   * Each connection stands as a stream with one producer, so that shards and reports work alike.
+   */
   private Job job() {
     var sizes = new Sizes(run.meanBytes, 0, run.meanBytes);
     var workload =
         new Workload(
-            connections, connections, run.rate, 0, run.warmupSeconds, run.seconds, sizes, Bursts.NONE);
+            connections,
+            connections,
+            run.rate,
+            0,
+            run.warmupSeconds,
+            run.seconds,
+            sizes,
+            Bursts.NONE);
     var targets = new ArrayList<Target>();
     for (int i = 0; i < connections; i++) {
       int id = i % servers.size();

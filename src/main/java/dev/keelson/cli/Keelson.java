@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
     },
     subcommands = {
       DevCommand.class,
+      BenchCommand.class,
       VersionCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

@@ -39,7 +39,7 @@ public final class LocalCluster implements AutoCloseable {
     this.plan = plan;
     directory =
         plan.directory == null
-            ? Files.createTempDirectory("keelson-")
+            ? Files.createTempDirectory(Files.createDirectories(plan.parent), "keelson-")
             : Files.createDirectories(plan.directory.toAbsolutePath());
     reaper = new Reaper(plan.directory == null ? directory : null);
     List<Ports> ports = IntStream.rangeClosed(1, plan.size).mapToObj(plan.ports).toList();
@@ -124,6 +124,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<String, String> environment = new HashMap<>();
     private IntFunction<Ports> ports = _ -> Ports.free();
     private @Nullable Path directory;
+    private Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
     private Builder(int size) {
       this.size = size;
@@ -132,6 +133,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Keeps data and logs in this folder, and leaves it behind. The default is a temporary one. */
     public Builder in(Path directory) {
       this.directory = directory;
+      return this;
+    }
+
+    /** Makes the temporary folder within this one, which may be on a disk of one's choice. */
+    public Builder under(Path parent) {
+      this.parent = parent.toAbsolutePath();
       return this;
     }
 

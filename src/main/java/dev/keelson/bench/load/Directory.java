@@ -61,7 +61,9 @@ final class Directory implements Connection.Owner {
   @Override
   public void opened() {
     var request = new MetadataRequestData().setAllowAutoTopicCreation(false);
-    waiting.keySet().forEach(name -> request.topics().add(new MetadataRequestTopic().setName(name)));
+    waiting
+        .keySet()
+        .forEach(name -> request.topics().add(new MetadataRequestTopic().setName(name)));
     if (connection != null) {
       connection.call(request, answer -> answered((MetadataResponseData) answer));
     }

@@ -24,13 +24,13 @@ final class EchoClient extends SimpleChannelInboundHandler<ByteBuf> implements S
     ChannelFuture connecting = lane.connect(target.route().broker(), this);
     channel = connecting.channel();
     connecting.addListener(
-            _ -> {
-              if (connecting.isSuccess()) {
-                ready.run();
-              } else {
-                lane.tally().error("echo", "cannot connect");
-              }
-            });
+        _ -> {
+          if (connecting.isSuccess()) {
+            ready.run();
+          } else {
+            lane.tally().error("echo", "cannot connect");
+          }
+        });
   }
 
   @Override

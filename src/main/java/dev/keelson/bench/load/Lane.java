@@ -107,12 +107,12 @@ final class Lane {
 
   void after(long delayNanos, Runnable task) {
     loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS)
-            .addListener(
-                done -> {
-                  if (done.cause() != null && !done.isCancelled()) {
-                    Worker.abort(done.cause());
-                  }
-                });
+        .addListener(
+            done -> {
+              if (done.cause() != null && !done.isCancelled()) {
+                Worker.abort(done.cause());
+              }
+            });
   }
 
   ChannelFuture connect(Broker broker, ChannelHandler handler) {

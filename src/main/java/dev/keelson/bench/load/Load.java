@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a job through its phases: connect, offer, wait for the answers, wait for the reads, audit.
- * Producers are dealt over all lanes, so even a single stream can use every thread.
+ * Producers are dealt over the timed lanes, so even a single stream can use every thread. Consumers
+ * that are far behind have lanes of their own, or their work would be measured as the nodes' delay.
  */
 final class Load {
   private static final int POLL_MILLIS = 50;
@@ -36,6 +37,7 @@ final class Load {
   private final Job job;
   private final Workload workload;
   private final List<Lane> lanes = new ArrayList<>();
+  private final List<Lane> timedLanes;
   private final Map<Lane, List<Target>> readTargets = new HashMap<>();
   private final Map<Lane, List<Reader>> readers = new HashMap<>();
   private final Map<Integer, List<Producer>> producersByStream = new HashMap<>();
@@ -45,19 +47,20 @@ final class Load {
     this.workload = job.workload();
     var sockets = new Sockets(job.clients());
     var random = new SplittableRandom(Payloads.mix(job.seed() + job.targets().getFirst().index()));
-    EventLoopGroup loops = Sockets.eventLoops(job.threads());
-    for (List<Target> part : Target.split(job.targets(), job.threads())) {
+    EventLoopGroup loops = Sockets.eventLoops(2 * job.threads());
+    List<List<Target>> parts = Target.split(job.targets(), job.threads());
+    for (int i = 0; i < 2 * job.threads(); i++) {
       var lane = new Lane(job, loops.next(), sockets, random.split());
       lanes.add(lane);
-      readTargets.put(lane, part);
-      readers.put(lane, new ArrayList<>());
+      readTargets.put(lane, parts.get(i % parts.size()));
     }
+    timedLanes = lanes.subList(0, job.threads());
     int dealt = 0;
     for (Target target : job.targets()) {
       var producers = new ArrayList<Producer>();
       producersByStream.put(target.index(), producers);
       for (int number = 0; number < target.producers(); number++) {
-        Lane lane = lanes.get(dealt++ % lanes.size());
+        Lane lane = timedLanes.get(dealt++ % timedLanes.size());
         Sender sender =
             switch (job.protocol()) {
               case KAFKA -> {
@@ -149,7 +152,8 @@ final class Load {
         });
     var streams =
         job.targets().stream()
-            .map(t -> new StreamSeen(t.index(), job.exposure(t), changes.getOrDefault(t.index(), 0)))
+            .map(
+                t -> new StreamSeen(t.index(), job.exposure(t), changes.getOrDefault(t.index(), 0)))
             .toList();
     var cost = new Result.Cost(cpuSeconds, 0, 0);
     return new Result(workload, job.watches(), startEpochMillis, streams, timeline, findings, cost);
@@ -170,6 +174,9 @@ final class Load {
   private void startReaders(Habit habit) {
     onEachLane(
         lane -> {
+          if (timedLanes.contains(lane) != (habit == Habit.LIVE)) {
+            return;
+          }
           var reader = new Reader(lane, readTargets.getOrDefault(lane, List.of()), habit);
           List<Reader> others = readers.computeIfAbsent(lane, _ -> new ArrayList<>());
           if (others.isEmpty()) {

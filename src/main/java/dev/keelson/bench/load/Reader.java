@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A consumer of a lane's streams. It keeps each cursor with the fetcher for that stream's leader. */
+/**
+ * A consumer of a lane's streams. It keeps each cursor with the fetcher for that stream's leader.
+ */
 final class Reader {
   /** How a consumer behaves. */
   enum Habit {

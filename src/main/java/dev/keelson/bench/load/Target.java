@@ -35,8 +35,8 @@ public record Target(
     }
     var ordered = new ArrayList<>(targets);
     ordered.sort(
-        Comparator.comparing((Target target) -> target.replicas().getFirst())
-            .thenComparing(Target::index));
+        Comparator.comparingInt((Target target) -> target.replicas().getFirst())
+            .thenComparingInt(Target::index));
     double total = ordered.stream().mapToDouble(Target::rate).sum();
     double before = 0;
     for (Target target : ordered) {

@@ -11,7 +11,11 @@ public record Axis(List<Double> ticks, boolean logarithmic) {
     double least = Math.max(max, 1e-3) / steps;
     double power = Math.pow(10, Math.floor(Math.log10(least)));
     double step =
-        DoubleStream.of(1, 2, 5, 10).map(n -> n * power).filter(s -> s >= least).min().orElseThrow();
+        DoubleStream.of(1, 2, 5, 10)
+            .map(n -> n * power)
+            .filter(s -> s >= least)
+            .min()
+            .orElseThrow();
     int count = Math.max(1, (int) Math.ceil(max / step));
     return new Axis(IntStream.rangeClosed(0, count).mapToObj(i -> i * step).toList(), false);
   }

@@ -35,7 +35,9 @@ public record Chart(
 
   public record Line(String name, String colour, List<Point> points) {}
 
-  /** An infinite {@code y} is drawn as a cross at the top, and one that is not a number not at all. */
+  /**
+   * An infinite {@code y} is drawn as a cross at the top, and one that is not a number not at all.
+   */
   public record Point(double x, double y) {}
 
   public String svg() {

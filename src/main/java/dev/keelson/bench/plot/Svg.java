@@ -78,7 +78,8 @@ final class Svg {
     if (!Double.isNaN(panel.goal())) {
       double y = y(panel, top, panel.goal());
       put("<path d='M%d %.1fH%d' stroke='%s' stroke-dasharray='4 4'/>", LEFT, y, RIGHT, FAINT_INK);
-      text(RIGHT, y - 6, 12, 400, FAINT_INK, "end", panel.tickLabel().apply(panel.goal()) + " goal");
+      text(
+          RIGHT, y - 6, 12, 400, FAINT_INK, "end", panel.tickLabel().apply(panel.goal()) + " goal");
     }
     // The first line matters most, so it is drawn last, on top.
     panel.lines().reversed().forEach(line -> line(panel, top, line));

@@ -15,7 +15,8 @@ public record Watch(int node, int fromSecond, int toSecond) {
   public static Watch parse(String text) {
     var match = FORM.matcher(text);
     if (!match.matches()) {
-      throw new IllegalArgumentException("write NODE or NODE:FROM-TO, such as 2:10-40");
+      throw new IllegalArgumentException(
+          "'" + text + "' is not NODE or NODE:FROM-TO, as in 2:10-40.");
     }
     int node = Integer.parseInt(match.group(1));
     return match.group(2) == null

@@ -1,5 +1,7 @@
 package dev.keelson.bench.result;
 
+import java.util.Arrays;
+
 /**
  * The load that all shards of a run offer together.
  *
@@ -24,6 +26,18 @@ public record Workload(
   /** The last {@code lengthSeconds} of every {@code everySeconds} run at a multiple of the rate. */
   public record Bursts(double everySeconds, double lengthSeconds, double factor) {
     public static final Bursts NONE = new Bursts(1, 0, 1);
+
+    /** Reads {@code EVERY,LENGTH,FACTOR}. */
+    public static Bursts parse(String text) {
+      double[] numbers =
+          text.matches("(\\d+(\\.\\d+)?(,|$)){3}")
+              ? Arrays.stream(text.split(",")).mapToDouble(Double::parseDouble).toArray()
+              : new double[0];
+      if (numbers.length == 0 || Arrays.stream(numbers).anyMatch(number -> number == 0)) {
+        throw new IllegalArgumentException("'" + text + "' is not a burst. Write 10,1,3 or so.");
+      }
+      return new Bursts(numbers[0], numbers[1], numbers[2]);
+    }
   }
 
   public Workload {

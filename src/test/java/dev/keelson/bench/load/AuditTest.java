@@ -1,0 +1,145 @@
+package dev.keelson.bench.load;
+
+import static dev.keelson.bench.result.Findings.Violation.CORRUPT;
+import static dev.keelson.bench.result.Findings.Violation.DUPLICATED;
+import static dev.keelson.bench.result.Findings.Violation.GAP;
+import static dev.keelson.bench.result.Findings.Violation.LOST;
+import static dev.keelson.bench.result.Findings.Violation.MOVED;
+import static dev.keelson.bench.result.Findings.Violation.OUT_OF_ORDER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.bench.result.Findings;
+import dev.keelson.bench.result.Findings.Violation;
+import dev.keelson.bench.result.Workload.Sizes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Two producers take turns on an honest stream. Each test then plants one fault in it. */
+class AuditTest {
+  private static final int STREAM = 7;
+  private static final long START = 1000;
+  private static final int MESSAGES = 100;
+
+  private final Payloads payloads = new Payloads(42, Sizes.USUAL);
+  private final Findings findings = new Findings();
+  private final Audit audit =
+      new Audit(
+          new Target(
+              STREAM, "scans", "", List.of(1), new Route(new Broker(1, "", 0), 0), START, 1, 2),
+          payloads,
+          findings);
+  private final List<byte[]> log = new ArrayList<>();
+  private final List<Receipts> receipts = Arrays.asList(Receipts.NONE, Receipts.NONE);
+
+  AuditTest() {
+    for (int i = 0; i < MESSAGES; i++) {
+      log.add(message(STREAM, i % 2, i / 2));
+      acknowledge(i % 2, START + i);
+    }
+  }
+
+  @Test
+  void honestStreamPasses() {
+    assertThat(readAll()).isEmpty();
+    assertThat(findings.verifiedReads()).isEqualTo(MESSAGES);
+  }
+
+  @Test
+  void messagesSavedButNotYetAcknowledgedAreNoFault() {
+    for (int i = 0; i < Producer.MAX_IN_FLIGHT; i++) {
+      log.add(message(STREAM, 0, MESSAGES / 2 + i));
+    }
+    assertThat(readAll()).isEmpty();
+  }
+
+  @Test
+  void lostTail() {
+    log.subList(MESSAGES - 3, MESSAGES).clear();
+    assertThat(readAll()).isEqualTo(Map.of(LOST, 3L));
+  }
+
+  @Test
+  void messageLostFromTheMiddleWithTheOffsetsClosedUp() {
+    log.remove(40);
+    assertThat(readAll()).containsOnlyKeys(OUT_OF_ORDER, MOVED);
+  }
+
+  @Test
+  void holeInTheOffsets() {
+    audit.read(START, ByteBuffer.wrap(log.get(0)));
+    audit.read(START + 2, ByteBuffer.wrap(log.get(1)));
+    assertThat(findings.violations()).containsOnlyKeys(GAP);
+  }
+
+  @Test
+  void retryStoredTwice() {
+    log.add(log.getLast());
+    assertThat(readAll()).isEqualTo(Map.of(DUPLICATED, 1L));
+  }
+
+  @Test
+  void oneProducersMessagesSwapped() {
+    Collections.swap(log, 40, 42);
+    assertThat(readAll()).containsKey(OUT_OF_ORDER);
+  }
+
+  @Test
+  void twoProducersMessagesSwapped() {
+    Collections.swap(log, 40, 41);
+    assertThat(readAll()).isEqualTo(Map.of(MOVED, 2L));
+  }
+
+  @Test
+  void acknowledgmentWithAWrongOffset() {
+    log.add(message(STREAM, 0, MESSAGES / 2));
+    acknowledge(0, 0);
+    assertThat(readAll()).isEqualTo(Map.of(MOVED, 1L));
+  }
+
+  @Test
+  void messageOfAnotherStream() {
+    log.set(40, message(STREAM + 1, 0, 20));
+    assertThat(readAll()).containsKey(CORRUPT);
+  }
+
+  @Test
+  void shortenedMessage() {
+    log.set(40, Arrays.copyOf(log.get(40), log.get(40).length - 1));
+    assertThat(readAll()).containsKey(CORRUPT);
+  }
+
+  @Test
+  void anyFlippedBit() {
+    byte[] bytes = log.getFirst();
+    for (int bit = 0; bit < 8 * bytes.length; bit++) {
+      byte[] damaged = bytes.clone();
+      damaged[bit / 8] ^= (byte) (1 << bit % 8);
+      assertThat(audit.read(START + bit, ByteBuffer.wrap(damaged))).isFalse();
+    }
+    assertThat(findings.violations()).isEqualTo(Map.of(CORRUPT, 8L * bytes.length));
+  }
+
+  private byte[] message(int stream, int producer, int sequence) {
+    ByteBuffer message = payloads.message(stream, producer, sequence, 1_000_000L * sequence);
+    var bytes = new byte[message.remaining()];
+    message.get(bytes);
+    return bytes;
+  }
+
+  private void acknowledge(int producer, long offset) {
+    receipts.set(producer, receipts.get(producer).and(offset));
+  }
+
+  private Map<Violation, Long> readAll() {
+    for (int i = 0; i < log.size(); i++) {
+      audit.read(START + i, ByteBuffer.wrap(log.get(i)));
+    }
+    audit.settle(receipts);
+    return findings.violations();
+  }
+}

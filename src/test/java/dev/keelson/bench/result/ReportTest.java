@@ -1,0 +1,99 @@
+package dev.keelson.bench.result;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.bench.Fault;
+import dev.keelson.bench.result.Findings.Violation;
+import dev.keelson.bench.result.Workload.Bursts;
+import dev.keelson.bench.result.Workload.Sizes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportTest {
+  private static final int WARMUP = 2;
+  private static final Workload WORKLOAD =
+      new Workload(2, 2, 1000, 0, WARMUP, 10, Sizes.USUAL, Bursts.NONE);
+  private static final List<Watch> WATCHES = Fault.watches(Fault.parse("3 freeze 2; 6 heal 2", 3));
+
+  // One stream has a hundredth of the load and a replica on node 2. Every wait is 3 ms.
+  private final Result exposed = shard(0, 1, 10);
+  private final Result rest = shard(1, 0, 990);
+
+  @Test
+  void stallThatTheOverallP99HidesShowsOnTheAffectedStreams() {
+    publish(exposed, 4, 1, 10, 2000);
+
+    var report = new Report(exposed.plus(rest));
+
+    assertThat(report.all().p99Ms()).isBetween(3.0, 3.07);
+    assertThat(report.affected().offered()).isEqualTo(40);
+    assertThat(report.affected().p99Ms()).isEqualTo(2000);
+    assertThat(report.affected().worstSecond()).isEqualTo(4);
+    assertThat(report.passed()).isTrue();
+  }
+
+  @Test
+  void unansweredMessageWaitsForEverAndFailsTheRun() {
+    exposed.measured().get(4).slice(1).countOffer();
+
+    var report = new Report(exposed.plus(rest));
+
+    assertThat(report.text()).contains("check=FAIL", "affected_p99_ms=inf", "unanswered=1");
+  }
+
+  @Test
+  void warmupIsCheckedButNotTimed() {
+    publish(rest, -1, 0, 1000, 500);
+    assertThat(new Report(rest).all().maxMs()).isEqualTo(3);
+
+    rest.timeline().getFirst().slice(0).countOffer();
+    assertThat(new Report(rest).passed()).isFalse();
+  }
+
+  @Test
+  void everythingSurvivesTheFile(@TempDir Path folder) throws IOException {
+    publish(exposed, 7, 1, 3, 45);
+    exposed.measured().get(1).errors().put("produce timeout", 2L);
+    exposed.findings().report(Violation.LOST, 1, "one is missing");
+
+    exposed.write(folder.resolve("result"));
+    var report = new Report(Result.read(folder.resolve("result")).plus(rest));
+
+    assertThat(report.json()).isEqualTo(new Report(exposed.plus(rest)).json());
+    assertThat(report.text()).contains("check=FAIL", "one is missing", "produce_errors=2");
+  }
+
+  @Test
+  void shardIsNotCountedTwice() {
+    assertThatThrownBy(() -> rest.plus(rest)).hasMessageContaining("same stream");
+  }
+
+  private static Result shard(int stream, int exposure, int rate) {
+    var result =
+        new Result(
+            WORKLOAD,
+            WATCHES,
+            0,
+            List.of(new Result.StreamSeen(stream, exposure, 0)),
+            Stream.generate(Second::new).limit(WORKLOAD.totalSeconds()).toList(),
+            new Findings(),
+            new Result.Cost(0, 0, 0));
+    for (int second = 0; second < WORKLOAD.seconds(); second++) {
+      publish(result, second, exposure, rate, 3);
+    }
+    return result;
+  }
+
+  private static void publish(Result result, int second, int exposure, int count, long millis) {
+    Slice slice = result.timeline().get(WARMUP + second).slice(exposure);
+    for (int i = 0; i < count; i++) {
+      slice.countOffer();
+      slice.acks().record(millis * 1_000_000);
+    }
+  }
+}
