@@ -1,0 +1,140 @@
+package dev.keelson.kafka.security;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.kafka.Api;
+import dev.keelson.kafka.Call;
+import dev.keelson.security.Accounts;
+import dev.keelson.security.Credential;
+import dev.keelson.security.Records;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialDeletion;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData.ScramCredentialUpsertion;
+import org.apache.kafka.common.message.AlterUserScramCredentialsResponseData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsResponseData.AlterUserScramCredentialsResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.jspecify.annotations.Nullable;
+
+/** Sets and deletes passwords. If one change to a user is invalid, none is made to that user. */
+record AlterUsersApi(Cluster cluster, Accounts accounts)
+    implements Api<AlterUserScramCredentialsRequestData> {
+
+  @Override
+  public Signature<AlterUserScramCredentialsRequestData> signature() {
+    return new Signature<>(
+        ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, 0, 0, AlterUserScramCredentialsRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, AlterUserScramCredentialsRequestData request) {
+    var plans = new LinkedHashMap<String, Plan>();
+    for (ScramCredentialDeletion deletion : request.deletions()) {
+      plans.computeIfAbsent(deletion.name(), user -> plan(call, user)).delete(deletion);
+    }
+    for (ScramCredentialUpsertion upsertion : request.upsertions()) {
+      plans.computeIfAbsent(upsertion.name(), user -> plan(call, user)).put(upsertion);
+    }
+    var response = new AlterUserScramCredentialsResponseData();
+    var edits = new Edits(cluster);
+    for (Plan plan : plans.values()) {
+      response.results().add(plan.result);
+      if (!plan.isRefused()) {
+        plan.commands.values().forEach(command -> edits.add(command, plan::refuse));
+      }
+    }
+    call.holdLaterRequests();
+    edits.run(() -> call.reply(response));
+  }
+
+  private Plan plan(Call call, String user) {
+    var plan = new Plan(user);
+    if (!call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
+      plan.refuse(new ApiError(Errors.CLUSTER_AUTHORIZATION_FAILED));
+    } else if (!Records.isUserName(user)) {
+      plan.refuse(new ApiError(Errors.UNACCEPTABLE_CREDENTIAL, Records.USER_NAME_RULE));
+    }
+    return plan;
+  }
+
+  private final class Plan {
+    final String user;
+    final AlterUserScramCredentialsResult result;
+    final Map<ScramMechanism, Command> commands = new EnumMap<>(ScramMechanism.class);
+
+    Plan(String user) {
+      this.user = user;
+      this.result = new AlterUserScramCredentialsResult().setUser(user);
+    }
+
+    void delete(ScramCredentialDeletion deletion) {
+      ScramMechanism mechanism = mechanism(deletion.mechanism());
+      if (mechanism == null) {
+        return;
+      }
+      if (accounts.isAdministrator(user)) {
+        // That would bring back the first password, from the nodes' files.
+        String reason = "The administrator cannot be deleted. Change the password instead.";
+        refuse(new ApiError(Errors.POLICY_VIOLATION, reason));
+      } else if (accounts.credentials(user).stream().noneMatch(c -> c.mechanism() == mechanism)) {
+        refuse(new ApiError(Errors.RESOURCE_NOT_FOUND, "The user has no such password."));
+      } else {
+        commands.put(mechanism, Records.delete(user, mechanism));
+      }
+    }
+
+    void put(ScramCredentialUpsertion wanted) {
+      ScramMechanism mechanism = mechanism(wanted.mechanism());
+      if (mechanism == null) {
+        return;
+      }
+      int iterations = wanted.iterations();
+      if (iterations < mechanism.minIterations() || iterations > mechanism.maxIterations()) {
+        String reason =
+            "Use %d to %d iterations."
+                .formatted(mechanism.minIterations(), mechanism.maxIterations());
+        refuse(new ApiError(Errors.UNACCEPTABLE_CREDENTIAL, reason));
+      } else if (wanted.saltedPassword().length == 0
+          || wanted.salt().length == 0
+          || wanted.salt().length > Credential.MAX_SALT_BYTES) {
+        refuse(new ApiError(Errors.UNACCEPTABLE_CREDENTIAL, "The salt or the hash is malformed."));
+      } else {
+        var credential =
+            Credential.ofSalted(mechanism, wanted.salt(), wanted.saltedPassword(), iterations);
+        commands.put(mechanism, Records.put(user, credential));
+      }
+    }
+
+    /** Null if this user's changes have been refused, now or before. */
+    private @Nullable ScramMechanism mechanism(byte type) {
+      for (ScramMechanism mechanism : ScramMechanism.values()) {
+        if (mechanism.type() == type) {
+          if (commands.containsKey(mechanism)) {
+            refuse(new ApiError(Errors.DUPLICATE_RESOURCE, "Change each password only once."));
+          }
+          return isRefused() ? null : mechanism;
+        }
+      }
+      refuse(new ApiError(Errors.UNSUPPORTED_SASL_MECHANISM));
+      return null;
+    }
+
+    boolean isRefused() {
+      return result.errorCode() != Errors.NONE.code();
+    }
+
+    void refuse(ApiError error) {
+      if (!isRefused()) {
+        result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+      }
+    }
+  }
+}

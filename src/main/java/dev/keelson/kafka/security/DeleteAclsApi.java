@@ -1,0 +1,69 @@
+package dev.keelson.kafka.security;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.kafka.Api;
+import dev.keelson.kafka.Call;
+import dev.keelson.security.Accounts;
+import dev.keelson.security.Records;
+import org.apache.kafka.common.acl.AccessControlEntryFilter;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
+import org.apache.kafka.common.message.DeleteAclsRequestData.DeleteAclsFilter;
+import org.apache.kafka.common.message.DeleteAclsResponseData;
+import org.apache.kafka.common.message.DeleteAclsResponseData.DeleteAclsFilterResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.DeleteAclsResponse;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourcePatternFilter;
+import org.apache.kafka.common.resource.ResourceType;
+
+/** Deletes the access rules that match some filters. */
+record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAclsRequestData> {
+  @Override
+  public Signature<DeleteAclsRequestData> signature() {
+    return new Signature<>(ApiKeys.DELETE_ACLS, 1, 3, DeleteAclsRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, DeleteAclsRequestData request) {
+    boolean allowed = call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
+    var response = new DeleteAclsResponseData();
+    var edits = new Edits(cluster);
+    for (DeleteAclsFilter filter : request.filters()) {
+      var result = new DeleteAclsFilterResult();
+      response.filterResults().add(result);
+      if (!allowed) {
+        result.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
+        continue;
+      }
+      for (AclBinding rule : accounts.rules(parse(filter))) {
+        var match = DeleteAclsResponse.matchingAcl(rule, ApiError.NONE);
+        result.matchingAcls().add(match);
+        edits.add(
+            Records.delete(rule),
+            error -> match.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+      }
+    }
+    call.holdLaterRequests();
+    edits.run(() -> call.reply(response));
+  }
+
+  private static AclBindingFilter parse(DeleteAclsFilter filter) {
+    return new AclBindingFilter(
+        new ResourcePatternFilter(
+            ResourceType.fromCode(filter.resourceTypeFilter()),
+            filter.resourceNameFilter(),
+            PatternType.fromCode(filter.patternTypeFilter())),
+        new AccessControlEntryFilter(
+            filter.principalFilter(),
+            filter.hostFilter(),
+            AclOperation.fromCode(filter.operation()),
+            AclPermissionType.fromCode(filter.permissionType())));
+  }
+}

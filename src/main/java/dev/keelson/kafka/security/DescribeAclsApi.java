@@ -1,0 +1,47 @@
+package dev.keelson.kafka.security;
+
+import dev.keelson.kafka.Api;
+import dev.keelson.kafka.Call;
+import dev.keelson.security.Accounts;
+import org.apache.kafka.common.acl.AccessControlEntryFilter;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.message.DescribeAclsRequestData;
+import org.apache.kafka.common.message.DescribeAclsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeAclsResponse;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourcePatternFilter;
+import org.apache.kafka.common.resource.ResourceType;
+
+/** Lists access rules. */
+record DescribeAclsApi(Accounts accounts) implements Api<DescribeAclsRequestData> {
+  @Override
+  public Signature<DescribeAclsRequestData> signature() {
+    return new Signature<>(ApiKeys.DESCRIBE_ACLS, 1, 3, DescribeAclsRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, DescribeAclsRequestData request) {
+    var response = new DescribeAclsResponseData();
+    if (!call.may(AclOperation.DESCRIBE, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
+      call.reply(response.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code()));
+      return;
+    }
+    var filter =
+        new AclBindingFilter(
+            new ResourcePatternFilter(
+                ResourceType.fromCode(request.resourceTypeFilter()),
+                request.resourceNameFilter(),
+                PatternType.fromCode(request.patternTypeFilter())),
+            new AccessControlEntryFilter(
+                request.principalFilter(),
+                request.hostFilter(),
+                AclOperation.fromCode(request.operation()),
+                AclPermissionType.fromCode(request.permissionType())));
+    call.reply(response.setResources(DescribeAclsResponse.aclsResources(accounts.rules(filter))));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.keelson.kafka.security;
+
+import dev.keelson.kafka.Api;
+import dev.keelson.kafka.Call;
+import dev.keelson.security.Accounts;
+import dev.keelson.security.Credential;
+import java.util.List;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData.UserName;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData.CredentialInfo;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData.DescribeUserScramCredentialsResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourceType;
+
+/** Lists users and their mechanisms, with nothing that is secret. */
+record DescribeUsersApi(Accounts accounts) implements Api<DescribeUserScramCredentialsRequestData> {
+  @Override
+  public Signature<DescribeUserScramCredentialsRequestData> signature() {
+    return new Signature<>(
+        ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS,
+        0,
+        0,
+        DescribeUserScramCredentialsRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, DescribeUserScramCredentialsRequestData request) {
+    var response = new DescribeUserScramCredentialsResponseData();
+    if (!call.may(AclOperation.DESCRIBE, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
+      call.reply(response.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code()));
+      return;
+    }
+    List<String> users =
+        request.users() == null || request.users().isEmpty()
+            ? accounts.users()
+            : request.users().stream().map(UserName::name).distinct().toList();
+    call.reply(response.setResults(users.stream().map(this::describe).toList()));
+  }
+
+  private DescribeUserScramCredentialsResult describe(String user) {
+    var result = new DescribeUserScramCredentialsResult().setUser(user);
+    for (Credential credential : accounts.credentials(user)) {
+      var info = new CredentialInfo().setMechanism(credential.mechanism().type());
+      result.credentialInfos().add(info.setIterations(credential.iterations()));
+    }
+    return result.credentialInfos().isEmpty()
+        ? result.setErrorCode(Errors.RESOURCE_NOT_FOUND.code())
+        : result;
+  }
+}

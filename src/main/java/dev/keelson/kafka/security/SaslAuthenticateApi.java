@@ -1,0 +1,48 @@
+package dev.keelson.kafka.security;
+
+import dev.keelson.kafka.Api;
+import dev.keelson.kafka.Call;
+import dev.keelson.security.Identity;
+import dev.keelson.security.ScramExchange;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries SCRAM's two round trips. A connection gets one attempt. */
+final class SaslAuthenticateApi implements Api<SaslAuthenticateRequestData> {
+  private static final Logger log = LoggerFactory.getLogger(SaslAuthenticateApi.class);
+
+  @Override
+  public Signature<SaslAuthenticateRequestData> signature() {
+    return new Signature<>(ApiKeys.SASL_AUTHENTICATE, 0, 2, SaslAuthenticateRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, SaslAuthenticateRequestData request) {
+    var response = new SaslAuthenticateResponseData();
+    Session session = Session.of(call.client());
+    if (!(session.stage instanceof Session.Proving(ScramExchange exchange))) {
+      call.replyAndClose(response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()));
+      return;
+    }
+    byte[] answer = exchange.answer(request.authBytes());
+    if (answer == null) {
+      // Not the name, which is sometimes a password typed in the wrong place.
+      log.info("Refused a sign-in from {}", call.client().host());
+      call.replyAndClose(
+          response
+              .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
+              .setErrorMessage("The user or the password is wrong."));
+      return;
+    }
+    Identity identity = exchange.identity();
+    if (identity != null) {
+      session.stage = new Session.SignedIn(identity);
+      call.client().signIn(identity.user());
+    }
+    call.reply(response.setAuthBytes(answer));
+  }
+}

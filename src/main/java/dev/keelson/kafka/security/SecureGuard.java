@@ -1,0 +1,45 @@
+package dev.keelson.kafka.security;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.kafka.Client;
+import dev.keelson.kafka.Guard;
+import dev.keelson.kafka.KafkaDoor;
+import dev.keelson.security.Accounts;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.resource.ResourceType;
+
+/** Lets a client do nothing but sign in, and after that what the access rules allow. */
+public record SecureGuard(Accounts accounts) implements Guard {
+  static final int MAX_STRANGER_REQUEST_BYTES = 1_024;
+
+  /** Guards a door, and adds the calls for signing in and for users and rules. */
+  public static void install(KafkaDoor door, Cluster cluster, Accounts accounts) {
+    door.guard(new SecureGuard(accounts));
+    door.register(new SaslHandshakeApi(accounts));
+    door.register(new SaslAuthenticateApi());
+    door.register(new DescribeAclsApi(accounts));
+    door.register(new CreateAclsApi(cluster));
+    door.register(new DeleteAclsApi(cluster, accounts));
+    door.register(new DescribeUsersApi(accounts));
+    door.register(new AlterUsersApi(cluster, accounts));
+  }
+
+  @Override
+  public boolean admits(Client client, ApiKeys api, int frameBytes) {
+    boolean small = frameBytes <= MAX_STRANGER_REQUEST_BYTES;
+    return switch (Session.of(client).stage) {
+      case Session.Stranger() ->
+          small
+              && accounts.areKnown()
+              && (api == ApiKeys.API_VERSIONS || api == ApiKeys.SASL_HANDSHAKE);
+      case Session.Proving _ -> small && api == ApiKeys.SASL_AUTHENTICATE;
+      case Session.SignedIn(var identity) -> accounts.isCurrent(identity);
+    };
+  }
+
+  @Override
+  public boolean allows(Client client, AclOperation operation, ResourceType type, String name) {
+    return accounts.allows(client.principal(), operation, type, name);
+  }
+}

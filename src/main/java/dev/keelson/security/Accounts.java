@@ -1,0 +1,101 @@
+package dev.keelson.security;
+
+import dev.keelson.cluster.Cluster;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The users and rules in this node's copy of the metadata. Each user is decoded when first needed
+ * after a change, so that no change costs time in proportion to the number of users.
+ */
+public final class Accounts {
+  private record Account(List<Credential> credentials, Rules own, Rules everyones) {}
+
+  private final Cluster cluster;
+  private final Administrator administrator;
+  private Map<String, Account> decoded = new HashMap<>();
+  private Rules everyones = new Rules(List.of());
+  private long decodedVersion = -1;
+
+  public Accounts(Cluster cluster, Administrator administrator) {
+    this.cluster = cluster;
+    this.administrator = administrator;
+  }
+
+  /** False on a node that has yet to join: it would refuse good passwords, and take old ones. */
+  public boolean areKnown() {
+    return cluster.metadata().node(cluster.self()) != null;
+  }
+
+  public boolean isAdministrator(String user) {
+    return user.equals(administrator.name());
+  }
+
+  public List<String> users() {
+    var stored = Records.users(cluster.metadata()).stream();
+    return Stream.concat(Stream.of(administrator.name()), stored).distinct().toList();
+  }
+
+  /** Empty if there is no such user. */
+  public List<Credential> credentials(String user) {
+    Account account = account(user);
+    return account == null ? List.of() : account.credentials();
+  }
+
+  public List<AclBinding> rules(AclBindingFilter filter) {
+    var candidates = Records.rulesOfPrincipal(cluster.metadata(), filter.entryFilter().principal());
+    return candidates.stream().filter(filter::matches).toList();
+  }
+
+  /** A sign-in lapses when its password is changed or its user deleted. */
+  public boolean isCurrent(Identity identity) {
+    return credentials(identity.user()).contains(identity.proof());
+  }
+
+  public boolean allows(String user, AclOperation operation, ResourceType type, String name) {
+    Account account = account(user);
+    if (account == null || isAdministrator(user)) {
+      return account != null;
+    }
+    Rules.Ruling ruling = account.own().on(operation, type, name);
+    return ruling.and(account.everyones().on(operation, type, name)) == Rules.Ruling.ALLOW;
+  }
+
+  /** What a claim to be {@code user} is checked against: a decoy, if there is nothing real. */
+  Credential challenge(String user, ScramMechanism mechanism) {
+    for (Credential credential : credentials(user)) {
+      if (credential.mechanism() == mechanism) {
+        return credential;
+      }
+    }
+    return administrator.firstCredentials().get(mechanism.ordinal()).decoyFor(user);
+  }
+
+  private @Nullable Account account(String user) {
+    if (decodedVersion != cluster.metadata().version()) {
+      decodedVersion = cluster.metadata().version();
+      decoded = new HashMap<>();
+      everyones = new Rules(Records.rules(cluster.metadata(), Records.EVERYONE));
+    }
+    Account account = decoded.get(user);
+    return account != null ? account : decoded.computeIfAbsent(user, this::decode);
+  }
+
+  private @Nullable Account decode(String user) {
+    List<Credential> credentials = Records.credentials(cluster.metadata(), user);
+    if (credentials.isEmpty() && isAdministrator(user)) {
+      credentials = administrator.firstCredentials();
+    }
+    return credentials.isEmpty()
+        ? null
+        : new Account(credentials, new Rules(Records.rules(cluster.metadata(), user)), everyones);
+  }
+}

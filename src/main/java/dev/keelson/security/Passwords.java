@@ -1,0 +1,109 @@
+package dev.keelson.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+
+/**
+ * Checks passwords that arrive whole, as HTTP's do. The first check is slow by design, and runs off
+ * the loop. A keyed digest of each user's right password then makes the later ones take a
+ * microsecond.
+ */
+public final class Passwords {
+  /** What a check found. */
+  public sealed interface Finding {}
+
+  public record Right(Identity identity) implements Finding {}
+
+  public record Wrong() implements Finding {}
+
+  /** Too many checks are waiting, or the users are not yet known. */
+  public record NotNow() implements Finding {}
+
+  static final int MAX_WAITING = 512;
+
+  private record Verified(byte[] digest, Right finding) {}
+
+  private record Check(String user, byte[] digest, List<Consumer<Finding>> waiting) {}
+
+  private final Accounts accounts;
+  private final Executor hashers;
+  private final Executor loop;
+  private final MessageDigest sha256;
+  private final byte[] secret = new byte[16];
+  private final Map<String, Verified> verified = new HashMap<>();
+  private final Map<String, Check> newestChecks = new HashMap<>();
+  private int waiting;
+
+  public Passwords(Accounts accounts, Executor hashers, Executor loop) {
+    this.accounts = accounts;
+    this.hashers = hashers;
+    this.loop = loop;
+    new SecureRandom().nextBytes(secret);
+    try {
+      sha256 = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Calls {@code done} once, on the loop, at once or later. */
+  public void check(String user, String password, Consumer<Finding> done) {
+    sha256.update(secret);
+    byte[] digest = sha256.digest(password.getBytes(UTF_8));
+    Verified known = verified.get(user);
+    if (known != null && !accounts.isCurrent(known.finding().identity())) {
+      verified.remove(user);
+    } else if (known != null && MessageDigest.isEqual(known.digest(), digest)) {
+      done.accept(known.finding());
+      return;
+    }
+    if (password.isEmpty() || !Records.isUserName(user)) {
+      done.accept(new Wrong());
+    } else if (waiting == MAX_WAITING || !accounts.areKnown()) {
+      done.accept(new NotNow());
+    } else {
+      waiting++;
+      // A fleet that shares one user costs one hash.
+      Check check = newestChecks.get(user);
+      if (check == null || !MessageDigest.isEqual(check.digest(), digest)) {
+        begin(new Check(user, digest, new ArrayList<>(List.of(done))), password);
+      } else {
+        check.waiting().add(done);
+      }
+    }
+  }
+
+  private void begin(Check check, String password) {
+    newestChecks.put(check.user(), check);
+    List<Credential> credentials = accounts.credentials(check.user());
+    Credential credential =
+        credentials.isEmpty()
+            ? accounts.challenge(check.user(), ScramMechanism.SCRAM_SHA_256)
+            : credentials.getFirst();
+    hashers.execute(
+        () -> {
+          boolean right = credential.accepts(password);
+          loop.execute(() -> finish(check, new Identity(check.user(), credential), right));
+        });
+  }
+
+  private void finish(Check check, Identity identity, boolean right) {
+    newestChecks.remove(check.user(), check);
+    waiting -= check.waiting().size();
+    Finding finding = right && accounts.isCurrent(identity) ? new Right(identity) : new Wrong();
+    if (finding instanceof Right proven) {
+      verified.put(check.user(), new Verified(check.digest(), proven));
+    }
+    check.waiting().forEach(done -> done.accept(finding));
+  }
+}

@@ -1,0 +1,153 @@
+package dev.keelson.security;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Metadata;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How users and rules are kept among the cluster's values. Each credential and each rule has a key
+ * of its own, so that changes made through different nodes never overwrite one another.
+ *
+ * <pre>
+ * u/USER/MECHANISM                                   the credential
+ * a/USER/TYPE/PATTERN/OPERATION/PERMISSION/RESOURCE  nothing; the numbers are Kafka's codes
+ * </pre>
+ */
+public final class Records {
+  public static final String USER_NAME_RULE =
+      "A user's name has 1 to 64 letters, digits, dots, dashes, underscores and @.";
+
+  static final String EVERYONE = "*";
+
+  private static final Pattern USER_NAME = Pattern.compile("[A-Za-z0-9._@-]{1,64}");
+  private static final String PRINCIPAL_PREFIX = "User:";
+  private static final String ANY_HOST = "*";
+  private static final String USERS = "u/";
+  private static final String RULES = "a/";
+  private static final int MAX_RESOURCE_CHARS = 255;
+
+  private Records() {}
+
+  public static boolean isUserName(String name) {
+    return USER_NAME.matcher(name).matches();
+  }
+
+  public static Command put(String user, Credential credential) {
+    return new Command.PutValue(key(user, credential.mechanism()), credential.encode(), false);
+  }
+
+  public static Command delete(String user, ScramMechanism mechanism) {
+    return new Command.DeleteValue(key(user, mechanism));
+  }
+
+  /** The rule must have no {@link #fault}. */
+  public static Command put(AclBinding rule) {
+    return new Command.PutValue(key(rule), ByteBuffer.allocate(0), false);
+  }
+
+  public static Command delete(AclBinding rule) {
+    return new Command.DeleteValue(key(rule));
+  }
+
+  /** Why a rule cannot be kept, or null if it can. */
+  public static @Nullable String fault(AclBinding rule) {
+    String principal = rule.entry().principal();
+    String resource = rule.pattern().name();
+    if (rule.isUnknown()) {
+      return "The rule has a part that Keelson does not know.";
+    } else if (!principal.startsWith(PRINCIPAL_PREFIX)) {
+      return "A principal is User:NAME, or User:* for every user.";
+    } else if (!userOf(rule).equals(EVERYONE) && !isUserName(userOf(rule))) {
+      return USER_NAME_RULE;
+    } else if (!rule.entry().host().equals(ANY_HOST)) {
+      return "Rules do not depend on a client's address. Use the host *.";
+    } else if (resource.isEmpty() || resource.length() > MAX_RESOURCE_CHARS) {
+      return "A resource's name has 1 to " + MAX_RESOURCE_CHARS + " characters.";
+    } else if (rule.pattern().resourceType() == ResourceType.CLUSTER
+        && !resource.equals(Resource.CLUSTER_NAME)) {
+      return "The cluster's name is " + Resource.CLUSTER_NAME + ".";
+    }
+    return null;
+  }
+
+  static List<Credential> credentials(Metadata metadata, String user) {
+    var found = new ArrayList<Credential>(1);
+    for (ScramMechanism mechanism : ScramMechanism.values()) {
+      ByteBuffer value = metadata.value(key(user, mechanism));
+      if (value != null) {
+        found.add(Credential.decode(mechanism, value));
+      }
+    }
+    return found;
+  }
+
+  static List<String> users(Metadata metadata) {
+    var keys = metadata.values(USERS).keySet().stream();
+    return keys.map(key -> key.substring(USERS.length(), key.lastIndexOf('/'))).distinct().toList();
+  }
+
+  static List<AclBinding> rules(Metadata metadata, String user) {
+    return rulesUnder(metadata, RULES + user + "/");
+  }
+
+  /** A null principal stands for all of them. */
+  static List<AclBinding> rulesOfPrincipal(Metadata metadata, @Nullable String principal) {
+    if (principal == null) {
+      return rulesUnder(metadata, RULES);
+    }
+    return principal.startsWith(PRINCIPAL_PREFIX)
+        ? rules(metadata, principal.substring(PRINCIPAL_PREFIX.length()))
+        : List.of();
+  }
+
+  private static List<AclBinding> rulesUnder(Metadata metadata, String prefix) {
+    return metadata.values(prefix).keySet().stream().map(Records::rule).toList();
+  }
+
+  private static String key(String user, ScramMechanism mechanism) {
+    return USERS + user + "/" + mechanism.type();
+  }
+
+  private static String key(AclBinding rule) {
+    return RULES
+        + String.join(
+            "/",
+            userOf(rule),
+            Byte.toString(rule.pattern().resourceType().code()),
+            Byte.toString(rule.pattern().patternType().code()),
+            Byte.toString(rule.entry().operation().code()),
+            Byte.toString(rule.entry().permissionType().code()),
+            rule.pattern().name());
+  }
+
+  private static AclBinding rule(String key) {
+    String[] parts = key.substring(RULES.length()).split("/", 6);
+    return new AclBinding(
+        new ResourcePattern(
+            ResourceType.fromCode(Byte.parseByte(parts[1])),
+            parts[5],
+            PatternType.fromCode(Byte.parseByte(parts[2]))),
+        new AccessControlEntry(
+            PRINCIPAL_PREFIX + parts[0],
+            ANY_HOST,
+            AclOperation.fromCode(Byte.parseByte(parts[3])),
+            AclPermissionType.fromCode(Byte.parseByte(parts[4]))));
+  }
+
+  private static String userOf(AclBinding rule) {
+    return rule.entry().principal().substring(PRINCIPAL_PREFIX.length());
+  }
+}
