@@ -332,6 +332,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void fail(Throwable cause) {
     log.warn("Dropping the connection from {} after an unexpected failure", client.host(), cause);
+    dispatcher.countFailure();
     dispose();
   }
 

@@ -43,6 +43,7 @@ final class Dispatcher {
   private final Map<ApiKeys, Route<?>> routes = new EnumMap<>(ApiKeys.class);
   private final ApiVersionsApi versions = new ApiVersionsApi(this::signatures);
   private Guard guard = Guard.OPEN;
+  private long failures;
 
   Dispatcher() {
     register(versions);
@@ -61,6 +62,14 @@ final class Dispatcher {
 
   void guard(Guard guard) {
     this.guard = guard;
+  }
+
+  long failures() {
+    return failures;
+  }
+
+  void countFailure() {
+    failures++;
   }
 
   /** Judges a request by its first bytes, and returns its API. */

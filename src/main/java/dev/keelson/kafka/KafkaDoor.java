@@ -16,13 +16,15 @@ public final class KafkaDoor {
   private static final long PATROL_NANOS = Nanos.millis(50);
 
   private final Streams streams;
+  private final Cluster cluster;
   private final DoorSettings settings;
   private final Dispatcher dispatcher = new Dispatcher();
   private final Intake intake;
   private final Outflow outflow;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Consumer<Connection> onClosed = connections::remove;
-  private PublishListener publishListener = (_, _, _, _) -> {};
+  private final ProduceApi produce;
+  private boolean wasReady;
 
   /**
    * Makes a door that serves topics. {@link Codecs#load} must have been called.
@@ -38,9 +40,28 @@ public final class KafkaDoor {
       Executor background,
       Executor onLoop) {
     this.streams = streams;
+    this.cluster = cluster;
     this.settings = settings;
     this.intake = new Intake(loop, streams, settings.requestBytes());
     this.outflow = new Outflow(loop, settings.responseBytes());
+
+    var news = new News(loop, streams, cluster);
+    var routing = new Routing(loop, streams, cluster, news);
+    var unpacker = new Unpacker(loop, background, onLoop);
+    this.produce = new ProduceApi(loop, streams, routing, news, unpacker);
+    register(produce);
+    register(new InitProducerIdApi(loop));
+    register(new FetchApi(loop, routing, news, outflow, settings.fetchIntervalNanos()));
+    register(new ListOffsetsApi(loop, routing, unpacker));
+    register(new OffsetForLeaderEpochApi(routing));
+    register(new DeleteRecordsApi(routing));
+    register(new MetadataApi(cluster, routing, news));
+    register(new DescribeClusterApi(cluster, routing));
+    register(new CreateTopicsApi(cluster));
+    register(new DeleteTopicsApi(cluster, routing, news));
+    register(new CreatePartitionsApi(cluster, news));
+    register(new DescribeConfigsApi(cluster, news));
+    register(new IncrementalAlterConfigsApi(cluster, news));
     loop.every(PATROL_NANOS, this::patrol);
   }
 
@@ -54,12 +75,14 @@ public final class KafkaDoor {
   }
 
   public void onPublish(PublishListener listener) {
-    publishListener = listener;
+    produce.onPublish(listener);
   }
 
   /** Takes a new connection, behind whatever handlers (such as TLS) its pipeline already has. */
   public void serve(Channel channel) {
-    if (streams.isCutOff() || connections.size() >= settings.maxConnections()) {
+    // A node that has yet to catch up would tell clients that their topics do not exist.
+    wasReady = wasReady || cluster.isReady();
+    if (!wasReady || streams.isCutOff() || connections.size() >= settings.maxConnections()) {
       var _ = channel.close();
       return;
     }
@@ -76,7 +99,11 @@ public final class KafkaDoor {
 
   public DoorStats stats() {
     return new DoorStats(
-        connections.size(), intake.waitingConnections(), intake.heldBytes(), outflow.heldBytes());
+        connections.size(),
+        intake.waitingConnections(),
+        intake.heldBytes(),
+        outflow.heldBytes(),
+        dispatcher.failures());
   }
 
   private void patrol() {
@@ -84,5 +111,6 @@ public final class KafkaDoor {
       dismissClients();
     }
     intake.evictStalled();
+    outflow.evictStalled();
   }
 }

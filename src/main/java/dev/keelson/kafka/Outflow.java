@@ -1,20 +1,24 @@
 package dev.keelson.kafka;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Queue;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 
 /** Sends each connection's answers once a cycle, and bounds those that clients have not read. */
 final class Outflow {
+  /** How long an answer may lie unread, once the memory it holds is wanted. */
+  private static final long UNREAD_NANOS = Nanos.seconds(3);
+
   private final Loop loop;
   private final long limitBytes;
   private final Queue<Connection> due = new ArrayDeque<>();
   private final Runnable flushAll = this::flushAll;
 
-  /** Connections whose sockets are full, the longest stuck first. */
-  private final SequencedSet<Connection> backedUp = new LinkedHashSet<>();
+  /** Connections whose sockets are full, and since when. */
+  private final SequencedMap<Connection, Long> backedUp = new LinkedHashMap<>();
 
   private long heldBytes;
   private boolean flushScheduled;
@@ -37,6 +41,11 @@ final class Outflow {
     return heldBytes > limitBytes / 2;
   }
 
+  /** From here on fetches wait. */
+  boolean isFull() {
+    return heldBytes > limitBytes;
+  }
+
   void flushAtCycleEnd(Connection connection) {
     due.add(connection);
     if (!flushScheduled) {
@@ -46,7 +55,7 @@ final class Outflow {
   }
 
   void backedUp(Connection connection) {
-    backedUp.add(connection);
+    backedUp.putIfAbsent(connection, loop.nanos());
   }
 
   /** Said when a connection's socket has taken all that was written, or has closed. */
@@ -57,10 +66,17 @@ final class Outflow {
   private void flushAll() {
     for (Connection connection = due.poll(); connection != null; connection = due.poll()) {
       connection.flush();
-      while (heldBytes > limitBytes && !backedUp.isEmpty()) {
-        backedUp.removeFirst().drop("it left answers unread while memory was short");
-      }
+      evictStalled();
     }
     flushScheduled = false;
+  }
+
+  /** Drops the clients that have been stuck longest, for as long as their memory is needed. */
+  void evictStalled() {
+    while (!backedUp.isEmpty()
+        && (isFull()
+            || (isHalfFull() && loop.nanos() - backedUp.firstEntry().getValue() > UNREAD_NANOS))) {
+      backedUp.pollFirstEntry().getKey().drop("it left answers unread while memory was short");
+    }
   }
 }

@@ -1,0 +1,81 @@
+package dev.keelson.kafka;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Topic;
+import dev.keelson.cluster.Verdict;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+
+/** Adds partitions to topics. */
+final class CreatePartitionsApi implements Api<CreatePartitionsRequestData> {
+  private final Cluster cluster;
+  private final News news;
+
+  CreatePartitionsApi(Cluster cluster, News news) {
+    this.cluster = cluster;
+    this.news = news;
+  }
+
+  @Override
+  public Signature<CreatePartitionsRequestData> signature() {
+    return new Signature<>(ApiKeys.CREATE_PARTITIONS, 0, 3, CreatePartitionsRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, CreatePartitionsRequestData request) {
+    call.holdLaterRequests();
+    news.awaitTopics(
+        call,
+        () -> request.topics().stream().allMatch(t -> cluster.metadata().topic(t.name()) != null),
+        () -> grow(call, request));
+  }
+
+  private void grow(Call call, CreatePartitionsRequestData request) {
+    var response = new CreatePartitionsResponseData();
+    var commands = new Countdown(() -> call.reply(response));
+    Set<String> seen = new HashSet<>();
+    for (CreatePartitionsTopic asked : request.topics()) {
+      var answer = new CreatePartitionsTopicResult().setName(asked.name());
+      response.results().add(answer);
+      Topic topic = cluster.metadata().topic(asked.name());
+      Refusal refusal = seen.add(asked.name()) ? check(call, asked, topic) : Verdicts.NAMED_TWICE;
+      fill(answer, refusal);
+      if (refusal == null && topic != null && !request.validateOnly()) {
+        commands.begin();
+        cluster.submit(
+            new Command.AddPartitions(topic.id(), asked.count()),
+            result -> {
+              fill(answer, Verdicts.onItem(result, 0));
+              commands.end();
+            });
+      }
+    }
+    commands.seal();
+  }
+
+  private static @Nullable Refusal check(
+      Call call, CreatePartitionsTopic asked, @Nullable Topic topic) {
+    Refusal refusal = Verdicts.onChanging(call, AclOperation.ALTER, asked.name(), topic);
+    if (refusal != null || topic == null) {
+      return refusal;
+    }
+    if (asked.assignments() != null && !asked.assignments().isEmpty()) {
+      return Verdicts.NO_ASSIGNMENTS;
+    }
+    return asked.count() > topic.partitions() ? null : Verdicts.of(Verdict.INVALID_PARTITIONS);
+  }
+
+  private static void fill(CreatePartitionsTopicResult answer, @Nullable Refusal refusal) {
+    if (refusal != null) {
+      answer.setErrorCode(refusal.code()).setErrorMessage(refusal.message());
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.keelson.kafka;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Node;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** Lists the live nodes, as {@link MetadataApi} does. */
+final class DescribeClusterApi implements Api<DescribeClusterRequestData> {
+  private final Cluster cluster;
+  private final Routing routing;
+
+  DescribeClusterApi(Cluster cluster, Routing routing) {
+    this.cluster = cluster;
+    this.routing = routing;
+  }
+
+  @Override
+  public Signature<DescribeClusterRequestData> signature() {
+    return new Signature<>(ApiKeys.DESCRIBE_CLUSTER, 0, 0, DescribeClusterRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, DescribeClusterRequestData request) {
+    var response =
+        new DescribeClusterResponseData()
+            .setClusterId(MetadataApi.clusterIdOf(cluster))
+            .setControllerId(cluster.self());
+    for (Node node : routing.liveNodes()) {
+      response
+          .brokers()
+          .add(
+              new DescribeClusterBroker()
+                  .setBrokerId(node.id())
+                  .setHost(node.kafka().host())
+                  .setPort(node.kafka().port())
+                  .setRack(MetadataApi.rackOf(node)));
+    }
+    call.reply(response);
+  }
+}

@@ -1,0 +1,31 @@
+package dev.keelson.kafka;
+
+import dev.keelson.loop.Loop;
+import io.netty.util.AttributeKey;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Serves consumers. Each connection has one {@link FetchSession}, whether or not its client asks
+ * for one, so there is no cache of sessions to search or evict from.
+ */
+final class FetchApi implements Api<FetchRequestData> {
+  private static final AttributeKey<FetchSession> SESSION = AttributeKey.valueOf("fetchSession");
+
+  private final FetchSession.Shared shared;
+
+  FetchApi(Loop loop, Routing routing, News news, Outflow outflow, long intervalNanos) {
+    this.shared = new FetchSession.Shared(loop, routing, news, outflow, intervalNanos);
+  }
+
+  @Override
+  public Signature<FetchRequestData> signature() {
+    return new Signature<>(ApiKeys.FETCH, 4, 18, FetchRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, FetchRequestData request) {
+    Client client = call.client();
+    client.state(SESSION, () -> FetchSession.open(shared, client)).fetch(call, request);
+  }
+}

@@ -1,0 +1,289 @@
+package dev.keelson.kafka;
+
+import dev.keelson.cluster.Leader;
+import dev.keelson.cluster.Topic;
+import dev.keelson.stream.ReadResult;
+import dev.keelson.stream.Tenure;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One consumer's place in one partition, and what has been read for it and not yet sent. It watches
+ * the stream from one fetch to the next, so an idle partition costs a fetch nothing.
+ */
+final class FetchCursor {
+  /** A partition as the client names it: by the topic's name, or by its ID. */
+  record Key(String topic, Uuid topicId, int partition) {}
+
+  private static final long SERVED = -1;
+  private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+  final Key key;
+  private final FetchSession session;
+  private final FetchSession.Shared shared;
+  private final Runnable watcher = this::streamChanged;
+
+  private long clientOffset = -1;
+  private int clientEpoch = -1;
+  private int maxBytes;
+
+  private @Nullable Tenure tenure;
+  private String topicName;
+  private long unservedSinceNanos = SERVED;
+  private boolean closed;
+
+  /** Batches from {@link #clientOffset} up to {@link #nextOffset}, before its position. */
+  private ByteBuffer staged = NOTHING;
+
+  private long nextOffset = -1;
+  private boolean reading;
+  private boolean cold;
+  private Errors error = Errors.NONE;
+  private @Nullable Leader hint;
+  private long startOffset = -1;
+  private long endOffset = -1;
+
+  // The session's own bookkeeping.
+  boolean queued;
+  boolean hasNews;
+  long lastListedIn;
+
+  FetchCursor(Key key, FetchSession session, FetchSession.Shared shared) {
+    this.key = key;
+    this.session = session;
+    this.shared = shared;
+    this.topicName = key.topic();
+  }
+
+  void moveTo(FetchPartition asked) {
+    maxBytes = asked.partitionMaxBytes();
+    if (asked.fetchOffset() != clientOffset
+        || asked.currentLeaderEpoch() != clientEpoch
+        || tenure == null) {
+      if (asked.fetchOffset() != clientOffset) {
+        clientOffset = asked.fetchOffset();
+        unstage();
+      }
+      clientEpoch = asked.currentLeaderEpoch();
+      session.revisit(this);
+    }
+  }
+
+  int stagedBytes() {
+    return staged.position();
+  }
+
+  /** Whether the last read had to wait for the disk. */
+  boolean isCold() {
+    return cold;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Nullable Leader hint() {
+    return hint;
+  }
+
+  /** Reads what is new, up to about {@code roomBytes}, or finds out why it cannot. */
+  void visit(Call call, int roomBytes) {
+    if (closed || reading) {
+      return;
+    }
+    Tenure serving = findTenure(call);
+    if (serving == null) {
+      return;
+    }
+    if (serving.endOffset() != endOffset || serving.startOffset() != startOffset) {
+      endOffset = serving.endOffset();
+      startOffset = serving.startOffset();
+      session.report(this);
+    }
+    if (nextOffset == endOffset) {
+      unservedSinceNanos = SERVED;
+      cold = false;
+    } else if (stagedBytes() > 0 && stagedBytes() >= maxBytes) {
+      session.revisit(this);
+    } else {
+      read(serving, Math.clamp(maxBytes - (long) stagedBytes(), 1, roomBytes));
+    }
+  }
+
+  private @Nullable Tenure findTenure(Call call) {
+    Routing.Route route =
+        tenure != null && !tenure.isOver() && tenure.epoch() >= clientEpoch ? null : reroute();
+    if (!topicName.isEmpty() && !call.may(AclOperation.READ, ResourceType.TOPIC, topicName)) {
+      unstage();
+      fail(Errors.TOPIC_AUTHORIZATION_FAILED);
+      return null;
+    }
+    switch (route) {
+      case null -> {}
+      case Routing.Here here -> {
+        tenure = here.tenure();
+        tenure.watch(watcher);
+      }
+      case Routing.Elsewhere(Leader leader) -> {
+        hint = leader;
+        fail(Errors.NOT_LEADER_OR_FOLLOWER);
+      }
+      case Routing.Unsettled unsettled -> holdOrFail(unsettled.error());
+    }
+    return tenure;
+  }
+
+  private Routing.Route reroute() {
+    unwatch();
+    Topic topic = shared.routing.topic(key.topic(), key.topicId());
+    if (topic == null) {
+      return new Routing.Unsettled(Routing.unknownTopic(key.topicId()));
+    }
+    topicName = topic.name();
+    long stream = topic.stream(key.partition());
+    return stream < 0
+        ? new Routing.Unsettled(Errors.UNKNOWN_TOPIC_OR_PARTITION)
+        : shared.routing.route(stream, clientEpoch);
+  }
+
+  private void holdOrFail(Errors ifItLasts) {
+    if (unservedSinceNanos == SERVED) {
+      unservedSinceNanos = shared.loop.nanos();
+    }
+    if (shared.loop.nanos() - unservedSinceNanos < Routing.LEADER_PATIENCE_NANOS) {
+      session.revisitOnNews(this);
+    } else {
+      fail(ifItLasts);
+    }
+  }
+
+  /** What is staged is saved whatever has happened since, so it goes first and the error later. */
+  private void fail(Errors failure) {
+    if (stagedBytes() == 0) {
+      error = failure;
+      unservedSinceNanos = SERVED;
+      session.report(this);
+    }
+    session.answerSoon();
+  }
+
+  private void read(Tenure serving, int bytes) {
+    long offset = nextOffset;
+    reading = true;
+    cold = false;
+    serving.read(
+        offset,
+        bytes,
+        result -> {
+          reading = false;
+          if (!closed) {
+            accept(offset, result);
+          }
+          if (cold) {
+            session.diskReadEnded(bytes);
+          }
+        });
+    if (reading) {
+      cold = true;
+      session.diskReadBegan(bytes);
+    }
+  }
+
+  private void accept(long offset, ReadResult result) {
+    session.revisit(this);
+    if (offset != nextOffset) {
+      return;
+    }
+    switch (result) {
+      case ReadResult.Batches read -> {
+        unservedSinceNanos = SERVED;
+        startOffset = read.startOffset();
+        endOffset = Math.max(endOffset, read.endOffset());
+        stage(read.batches());
+      }
+      case ReadResult.OutOfRange _ -> fail(Errors.OFFSET_OUT_OF_RANGE);
+      case ReadResult.Unavailable _ -> holdOrFail(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+  }
+
+  private void stage(List<ByteBuffer> batches) {
+    int bytes = 0;
+    for (ByteBuffer batch : batches) {
+      bytes += batch.remaining();
+    }
+    if (bytes == 0) {
+      return;
+    }
+    if (bytes > staged.remaining()) {
+      staged = ByteBuffer.allocate(2 * stagedBytes() + bytes).put(staged.flip());
+    }
+    for (ByteBuffer batch : batches) {
+      staged.put(staged.position(), batch, batch.position(), batch.remaining());
+      staged.position(staged.position() + batch.remaining());
+    }
+    nextOffset = Batches.offsetAfter(batches.getLast());
+    session.staged(bytes);
+    session.report(this);
+  }
+
+  /** This partition's part of an answer. Whatever it leaves unfinished is visited again. */
+  PartitionData answer(boolean withBatches) {
+    var answer =
+        new PartitionData()
+            .setPartitionIndex(key.partition())
+            .setErrorCode(error.code())
+            .setHighWatermark(-1)
+            .setRecords(MemoryRecords.EMPTY);
+    if (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE) {
+      answer
+          .setHighWatermark(endOffset)
+          .setLastStableOffset(endOffset)
+          .setLogStartOffset(startOffset);
+    }
+    if (error != Errors.NONE || stagedBytes() > 0) {
+      session.revisit(this);
+    }
+    if (withBatches && stagedBytes() > 0) {
+      answer.setRecords(MemoryRecords.readableRecords(staged.slice(0, stagedBytes())));
+      // The client moves the cursor. If it does not, it gets the same batches again.
+      unstage();
+    }
+    error = Errors.NONE;
+    hint = null;
+    return answer;
+  }
+
+  /** Forgets what has been read, and any error in reading it. */
+  void unstage() {
+    session.staged(-stagedBytes());
+    staged = NOTHING;
+    nextOffset = clientOffset;
+    error = Errors.NONE;
+  }
+
+  void close() {
+    closed = true;
+    unstage();
+    unwatch();
+  }
+
+  private void unwatch() {
+    if (tenure != null) {
+      tenure.unwatch(watcher);
+      tenure = null;
+    }
+  }
+
+  private void streamChanged() {
+    session.revisit(this);
+    session.wake();
+  }
+}

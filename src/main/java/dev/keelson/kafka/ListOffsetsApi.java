@@ -1,0 +1,178 @@
+package dev.keelson.kafka;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.stream.ReadResult;
+import dev.keelson.stream.Tenure;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/** Finds a stream's start, its end, or its first message at or after a time. */
+final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
+  private static final int FIRST_VERSION_WITH_EPOCHS = 4;
+  private static final int SCAN_BYTES = 256 << 10;
+
+  private final Loop loop;
+  private final Routing routing;
+  private final Unpacker unpacker;
+
+  ListOffsetsApi(Loop loop, Routing routing, Unpacker unpacker) {
+    this.loop = loop;
+    this.routing = routing;
+    this.unpacker = unpacker;
+  }
+
+  /** Version 7 would promise the message with the greatest timestamp, which no index holds. */
+  @Override
+  public Signature<ListOffsetsRequestData> signature() {
+    return new Signature<>(ApiKeys.LIST_OFFSETS, 1, 6, ListOffsetsRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, ListOffsetsRequestData request) {
+    call.holdLaterRequests();
+    new Listing(call).start(request);
+  }
+
+  private record Search(Tenure tenure, long timeMillis, ListOffsetsPartitionResponse answer) {}
+
+  /** One request. Its searches by time run one after another, since each may read the disk. */
+  private final class Listing {
+    private final Call call;
+    private final ListOffsetsResponseData response = new ListOffsetsResponseData();
+    private final Countdown confirmations = new Countdown(this::searchNext);
+    private final Queue<Search> searches = new ArrayDeque<>();
+
+    Listing(Call call) {
+      this.call = call;
+    }
+
+    void start(ListOffsetsRequestData request) {
+      Set<TopicPartition> seen = new HashSet<>();
+      for (var topic : request.topics()) {
+        var answers = new ListOffsetsTopicResponse().setName(topic.name());
+        response.topics().add(answers);
+        for (ListOffsetsPartition asked : topic.partitions()) {
+          var answer = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
+          answers.partitions().add(answer);
+          if (seen.add(new TopicPartition(topic.name(), asked.partitionIndex()))) {
+            list(topic.name(), asked, answer);
+          } else {
+            answer.setErrorCode(Verdicts.NAMED_TWICE.code());
+          }
+        }
+      }
+      confirmations.seal();
+    }
+
+    private void list(
+        String topic, ListOffsetsPartition asked, ListOffsetsPartitionResponse answer) {
+      confirmations.begin();
+      routing.confirmLeader(
+          call,
+          new Routing.Question(
+              AclOperation.DESCRIBE, topic, asked.partitionIndex(), asked.currentLeaderEpoch()),
+          tenure -> {
+            if (asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
+              found(answer, tenure.endOffset(), tenure.epoch());
+            } else if (asked.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+              found(answer, tenure.startOffset(), tenure.epoch());
+            } else if (asked.timestamp() < 0) {
+              answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
+            } else {
+              searches.add(new Search(tenure, asked.timestamp(), answer));
+            }
+            confirmations.end();
+          },
+          error -> {
+            answer.setErrorCode(error.code());
+            confirmations.end();
+          });
+    }
+
+    private void searchNext() {
+      Search search = searches.poll();
+      if (search == null) {
+        call.reply(response);
+      } else {
+        search.tenure().findByTime(search.timeMillis(), result -> examine(search, result));
+      }
+    }
+
+    private void examine(Search search, ReadResult result) {
+      if (!(result instanceof ReadResult.Batches read)) {
+        search.answer().setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+      } else if (!read.batches().isEmpty()) {
+        findRecord(search, Batches.copy(read.batches().getFirst()), read.startOffset());
+        return;
+      }
+      loop.atCycleEnd(this::searchNext);
+    }
+
+    private void findRecord(Search search, ByteBuffer bytes, long startOffset) {
+      DefaultRecordBatch batch = Batches.view(bytes);
+      var sought = new RecordScan.Sought(search.timeMillis(), startOffset - batch.baseOffset());
+      unpacker.scanLater(
+          bytes,
+          sought,
+          result -> {
+            if (!(result instanceof RecordScan.Sound sound)) {
+              search.answer().setErrorCode(Errors.KAFKA_STORAGE_ERROR.code());
+            } else if (sound.foundIndex() >= 0) {
+              search.answer().setTimestamp(sound.foundTimeMillis());
+              found(
+                  search.answer(),
+                  batch.baseOffset() + sound.foundIndex(),
+                  batch.partitionLeaderEpoch());
+            } else if (startOffset > batch.baseOffset()) {
+              // The batch's only matches are deleted, so the next batch that matches is wanted.
+              readOn(search, batch.nextOffset());
+              return;
+            }
+            searchNext();
+          });
+    }
+
+    private void readOn(Search search, long offset) {
+      search
+          .tenure()
+          .read(
+              offset,
+              SCAN_BYTES,
+              result -> {
+                if (result instanceof ReadResult.Batches read && !read.batches().isEmpty()) {
+                  for (ByteBuffer batch : read.batches()) {
+                    if (Batches.view(batch).maxTimestamp() >= search.timeMillis()) {
+                      findRecord(search, Batches.copy(batch), read.startOffset());
+                      return;
+                    }
+                  }
+                  long next = Batches.offsetAfter(read.batches().getLast());
+                  loop.schedule(0, () -> readOn(search, next));
+                } else {
+                  examine(search, result);
+                }
+              });
+    }
+
+    private void found(ListOffsetsPartitionResponse answer, long offset, int epoch) {
+      answer.setOffset(offset);
+      if (call.version() >= FIRST_VERSION_WITH_EPOCHS) {
+        answer.setLeaderEpoch(epoch);
+      }
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package dev.keelson.kafka;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Leader;
+import dev.keelson.cluster.Node;
+import dev.keelson.cluster.Placement;
+import dev.keelson.cluster.Topic;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a client of the live nodes, and of who leads what. It never creates a topic. */
+final class MetadataApi implements Api<MetadataRequestData> {
+  private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
+
+  private record Wanted(@Nullable String name, Uuid id) {}
+
+  private final Cluster cluster;
+  private final Routing routing;
+  private final News news;
+
+  MetadataApi(Cluster cluster, Routing routing, News news) {
+    this.cluster = cluster;
+    this.routing = routing;
+    this.news = news;
+  }
+
+  static @Nullable String rackOf(Node node) {
+    return node.rack().isEmpty() ? null : node.rack();
+  }
+
+  static String clusterIdOf(Cluster cluster) {
+    return "%016x".formatted(cluster.metadata().clusterId());
+  }
+
+  @Override
+  public Signature<MetadataRequestData> signature() {
+    return new Signature<>(ApiKeys.METADATA, 0, 13, MetadataRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, MetadataRequestData request) {
+    if (request.topics() == null || (call.version() == 0 && request.topics().isEmpty())) {
+      MetadataResponseData response = describeNodes();
+      for (Topic topic : cluster.metadata().topics()) {
+        if (call.may(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())) {
+          response.topics().add(describe(topic));
+        }
+      }
+      call.reply(response);
+      return;
+    }
+    Set<Wanted> wanted = new LinkedHashSet<>();
+    for (var topic : request.topics()) {
+      boolean byId = !topic.topicId().equals(Uuid.ZERO_UUID);
+      wanted.add(new Wanted(byId ? null : topic.name(), topic.topicId()));
+    }
+    news.awaitTopics(
+        call,
+        () -> wanted.stream().allMatch(topic -> routing.topic(topic.name(), topic.id()) != null),
+        () -> {
+          MetadataResponseData response = describeNodes();
+          wanted.forEach(topic -> response.topics().add(describe(call, topic)));
+          call.reply(response);
+        });
+  }
+
+  /** Any node can pass a command to the controller, so each names itself as that. */
+  private MetadataResponseData describeNodes() {
+    var response =
+        new MetadataResponseData()
+            .setClusterId(clusterIdOf(cluster))
+            .setControllerId(cluster.self());
+    for (Node node : routing.liveNodes()) {
+      response
+          .brokers()
+          .add(
+              new MetadataResponseBroker()
+                  .setNodeId(node.id())
+                  .setHost(node.kafka().host())
+                  .setPort(node.kafka().port())
+                  .setRack(rackOf(node)));
+    }
+    return response;
+  }
+
+  private MetadataResponseTopic describe(Call call, Wanted wanted) {
+    Topic topic = routing.topic(wanted.name(), wanted.id());
+    String name = topic == null ? wanted.name() : topic.name();
+    Errors error;
+    if (name != null && !call.may(AclOperation.DESCRIBE, ResourceType.TOPIC, name)) {
+      error = Errors.TOPIC_AUTHORIZATION_FAILED;
+    } else if (topic != null) {
+      return describe(topic);
+    } else if (name != null && !Topic.isValidName(name)) {
+      error = Errors.INVALID_TOPIC_EXCEPTION;
+    } else {
+      error = Routing.unknownTopic(wanted.id());
+    }
+    boolean needsName = wanted.name() == null && call.version() < FIRST_VERSION_WITH_NULL_NAMES;
+    return new MetadataResponseTopic()
+        .setName(needsName ? "" : wanted.name())
+        .setTopicId(wanted.id())
+        .setErrorCode(error.code());
+  }
+
+  private MetadataResponseTopic describe(Topic topic) {
+    var described =
+        new MetadataResponseTopic()
+            .setName(topic.name())
+            .setTopicId(Routing.idOf(topic))
+            .setIsInternal(topic.settings().internal());
+    for (int partition = 0; partition < topic.partitions(); partition++) {
+      described.partitions().add(describe(topic.stream(partition)).setPartitionIndex(partition));
+    }
+    return described;
+  }
+
+  private MetadataResponsePartition describe(long stream) {
+    Placement placement = Objects.requireNonNull(cluster.metadata().placement(stream));
+    Leader leader = Objects.requireNonNull(routing.leaderOf(stream));
+    List<Integer> replicas = placement.replicas();
+    var described =
+        new MetadataResponsePartition().setReplicaNodes(replicas).setLeaderEpoch(leader.epoch());
+    for (Integer node : replicas) {
+      (routing.isUp(node) ? described.isrNodes() : described.offlineReplicas()).add(node);
+    }
+    if (routing.isUp(leader.node())) {
+      return described.setLeaderId(leader.node());
+    }
+    // A live replica is the first to learn of the next leader, and forwards to it.
+    return described.isrNodes().isEmpty()
+        ? described.setLeaderId(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())
+        : described.setLeaderId(described.isrNodes().getFirst());
+  }
+}

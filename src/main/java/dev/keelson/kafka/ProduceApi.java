@@ -1,0 +1,299 @@
+package dev.keelson.kafka;
+
+import dev.keelson.cluster.Leader;
+import dev.keelson.cluster.Node;
+import dev.keelson.cluster.Topic;
+import dev.keelson.loop.Loop;
+import dev.keelson.stream.Outcome;
+import dev.keelson.stream.Streams;
+import io.netty.util.AttributeKey;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks batches and publishes them, on whichever node they arrive: {@link Streams} forwards. An
+ * acknowledgment always means saved, so {@code acks} decides only whether there is an answer.
+ */
+final class ProduceApi implements Api<ProduceRequestData> {
+  private static final int FIRST_VERSION_WITH_HINTS = 10;
+  private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
+  private static final AttributeKey<Producer> PRODUCER = AttributeKey.valueOf("producer");
+
+  private final Loop loop;
+  private final Streams streams;
+  private final Routing routing;
+  private final News news;
+  private final Unpacker unpacker;
+  private final MessageDigest sha256;
+  private PublishListener listener = (_, _, _, _) -> {};
+
+  ProduceApi(Loop loop, Streams streams, Routing routing, News news, Unpacker unpacker) {
+    this.loop = loop;
+    this.streams = streams;
+    this.routing = routing;
+    this.news = news;
+    this.unpacker = unpacker;
+    try {
+      this.sha256 = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java runtime has SHA-256", e);
+    }
+  }
+
+  void onPublish(PublishListener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public Signature<ProduceRequestData> signature() {
+    return new Signature<>(ApiKeys.PRODUCE, 3, 13, ProduceRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, ProduceRequestData request) {
+    new Publication(call, request).start();
+  }
+
+  /** One request. Its parts are published in order, and all before any of the next request. */
+  private final class Publication {
+    private final Call call;
+    private final ProduceRequestData request;
+    private final Producer producer;
+    private final long startNanos = loop.nanos();
+    private final ProduceResponseData response = new ProduceResponseData();
+    private final List<Part> parts = new ArrayList<>(1);
+    private final Countdown outcomes = new Countdown(this::reply);
+    private int nextPart;
+    private boolean ownsBatches;
+
+    Publication(Call call, ProduceRequestData request) {
+      this.call = call;
+      this.request = request;
+      Client client = call.client();
+      this.producer = client.state(PRODUCER, () -> new Producer(client));
+    }
+
+    void start() {
+      for (TopicProduceData topic : request.topicData()) {
+        var answers = new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
+        response.responses().add(answers);
+        for (PartitionProduceData partition : topic.partitionData()) {
+          var part = new Part(topic, partition);
+          answers.partitionResponses().add(part.answer);
+          parts.add(part);
+        }
+      }
+      if (request.acks() == 0) {
+        call.expectHangUp();
+      }
+      call.onInterrupt(this::reply);
+      if (findStreams()) {
+        publishRest();
+      } else {
+        keepRest();
+        news.awaitTopics(call, this::findStreams, this::publishRest);
+      }
+    }
+
+    private boolean findStreams() {
+      boolean all = true;
+      for (Part part : parts) {
+        all &= part.findStream();
+      }
+      return all;
+    }
+
+    /** Prepares to go on after {@link #handle} has returned. */
+    private void keepRest() {
+      call.holdLaterRequests();
+      if (!ownsBatches) {
+        ownsBatches = true;
+        parts.subList(nextPart, parts.size()).forEach(Part::keepBatch);
+      }
+    }
+
+    private void publishRest() {
+      for (; nextPart < parts.size() && !call.isAnswered(); nextPart++) {
+        Part part = parts.get(nextPart);
+        if (!part.tryToPublish()) {
+          keepRest();
+          unpacker.scanLater(part.bytes, RecordScan.Sought.NOTHING, this::scanned);
+          return;
+        }
+      }
+      call.releaseLaterRequests();
+      if (request.acks() == 0) {
+        call.finishSilently();
+      }
+      outcomes.seal();
+    }
+
+    private void scanned(RecordScan.Result result) {
+      Part part = parts.get(nextPart++);
+      if (!call.isAnswered()) {
+        part.publish(Batches.view(part.bytes), result);
+      }
+      publishRest();
+    }
+
+    private void reply() {
+      if (request.acks() != 0) {
+        call.reply(response);
+      } else if (parts.stream().anyMatch(part -> part.answer.errorCode() != 0)) {
+        // The only way to tell a client that reads no answers.
+        call.finishSilently();
+        call.client().disconnect();
+      }
+    }
+
+    private void hintAtLeader(long stream, PartitionProduceResponse answer) {
+      Leader leader = routing.otherLeaderOf(stream);
+      Node node = leader == null ? null : routing.node(leader.node());
+      if (leader == null || node == null || call.version() < FIRST_VERSION_WITH_HINTS) {
+        return;
+      }
+      answer.currentLeader().setLeaderId(leader.node()).setLeaderEpoch(leader.epoch());
+      if (response.nodeEndpoints().find(node.id()) == null) {
+        response
+            .nodeEndpoints()
+            .add(
+                new NodeEndpoint()
+                    .setNodeId(node.id())
+                    .setHost(node.kafka().host())
+                    .setPort(node.kafka().port())
+                    .setRack(MetadataApi.rackOf(node)));
+      }
+    }
+
+    /** One partition's batch. */
+    private final class Part implements Consumer<Outcome> {
+      private final TopicProduceData named;
+      private final PartitionProduceResponse answer;
+      private final int sizeBytes;
+      private ByteBuffer bytes;
+      private @Nullable Topic topic;
+      private long stream = -1;
+      private int messages;
+
+      Part(TopicProduceData named, PartitionProduceData partition) {
+        this.named = named;
+        this.bytes =
+            (partition.records() instanceof MemoryRecords records ? records : MemoryRecords.EMPTY)
+                .buffer();
+        this.sizeBytes = bytes.remaining();
+        // This error stands if the connection is dismissed before the outcome is known.
+        this.answer =
+            new PartitionProduceResponse()
+                .setIndex(partition.index())
+                .setBaseOffset(-1)
+                .setErrorCode(producer.maybeSaved().code());
+        partition.setRecords(null);
+      }
+
+      boolean findStream() {
+        topic = routing.topic(named.name(), named.topicId());
+        stream = topic == null ? -1 : topic.stream(answer.index());
+        return stream >= 0;
+      }
+
+      void keepBatch() {
+        bytes = Batches.copy(bytes);
+      }
+
+      /** False if the records must first be scanned off the loop. */
+      boolean tryToPublish() {
+        Refusal refusal = checkRequest();
+        if (refusal != null) {
+          refuse(refusal);
+          return true;
+        }
+        DefaultRecordBatch batch = Batches.view(bytes);
+        refusal = Batches.checkHeader(batch);
+        RecordScan.Result scan =
+            refusal == null ? unpacker.scanNow(bytes, batch) : new RecordScan.Unsound(refusal);
+        if (scan != null) {
+          publish(batch, scan);
+        }
+        return scan != null;
+      }
+
+      private @Nullable Refusal checkRequest() {
+        if (request.acks() < -1 || request.acks() > 1) {
+          return Refusal.of(Errors.INVALID_REQUIRED_ACKS);
+        }
+        if (request.transactionalId() != null) {
+          return Batches.NO_TRANSACTIONS;
+        }
+        String name = topic == null ? named.name() : topic.name();
+        if (!name.isEmpty() && !call.may(AclOperation.WRITE, ResourceType.TOPIC, name)) {
+          return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
+        }
+        if (topic == null) {
+          return Refusal.of(Routing.unknownTopic(named.topicId()));
+        }
+        if (stream < 0) {
+          return Refusal.of(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        }
+        if (topic.settings().internal()) {
+          return Verdicts.INTERNAL_TOPIC;
+        }
+        return Batches.checkFraming(bytes, topic.settings().maxMessageBytes());
+      }
+
+      void publish(DefaultRecordBatch batch, RecordScan.Result scan) {
+        switch (scan) {
+          case RecordScan.Unsound(Refusal refusal) -> refuse(refusal);
+          case RecordScan.Sound sound -> {
+            // The search by time trusts this field, and some clients leave it unset.
+            batch.setMaxTimestamp(TimestampType.CREATE_TIME, sound.maxTimeMillis());
+            messages = batch.countOrNull();
+            outcomes.begin();
+            streams.publish(stream, producer.keyOf(batch.producerId(), sha256), bytes, this);
+            bytes = NO_BYTES;
+          }
+        }
+      }
+
+      private void refuse(Refusal refusal) {
+        answer.setErrorCode(refusal.code()).setErrorMessage(refusal.message());
+        bytes = NO_BYTES;
+      }
+
+      @Override
+      public void accept(Outcome outcome) {
+        Errors error = producer.errorFor(outcome);
+        answer.setErrorCode(error.code());
+        if (outcome instanceof Outcome.Saved(long offset)) {
+          answer.setBaseOffset(offset);
+        } else if (outcome instanceof Outcome.Duplicate(long offset)) {
+          answer.setBaseOffset(offset);
+        } else if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
+          hintAtLeader(stream, answer);
+        } else if (error == Errors.KAFKA_STORAGE_ERROR) {
+          answer.setErrorMessage("The stream's disks are full. Shorten retention, or add a node.");
+        }
+        listener.published(outcome, messages, sizeBytes, loop.nanos() - startNanos);
+        outcomes.end();
+      }
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.keelson.kafka;
+
+import dev.keelson.cluster.Result;
+import dev.keelson.cluster.Topic;
+import dev.keelson.cluster.Verdict;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/** Decisions on changes to topics, in Kafka's terms. Null means that nothing is refused. */
+final class Verdicts {
+  static final Refusal INTERNAL_TOPIC =
+      new Refusal(Errors.INVALID_TOPIC_EXCEPTION, "Keelson keeps this topic for its own use.");
+  static final Refusal NO_ASSIGNMENTS =
+      new Refusal(
+          Errors.INVALID_REPLICA_ASSIGNMENT,
+          "Keelson places replicas itself. Give a number of partitions and of replicas instead.");
+  static final Refusal NAMED_TWICE =
+      new Refusal(Errors.INVALID_REQUEST, "The request names this more than once.");
+
+  private Verdicts() {}
+
+  /** Whether a client may change the topic of this name, which is null if there is none. */
+  static @Nullable Refusal onChanging(
+      Call call, AclOperation operation, String name, @Nullable Topic topic) {
+    if (!call.may(operation, ResourceType.TOPIC, name)) {
+      return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+    if (topic == null) {
+      return Refusal.of(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    }
+    return topic.settings().internal() ? INTERNAL_TOPIC : null;
+  }
+
+  /** What the controller said of one item of a command. */
+  static @Nullable Refusal onItem(Result result, int item) {
+    return switch (result) {
+      case Result.Decided decided -> of(decided.verdicts().get(item));
+      case Result.Unavailable _ ->
+          new Refusal(Errors.NOT_CONTROLLER, "No controller can be reached. Nothing was changed.");
+      case Result.Unknown _ ->
+          new Refusal(Errors.REQUEST_TIMED_OUT, "The change may yet be made. Look, and try again.");
+    };
+  }
+
+  static @Nullable Refusal of(Verdict verdict) {
+    Errors error =
+        switch (verdict) {
+          case DONE -> Errors.NONE;
+          case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
+          case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+          case INVALID_NAME -> Errors.INVALID_TOPIC_EXCEPTION;
+          case INVALID_PARTITIONS -> Errors.INVALID_PARTITIONS;
+          case INVALID_REPLICAS, NOT_ENOUGH_NODES -> Errors.INVALID_REPLICATION_FACTOR;
+          case INVALID_SETTINGS -> Errors.INVALID_CONFIG;
+          case NOT_DRAINED -> Errors.INVALID_REQUEST;
+          case TOO_LARGE -> Errors.POLICY_VIOLATION;
+        };
+    return error == Errors.NONE ? null : new Refusal(error, verdict.explanation());
+  }
+}
