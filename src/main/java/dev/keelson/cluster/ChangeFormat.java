@@ -1,0 +1,108 @@
+package dev.keelson.cluster;
+
+import dev.keelson.stream.Assignment.Seat;
+import java.util.List;
+
+/** How changes are stored and sent. */
+final class ChangeFormat {
+  private enum Kind {
+    NODE_PUT,
+    TOPIC_PUT,
+    TOPIC_DELETED,
+    PLACED,
+    VALUE_PUT,
+    VALUE_DELETED,
+    COPYSETS,
+    RECEIPT
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final Verdict[] VERDICTS = Verdict.values();
+
+  private ChangeFormat() {}
+
+  static void write(Encoder out, Change change) {
+    switch (change) {
+      case Change.NodePut(Node node) -> write(out.constant(Kind.NODE_PUT), node);
+      case Change.TopicPut(Topic topic) -> {
+        out.constant(Kind.TOPIC_PUT).text(topic.name()).uuid(topic.id());
+        write(out.list(topic.streams(), out::number), topic.settings());
+      }
+      case Change.TopicDeleted(var id) -> out.constant(Kind.TOPIC_DELETED).uuid(id);
+      case Change.Placed(Placement placement) -> write(out.constant(Kind.PLACED), placement);
+      case Change.ValuePut(var key, var value) ->
+          out.constant(Kind.VALUE_PUT).text(key).bytes(value);
+      case Change.ValueDeleted(var key) -> out.constant(Kind.VALUE_DELETED).text(key);
+      case Change.Copysets(int replicas, long fingerprint, var sets) -> {
+        out.constant(Kind.COPYSETS).number(replicas).bits(fingerprint);
+        out.list(sets, set -> out.list(set, node -> out.number(node)));
+      }
+      case Change.Receipt(long request, long version, var verdicts) ->
+          out.constant(Kind.RECEIPT).bits(request).number(version).list(verdicts, out::constant);
+    }
+  }
+
+  static void write(Encoder out, Node node) {
+    out.number(node.id()).text(node.rack()).number(node.incarnation());
+    out.address(node.kafka()).address(node.http()).address(node.peer()).constant(node.state());
+  }
+
+  static void write(Encoder out, TopicSettings settings) {
+    out.number(settings.retentionMillis()).number(settings.retentionBytes());
+    out.number(settings.maxMessageBytes()).flag(settings.internal());
+  }
+
+  private static void write(Encoder out, Placement placement) {
+    out.number(placement.stream()).number(placement.version());
+    out.list(placement.seats(), seat -> out.number(seat.node()).number(seat.generation()));
+    out.list(placement.leaving(), seat -> out.number(seat.node()).number(seat.generation()));
+    out.list(placement.founders(), out::bits);
+  }
+
+  static Change readChange(Decoder in) {
+    return switch (in.constant(KINDS)) {
+      case NODE_PUT -> new Change.NodePut(readNode(in));
+      case TOPIC_PUT ->
+          new Change.TopicPut(
+              new Topic(in.text(), in.uuid(), in.list(in::number), readSettings(in)));
+      case TOPIC_DELETED -> new Change.TopicDeleted(in.uuid());
+      case PLACED -> new Change.Placed(readPlacement(in));
+      case VALUE_PUT -> new Change.ValuePut(in.text(), in.bytes());
+      case VALUE_DELETED -> new Change.ValueDeleted(in.text());
+      case COPYSETS ->
+          new Change.Copysets(in.integer(), in.bits(), in.list(() -> in.list(in::integer)));
+      case RECEIPT -> new Change.Receipt(in.bits(), in.number(), readVerdicts(in));
+    };
+  }
+
+  static Node readNode(Decoder in) {
+    return new Node(
+        in.integer(),
+        in.text(),
+        in.integer(),
+        in.address(),
+        in.address(),
+        in.address(),
+        in.constant(Node.State.values()));
+  }
+
+  static TopicSettings readSettings(Decoder in) {
+    var settings = new TopicSettings(in.number(), in.number(), in.integer(), in.flag());
+    return settings.equals(TopicSettings.DEFAULT) ? TopicSettings.DEFAULT : settings;
+  }
+
+  static List<Verdict> readVerdicts(Decoder in) {
+    return in.list(() -> in.constant(VERDICTS));
+  }
+
+  private static Placement readPlacement(Decoder in) {
+    var placement =
+        new Placement(in.number(), in.number(), readSeats(in), readSeats(in), in.list(in::bits));
+    Decoder.require(!placement.seats().isEmpty(), "a stream has no seats");
+    return placement;
+  }
+
+  private static List<Seat> readSeats(Decoder in) {
+    return in.list(() -> new Seat(in.integer(), in.number()));
+  }
+}

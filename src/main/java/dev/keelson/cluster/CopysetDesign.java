@@ -1,0 +1,257 @@
+package dev.keelson.cluster;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses the groups of nodes on which streams are put (Cidon et al., "Copysets", 2013). With three
+ * replicas there are as many sets as nodes, each node is in three, and two sets share one node at
+ * most. So a node has six peers, whatever the size of the cluster.
+ *
+ * <p>A design is revised, never drawn afresh: a node that joins takes a place in two sets, and
+ * forms a third with the two nodes that it displaced. That is not coded as such. It is where
+ * lowering {@link #cost} leads, which also copes with racks and with any number of changes at once.
+ */
+final class CopysetDesign {
+  // Each of these outweighs any number of those below it.
+  private static final long COST_OF_TOO_MANY_SETS = 1_000_000_000;
+  private static final long COST_OF_SHARED_RACK = 1_000_000;
+  private static final long COST_OF_EACH_SET = 1_000;
+  private static final long COST_OF_REPEATED_PAIR = 1;
+
+  /** How many sets over its share a node in a small rack may be in: ten peers rather than six. */
+  private static final int EXTRA_SETS = 2;
+
+  private static final int SWAPS_TRIED = 32;
+
+  private static final class Member {
+    final int id;
+    final String rack;
+    final List<Copyset> sets = new ArrayList<>();
+
+    Member(Node node) {
+      id = node.id();
+      rack = node.rack();
+    }
+  }
+
+  private static final class Copyset {
+    final List<Member> members = new ArrayList<>();
+
+    void add(Member member) {
+      members.add(member);
+      member.sets.add(this);
+    }
+
+    void remove(Member member) {
+      members.remove(member);
+      member.sets.remove(this);
+    }
+  }
+
+  private final int replicas;
+  private final int share;
+  private final List<Member> members;
+  private final List<Copyset> sets = new ArrayList<>();
+  private long draws;
+
+  private CopysetDesign(List<Node> nodes, int replicas) {
+    this.replicas = replicas;
+    share = replicas <= 3 ? replicas : 2;
+    members = nodes.stream().map(Member::new).toList();
+  }
+
+  /** The sets for these nodes, as like {@code previous} as may be; none if they are too few. */
+  static List<List<Integer>> revise(List<List<Integer>> previous, List<Node> nodes, int replicas) {
+    if (nodes.size() <= replicas) {
+      return nodes.size() < replicas ? List.of() : List.of(nodes.stream().map(Node::id).toList());
+    }
+    var design = new CopysetDesign(nodes, replicas);
+    design.inherit(previous);
+    design.fill();
+    design.improve();
+    design.arrangeInColumns();
+    return design.sets.stream().map(set -> set.members.stream().map(m -> m.id).toList()).toList();
+  }
+
+  private void inherit(List<List<Integer>> previous) {
+    Map<Integer, Member> byId = new HashMap<>();
+    members.forEach(member -> byId.put(member.id, member));
+    int wanted = Math.ceilDiv(members.size() * share, replicas);
+    previous.stream()
+        .map(ids -> ids.stream().filter(byId::containsKey).map(byId::get).toList())
+        .sorted(Comparator.comparingInt(survivors -> -survivors.size()))
+        .limit(wanted)
+        .forEach(survivors -> survivors.forEach(newSet()::add));
+    while (sets.size() < wanted) {
+      newSet();
+    }
+  }
+
+  private Copyset newSet() {
+    sets.add(new Copyset());
+    return sets.getLast();
+  }
+
+  private void fill() {
+    for (Copyset set : sets) {
+      while (set.members.size() < replicas) {
+        set.add(cheapestFor(set, firstOutside(set)));
+      }
+    }
+  }
+
+  /** Each step lowers the total cost, so this ends. */
+  private void improve() {
+    boolean improved = true;
+    while (improved) {
+      improved = false;
+      for (Copyset set : sets) {
+        for (Member member : List.copyOf(set.members)) {
+          improved |= replace(set, member) || swap(set, member);
+        }
+      }
+    }
+  }
+
+  private boolean replace(Copyset set, Member member) {
+    set.remove(member);
+    Member cheapest = cheapestFor(set, member);
+    set.add(cheapest);
+    return cheapest != member;
+  }
+
+  /** Exchanges members between two sets, which leaves each node in as many sets as before. */
+  private boolean swap(Copyset set, Member member) {
+    if (friction(set, member) == 0) {
+      return false;
+    }
+    int start = draw(sets.size());
+    for (int i = 0; i < Math.min(SWAPS_TRIED, sets.size()); i++) {
+      Copyset other = sets.get((start + i) % sets.size());
+      for (Member stranger : List.copyOf(other.members)) {
+        if (!other.members.contains(member)
+            && !set.members.contains(stranger)
+            && swapIfCheaper(set, member, other, stranger)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean swapIfCheaper(Copyset set, Member member, Copyset other, Member stranger) {
+    long change = exchange(set, member, stranger) + exchange(other, stranger, member);
+    if (change >= 0) {
+      exchange(other, member, stranger);
+      exchange(set, stranger, member);
+    }
+    return change < 0;
+  }
+
+  /** Returns the change in friction. */
+  private long exchange(Copyset set, Member out, Member in) {
+    long before = friction(set, out);
+    set.remove(out);
+    set.add(in);
+    return friction(set, in) - before;
+  }
+
+  private Member firstOutside(Copyset set) {
+    int at = draw(members.size());
+    while (set.members.contains(members.get(at))) {
+      at = (at + 1) % members.size();
+    }
+    return members.get(at);
+  }
+
+  private Member cheapestFor(Copyset set, Member favourite) {
+    Member best = favourite;
+    long bestCost = cost(set, favourite);
+    int start = draw(members.size());
+    for (int i = 0; i < members.size(); i++) {
+      Member member = members.get((start + i) % members.size());
+      if (burden(member) < bestCost && !set.members.contains(member)) {
+        long cost = cost(set, member);
+        if (cost < bestCost) {
+          best = member;
+          bestCost = cost;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** What putting the member in the set adds to the cost of the design. */
+  private long cost(Copyset set, Member member) {
+    return burden(member) + friction(set, member);
+  }
+
+  private long burden(Member member) {
+    int held = member.sets.size();
+    return held * COST_OF_EACH_SET + (held >= share + EXTRA_SETS ? COST_OF_TOO_MANY_SETS : 0);
+  }
+
+  /** The cost of the member's being with the set's other members. */
+  private static long friction(Copyset set, Member member) {
+    long cost = 0;
+    for (Member other : set.members) {
+      if (other != member) {
+        if (!member.rack.isEmpty() && member.rack.equals(other.rack)) {
+          cost += COST_OF_SHARED_RACK;
+        }
+        for (Copyset elsewhere : member.sets) {
+          if (elsewhere != set && elsewhere.members.contains(other)) {
+            cost += COST_OF_REPEATED_PAIR;
+          }
+        }
+      }
+    }
+    return cost;
+  }
+
+  /**
+   * Orders each set so that a node is first in one of its sets, second in another, and so on. One
+   * new stream in every set, all led from the same column, then gives every node one to lead. Each
+   * column is a bipartite matching, which exists if all nodes are in equally many sets (König).
+   */
+  private void arrangeInColumns() {
+    for (int column = 0; column < replicas - 1; column++) {
+      Map<Integer, Integer> setByNode = new HashMap<>();
+      boolean[] visited = new boolean[sets.size()];
+      for (int set = 0; set < sets.size(); set++) {
+        // Sets from which no path led stay visited, until a new match may have opened one.
+        if (match(set, column, setByNode, visited)) {
+          Arrays.fill(visited, false);
+        }
+      }
+    }
+  }
+
+  private boolean match(int set, int column, Map<Integer, Integer> setByNode, boolean[] visited) {
+    visited[set] = true;
+    List<Member> row = sets.get(set).members;
+    for (boolean displace : new boolean[] {false, true}) {
+      for (int at = column; at < replicas; at++) {
+        Integer rival = setByNode.get(row.get(at).id);
+        if (rival == null
+            || (displace && !visited[rival] && match(rival, column, setByNode, visited))) {
+          setByNode.put(row.get(at).id, set);
+          Collections.swap(row, column, at);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Spreads ties about, the same way every time. */
+  private int draw(int bound) {
+    return Math.floorMod(Hash.of(members.size(), draws++), bound);
+  }
+}

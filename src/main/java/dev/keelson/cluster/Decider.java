@@ -1,0 +1,266 @@
+package dev.keelson.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.keelson.cluster.Change.Receipt;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Node.State;
+import dev.keelson.stream.Assignment.Seat;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/** The controller's rules: what each request comes to, given the draft so far. */
+final class Decider {
+  private static final int USUAL_REPLICAS = 3;
+  private static final int MAX_REPLICAS = 7;
+
+  /** A snapshot is one batch of the controller's stream, with room left for nodes and receipts. */
+  private static final long MAX_METADATA_BYTES = 6 << 20;
+
+  private final Draft draft;
+  private final Placer placer;
+  private final RandomGenerator random;
+  private int nodesInService = -1;
+
+  Decider(Draft draft, Placer placer, RandomGenerator random) {
+    this.draft = draft;
+    this.placer = placer;
+    this.random = random;
+  }
+
+  Reply decide(Request request) {
+    switch (request) {
+      case Request.Submit submit -> {
+        return decideOnce(submit);
+      }
+      case Request.Register(Node node) -> register(node);
+      case Request.Settled(var arrivals) -> arrivals.forEach(this::settle);
+    }
+    return new Reply.Decided(draft.versionSoFar(), List.of(Verdict.DONE));
+  }
+
+  private Reply decideOnce(Request.Submit submit) {
+    Receipt receipt = draft.receipt(submit.id());
+    if (receipt != null) {
+      return new Reply.Decided(receipt.version(), receipt.verdicts());
+    }
+    if (submit.repeated() && draft.committed().receiptsForgottenUpTo() > submit.sinceVersion()) {
+      return new Reply.Forgotten();
+    }
+    if (submit.command() instanceof Command.CreateTopics && awaitsFounders()) {
+      return new Reply.NotNow();
+    }
+    int changesBefore = draft.changes().size();
+    List<Verdict> verdicts = carryOut(submit.command());
+    // A refusal needs a receipt only if an earlier sending may still arrive, and fare better.
+    if (draft.changes().size() > changesBefore || submit.repeated()) {
+      draft.add(new Receipt(submit.id(), draft.version(), verdicts));
+    }
+    return new Reply.Decided(draft.versionSoFar(), verdicts);
+  }
+
+  /** In a cluster's first moments, a topic must not get fewer replicas than it would just after. */
+  private boolean awaitsFounders() {
+    Placement controller = requireNonNull(draft.placement(Cluster.CONTROLLER_STREAM));
+    Metadata committed = draft.committed();
+    return nodesInService() < USUAL_REPLICAS
+        && controller.replicas().stream().anyMatch(node -> committed.node(node) == null);
+  }
+
+  private List<Verdict> carryOut(Command command) {
+    return switch (command) {
+      case Command.CreateTopics(var topics, boolean validateOnly) ->
+          topics.stream().map(topic -> create(topic, validateOnly)).toList();
+      case Command.DeleteTopics(var topics) -> topics.stream().map(this::delete).toList();
+      case Command.AddPartitions(UUID topic, int total) -> List.of(addPartitions(topic, total));
+      case Command.AlterSettings alter -> List.of(alter(alter));
+      case Command.DrainNode(int node) -> List.of(drain(node));
+      case Command.ResumeNode(int node) -> List.of(resume(node));
+      case Command.RemoveNode(int node) -> List.of(remove(node));
+      case Command.PutValue(var key, var value, boolean onlyIfAbsent) ->
+          List.of(putValue(key, value, onlyIfAbsent));
+      case Command.DeleteValue(String key) ->
+          List.of(draft.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.NOT_FOUND);
+    };
+  }
+
+  private Verdict create(NewTopic topic, boolean validateOnly) {
+    int replicas =
+        topic.replicas() == NewTopic.DEFAULT_REPLICAS
+            ? Math.clamp(nodesInService(), 1, USUAL_REPLICAS)
+            : topic.replicas();
+    if (!Topic.isValidName(topic.name())) {
+      return Verdict.INVALID_NAME;
+    } else if (draft.topic(topic.name()) != null) {
+      return Verdict.ALREADY_EXISTS;
+    } else if (!topic.settings().isValid()) {
+      return Verdict.INVALID_SETTINGS;
+    }
+    Verdict verdict = judgeNewStreams(topic.partitions(), replicas);
+    if (verdict != Verdict.DONE || validateOnly) {
+      return verdict;
+    }
+    // Kafka reserves the lowest ids, and avoids those whose base 64 starts with a dash.
+    var id = new UUID(random.nextLong(1, Long.MAX_VALUE), random.nextLong());
+    return grow(
+        new Topic(topic.name(), id, List.of(), topic.settings()), topic.partitions(), replicas);
+  }
+
+  private Verdict addPartitions(UUID id, int total) {
+    Topic topic = draft.topic(id);
+    if (topic == null) {
+      return Verdict.NOT_FOUND;
+    }
+    int replicas = requireNonNull(draft.placement(topic.stream(0))).seats().size();
+    Verdict verdict = judgeNewStreams((long) total - topic.partitions(), replicas);
+    return verdict == Verdict.DONE ? grow(topic, total, replicas) : verdict;
+  }
+
+  private Verdict judgeNewStreams(long count, int replicas) {
+    if (count < 1) {
+      return Verdict.INVALID_PARTITIONS;
+    } else if (replicas < 1 || replicas > MAX_REPLICAS) {
+      return Verdict.INVALID_REPLICAS;
+    } else if (replicas > nodesInService()) {
+      return Verdict.NOT_ENOUGH_NODES;
+    }
+    boolean fits = count <= Command.MAX_ITEMS && fits(count * Metadata.sizeBytesOfStream(replicas));
+    return fits ? Verdict.DONE : Verdict.TOO_LARGE;
+  }
+
+  private Verdict grow(Topic topic, int partitions, int replicas) {
+    var streams = new ArrayList<>(topic.streams());
+    while (streams.size() < partitions) {
+      List<Seat> seats =
+          placer.place(replicas, draft, random).stream()
+              .map(node -> new Seat(node, draft.version()))
+              .toList();
+      List<Long> founders =
+          seats.stream()
+              .map(seat -> seat.member(requireNonNull(draft.node(seat.node())).incarnation()))
+              .toList();
+      long stream = draft.nextStream();
+      streams.add(stream);
+      draft.add(
+          new Change.Placed(new Placement(stream, draft.version(), seats, List.of(), founders)));
+    }
+    var grown = new Topic(topic.name(), topic.id(), List.copyOf(streams), topic.settings());
+    return done(new Change.TopicPut(grown));
+  }
+
+  private Verdict delete(UUID id) {
+    return draft.topic(id) == null ? Verdict.NOT_FOUND : done(new Change.TopicDeleted(id));
+  }
+
+  private Verdict alter(Command.AlterSettings alter) {
+    Topic topic = draft.topic(alter.topic());
+    if (topic == null) {
+      return Verdict.NOT_FOUND;
+    }
+    TopicSettings old = topic.settings();
+    var settings =
+        new TopicSettings(
+            requireNonNullElse(alter.retentionMillis(), old.retentionMillis()),
+            requireNonNullElse(alter.retentionBytes(), old.retentionBytes()),
+            requireNonNullElse(alter.maxMessageBytes(), old.maxMessageBytes()),
+            old.internal());
+    return settings.isValid()
+        ? done(new Change.TopicPut(new Topic(topic.name(), topic.id(), topic.streams(), settings)))
+        : Verdict.INVALID_SETTINGS;
+  }
+
+  private Verdict drain(int id) {
+    Node node = draft.node(id);
+    if (node == null || node.state() == State.REMOVED) {
+      return Verdict.NOT_FOUND;
+    } else if (node.state() == State.DRAINING) {
+      return Verdict.DONE;
+    }
+    long others =
+        draft.committed().nodes().stream()
+            .map(other -> requireNonNull(draft.node(other.id())))
+            .filter(other -> other.id() != id && other.state() == State.ACTIVE)
+            .count();
+    boolean stranded =
+        draft.committed().placements().stream()
+            .anyMatch(p -> p.seats().size() > others && p.replicas().contains(id));
+    return stranded ? Verdict.NOT_ENOUGH_NODES : done(new Change.NodePut(node.in(State.DRAINING)));
+  }
+
+  private Verdict resume(int id) {
+    Node node = draft.node(id);
+    if (node == null || node.state() == State.REMOVED) {
+      return Verdict.NOT_FOUND;
+    }
+    return node.state() == State.DRAINING
+        ? done(new Change.NodePut(node.in(State.ACTIVE)))
+        : Verdict.DONE;
+  }
+
+  private Verdict remove(int id) {
+    Node node = draft.node(id);
+    if (node == null || node.state() == State.REMOVED) {
+      return Verdict.NOT_FOUND;
+    }
+    // Placement goes by the committed state, so only that keeps this draft's streams off the node.
+    boolean drained =
+        node.state() == State.DRAINING
+            && node.equals(draft.committed().node(id))
+            && draft.committed().streamsOn(id) == 0;
+    return drained ? done(new Change.NodePut(node.in(State.REMOVED))) : Verdict.NOT_DRAINED;
+  }
+
+  private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {
+    if (onlyIfAbsent && draft.hasValue(key)) {
+      return Verdict.ALREADY_EXISTS;
+    }
+    boolean fits =
+        Math.max(key.length(), value.remaining()) <= Command.MAX_VALUE_BYTES
+            && fits(Metadata.sizeBytesOfValue(key, value));
+    return fits ? done(new Change.ValuePut(key, value)) : Verdict.TOO_LARGE;
+  }
+
+  private void register(Node node) {
+    Node known = draft.node(node.id());
+    State state =
+        known == null
+            ? State.ACTIVE
+            : switch (known.state()) {
+              case ACTIVE, AWAY -> State.ACTIVE;
+              case DRAINING -> State.DRAINING;
+              case REMOVED ->
+                  known.incarnation() == node.incarnation() ? State.REMOVED : State.ACTIVE;
+            };
+    if (!node.in(state).equals(known)) {
+      draft.add(new Change.NodePut(node.in(state)));
+    }
+  }
+
+  private void settle(Request.Arrival arrival) {
+    Placement placement = draft.placement(arrival.stream());
+    if (placement != null && placement.isMoving() && placement.version() == arrival.version()) {
+      draft.add(new Change.Placed(placement.settled()));
+    }
+  }
+
+  /** Nodes that are away count: their absence must not lower a new topic's replicas for good. */
+  private int nodesInService() {
+    if (nodesInService < 0) {
+      nodesInService = Placer.inService(draft.committed()).size();
+    }
+    return nodesInService;
+  }
+
+  private boolean fits(long bytes) {
+    return draft.sizeBytes() + bytes <= MAX_METADATA_BYTES;
+  }
+
+  private Verdict done(Change change) {
+    draft.add(change);
+    return Verdict.DONE;
+  }
+}

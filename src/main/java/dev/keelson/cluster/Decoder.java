@@ -1,0 +1,116 @@
+package dev.keelson.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.peer.Address;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads bytes that may be anything. It throws only {@link IllegalArgumentException}, allocates in
+ * proportion to the bytes that it has read, and returns nothing that refers to its input.
+ */
+final class Decoder {
+  private final ByteBuffer in;
+
+  Decoder(ByteBuffer bytes) {
+    in = bytes.slice();
+  }
+
+  static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException("malformed cluster data: " + otherwise);
+    }
+  }
+
+  /** Reads the number with which each stored or sent whole begins. */
+  Decoder format(int known) {
+    long format = number();
+    if (format != known) {
+      throw new IllegalArgumentException(
+          "cluster data has format %d, but this version of Keelson reads format %d. Upgrade it."
+              .formatted(format, known));
+    }
+    return this;
+  }
+
+  long number() {
+    try {
+      return ByteUtils.readVarlong(in);
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException("malformed cluster data: it ends early", e);
+    }
+  }
+
+  int integer() {
+    long value = number();
+    require(value == (int) value, "a number is out of range");
+    return (int) value;
+  }
+
+  @Nullable Long optionalNumber() {
+    return flag() ? number() : null;
+  }
+
+  @Nullable Integer optionalInteger() {
+    return flag() ? integer() : null;
+  }
+
+  long bits() {
+    require(in.remaining() >= Long.BYTES, "it ends early");
+    return in.getLong();
+  }
+
+  boolean flag() {
+    return number() != 0;
+  }
+
+  <E extends Enum<E>> E constant(E[] values) {
+    int ordinal = integer();
+    require(ordinal >= 0 && ordinal < values.length, "a kind is unknown");
+    return values[ordinal];
+  }
+
+  ByteBuffer bytes() {
+    return ByteBuffer.wrap(array());
+  }
+
+  String text() {
+    return new String(array(), UTF_8);
+  }
+
+  UUID uuid() {
+    return new UUID(bits(), bits());
+  }
+
+  Address address() {
+    return new Address(text(), integer());
+  }
+
+  <T> List<T> list(Supplier<T> readOne) {
+    var values = new ArrayList<T>();
+    for (int left = length(); left > 0; left--) {
+      values.add(readOne.get());
+    }
+    return List.copyOf(values);
+  }
+
+  /** The length of something whose parts take a byte each at least. */
+  int length() {
+    int length = integer();
+    require(length >= 0 && length <= in.remaining(), "a length runs past the end");
+    return length;
+  }
+
+  private byte[] array() {
+    byte[] bytes = new byte[length()];
+    in.get(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,163 @@
+package dev.keelson.cluster;
+
+import dev.keelson.cluster.Audience.Kind;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.peer.Peers;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Which nodes are up, and how their disks are. A node suspects a neighbour whose link stays down,
+ * and tells everyone. The suspect, if it hears of that, answers under a higher sequence number, as
+ * in SWIM. A suspicion is believed only after time enough for an answer, so a node that was cut off
+ * and suspects everybody misleads nobody.
+ */
+final class Health {
+  private static final long SUSPECT_AFTER_NANOS = Nanos.millis(500);
+  private static final long BELIEVE_AFTER_NANOS = Nanos.millis(750);
+
+  /** A suspect that has answered is alive, though this node cannot reach it. It may yet die. */
+  private static final long SUSPECT_AGAIN_NANOS = Nanos.seconds(30);
+
+  private static final long FLOOD_GAP_NANOS = Nanos.millis(10);
+  private static final int MAX_NODES = 100_000;
+  private static final Fitness[] FITNESSES = Fitness.values();
+
+  /** Only its subject raises the sequence number. */
+  private record Status(long sequence, boolean suspected, Fitness fitness) {
+    static final Status UNHEARD = new Status(0, false, Fitness.FIT);
+
+    boolean supersedes(Status other) {
+      return sequence != other.sequence ? sequence > other.sequence : suspected && !other.suspected;
+    }
+  }
+
+  private final Loop loop;
+  private final Peers peers;
+  private final Audience audience;
+  private final LocalCopy copy;
+  private final Paced flood;
+  private final Map<Integer, Status> statuses = new TreeMap<>();
+  private final Map<Integer, Long> suspectedSinceNanos = new TreeMap<>();
+  private final Map<Integer, Long> suspectAtNanos = new HashMap<>();
+  private final Set<Integer> news = new TreeSet<>();
+
+  Health(Loop loop, Peers peers, Audience audience, LocalCopy copy) {
+    this.loop = loop;
+    this.peers = peers;
+    this.audience = audience;
+    this.copy = copy;
+    flood = new Paced(loop, FLOOD_GAP_NANOS, this::flood);
+    audience.onJoin(node -> audience.send(node, encode(statuses.keySet())));
+  }
+
+  boolean isUp(int id) {
+    if (id == peers.self() || peers.isUp(id)) {
+      return true;
+    }
+    Node node = copy.metadata().node(id);
+    return node != null
+        && node.state() != Node.State.AWAY
+        && !isSuspectedFor(id, BELIEVE_AFTER_NANOS);
+  }
+
+  /** The nodes that are believed down and have been suspected this long, in ascending order. */
+  List<Integer> downFor(long nanos) {
+    return suspectedSinceNanos.keySet().stream()
+        .filter(node -> !isUp(node) && isSuspectedFor(node, nanos))
+        .toList();
+  }
+
+  Fitness fitnessOf(int node) {
+    return statusOf(node).fitness();
+  }
+
+  /** Called a few times a second. It sends nothing unless something has changed. */
+  void check(Fitness ownFitness) {
+    Status own = statusOf(peers.self());
+    if (own.fitness() != ownFitness) {
+      put(peers.self(), new Status(own.sequence() + 1, false, ownFitness));
+    }
+    suspectAtNanos.keySet().retainAll(audience.chosen());
+    for (int node : audience.chosen()) {
+      if (!peers.isUp(node)) {
+        missing(node);
+      }
+    }
+  }
+
+  void linkUp(int node) {
+    suspectAtNanos.remove(node);
+  }
+
+  void received(Decoder in) {
+    for (int left = in.length(); left > 0; left--) {
+      learn(in.integer(), new Status(in.number(), in.flag(), in.constant(FITNESSES)));
+    }
+  }
+
+  private void missing(int node) {
+    long nowNanos = loop.nanos();
+    if (nowNanos >= suspectAtNanos.computeIfAbsent(node, _ -> nowNanos + SUSPECT_AFTER_NANOS)) {
+      suspectAtNanos.put(node, nowNanos + SUSPECT_AGAIN_NANOS);
+      Status known = statusOf(node);
+      learn(node, new Status(known.sequence(), true, known.fitness()));
+    }
+  }
+
+  private void learn(int node, Status heard) {
+    Status known = statusOf(node);
+    if (node == peers.self()) {
+      // Besides suspicions, this answers what the node itself said before it restarted.
+      if (heard.sequence() >= known.sequence() && !heard.equals(known)) {
+        put(node, new Status(heard.sequence() + 1, false, known.fitness()));
+      }
+    } else if (heard.supersedes(known) && statuses.size() < MAX_NODES) {
+      put(node, heard);
+    }
+  }
+
+  private void put(int node, Status status) {
+    statuses.put(node, status);
+    if (status.suspected()) {
+      suspectedSinceNanos.put(node, loop.nanos());
+    } else {
+      suspectedSinceNanos.remove(node);
+    }
+    news.add(node);
+    flood.ask();
+  }
+
+  private Status statusOf(int node) {
+    return statuses.getOrDefault(node, Status.UNHEARD);
+  }
+
+  private boolean isSuspectedFor(int node, long nanos) {
+    Long sinceNanos = suspectedSinceNanos.get(node);
+    return sinceNanos != null && loop.nanos() - sinceNanos >= nanos;
+  }
+
+  private void flood() {
+    ByteBuffer message = encode(news);
+    news.clear();
+    audience.tellAllBut(peers.self(), message);
+  }
+
+  private ByteBuffer encode(Collection<Integer> nodes) {
+    Encoder out = Audience.message(Kind.HEALTH).number(nodes.size());
+    for (int node : nodes) {
+      Status status = statusOf(node);
+      out.number(node).number(status.sequence()).flag(status.suspected());
+      out.constant(status.fitness());
+    }
+    return out.written();
+  }
+}

@@ -1,0 +1,171 @@
+package dev.keelson.cluster;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.store.Store;
+import dev.keelson.stream.Assignment;
+import dev.keelson.stream.Assignment.Seat;
+import dev.keelson.stream.Hosting;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps this node's replicas, and the note from which it restarts, in step with its metadata. A
+ * replica is created at once, but deleted only when a restart could no longer bring its seat back.
+ */
+final class Holdings {
+  private static final String NOTE = "cluster.metadata";
+  private static final long MIN_SAVE_GAP_NANOS = Nanos.millis(250);
+  private static final long SAVED_BYTES_PER_SECOND = 256 << 10;
+
+  private record Holding(Assignment assignment, long generation) {}
+
+  private final int self;
+  private final Loop loop;
+  private final Store store;
+  private final Hosting hosting;
+  private final LocalCopy copy;
+  private final Runnable coReplicasChanged;
+
+  /** What the metadata gives this node. */
+  private final Map<Long, Holding> wanted = new TreeMap<>();
+
+  /** The generation of each replica that has been assigned and not yet deleted. */
+  private final Map<Long, Long> hosted = new HashMap<>();
+
+  private long savedVersion;
+  private boolean saving;
+
+  Holdings(
+      int self,
+      Loop loop,
+      Store store,
+      Hosting hosting,
+      LocalCopy copy,
+      Runnable coReplicasChanged) {
+    this.self = self;
+    this.loop = loop;
+    this.store = store;
+    this.hosting = hosting;
+    this.copy = copy;
+    this.coReplicasChanged = coReplicasChanged;
+    copy.onChange(
+        touched -> {
+          touched.streams().forEach(this::refresh);
+          save();
+        });
+  }
+
+  /** Starts from the note, or from the cluster's first metadata if there is none. */
+  void recover(Metadata first) {
+    byte[] note = store.note(NOTE);
+    Metadata metadata =
+        note != null && Update.decode(ByteBuffer.wrap(note)) instanceof Update.Snapshot snapshot
+            ? snapshot.toMetadata()
+            : first;
+    savedVersion = metadata.version();
+    copy.replace(metadata);
+    deleteAllBut(generations(), savedVersion);
+  }
+
+  /** The other nodes with which this one shares a stream. */
+  Set<Integer> coReplicas() {
+    var nodes = new TreeSet<Integer>();
+    for (Holding holding : wanted.values()) {
+      holding.assignment().seats().forEach(seat -> nodes.add(seat.node()));
+    }
+    nodes.remove(self);
+    return nodes;
+  }
+
+  private void refresh(long stream) {
+    Holding holding = holdingOf(stream);
+    if (holding == null) {
+      if (wanted.remove(stream) != null) {
+        coReplicasChanged.run();
+      }
+    } else if (!holding.equals(wanted.put(stream, holding))) {
+      host(holding);
+      coReplicasChanged.run();
+    }
+  }
+
+  private @Nullable Holding holdingOf(long stream) {
+    Placement placement = copy.metadata().placement(stream);
+    Seat seat = placement == null ? null : placement.seatOf(self);
+    if (placement == null || seat == null) {
+      return null;
+    }
+    Topic topic = copy.metadata().topicOf(stream);
+    var assignment =
+        new Assignment(
+            stream,
+            placement.version(),
+            placement.seats(),
+            placement.leaving(),
+            placement.founders(),
+            topic == null ? -1 : topic.settings().retentionMillis(),
+            topic == null ? -1 : topic.settings().retentionBytes());
+    return new Holding(assignment, seat.generation());
+  }
+
+  /** A new seat waits until the replica of an earlier one has been deleted. */
+  private void host(Holding holding) {
+    long stream = holding.assignment().stream();
+    if (hosted.computeIfAbsent(stream, _ -> holding.generation()) == holding.generation()) {
+      hosting.assign(holding.assignment());
+    }
+  }
+
+  /** One note at a time, so that a stalled disk gathers no backlog of them. */
+  private void save() {
+    long version = copy.version();
+    if (saving || version == savedVersion) {
+      return;
+    }
+    saving = true;
+    ByteBuffer snapshot = copy.snapshot();
+    byte[] note = new byte[snapshot.remaining()];
+    snapshot.get(note);
+    long gapNanos = MIN_SAVE_GAP_NANOS + Nanos.seconds(note.length) / SAVED_BYTES_PER_SECOND;
+    Map<Long, Long> generations = generations();
+    store.putNote(
+        NOTE,
+        note,
+        () -> {
+          savedVersion = version;
+          deleteAllBut(generations, version);
+          loop.schedule(gapNanos, this::saveAgain);
+        });
+  }
+
+  private void saveAgain() {
+    saving = false;
+    save();
+  }
+
+  private Map<Long, Long> generations() {
+    var generations = new HashMap<Long, Long>();
+    wanted.forEach((stream, holding) -> generations.put(stream, holding.generation()));
+    return generations;
+  }
+
+  /** {@code kept} has this node's seats as of {@code version}, which is durable. */
+  private void deleteAllBut(Map<Long, Long> kept, long version) {
+    hosted
+        .entrySet()
+        .removeIf(seat -> seat.getValue() <= version && !kept.entrySet().contains(seat));
+    hosting.deleteUnassigned(version, hosted::containsKey);
+    for (Holding holding : List.copyOf(wanted.values())) {
+      if (!hosted.containsKey(holding.assignment().stream())) {
+        host(holding);
+      }
+    }
+  }
+}

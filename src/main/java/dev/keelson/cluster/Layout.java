@@ -1,0 +1,165 @@
+package dev.keelson.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the streams that have one number of replicas lie on the copysets. Every node is in equally
+ * many sets, so keeping the sets equally full keeps the nodes so, and spreads each node's streams
+ * over all its peers. It depends on nothing but its arguments.
+ */
+final class Layout {
+  /** Among equally empty sets, how many are compared by the load on their nodes. */
+  private static final int TIES_COMPARED = 16;
+
+  /** A copyset and how full it is. */
+  static final class Shelf {
+    final List<Integer> nodes;
+    int streams;
+
+    /** Whether all its nodes can take replicas now. */
+    boolean open;
+
+    Shelf(List<Integer> nodes) {
+      this.nodes = nodes;
+    }
+  }
+
+  final int replicas;
+  final List<Shelf> shelves = new ArrayList<>();
+  final List<Placement> streams;
+
+  private final List<Node> nodes;
+  private final Map<Set<Integer>, Shelf> shelvesByNodes = new HashMap<>();
+  private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
+  private final Int2IntCounterMap holds = new Int2IntCounterMap(0);
+  private IntPredicate canTakeReplicas = _ -> true;
+
+  /** {@code nodes} are all those in service, which may be more than are in the copysets. */
+  Layout(int replicas, List<Node> nodes, List<List<Integer>> copysets, List<Placement> streams) {
+    this.replicas = replicas;
+    this.nodes = nodes;
+    this.streams = streams;
+    for (List<Integer> set : copysets) {
+      var shelf = new Shelf(set);
+      if (shelvesByNodes.putIfAbsent(new HashSet<>(set), shelf) == null) {
+        shelves.add(shelf);
+      }
+    }
+    streams.forEach(placement -> count(placement.replicas(), 1));
+  }
+
+  /** Notes which nodes can take replicas now. */
+  void survey(IntPredicate able) {
+    canTakeReplicas = able;
+    for (Shelf shelf : shelves) {
+      shelf.open = shelf.nodes.stream().allMatch(able::test);
+    }
+  }
+
+  /** Adds a stream, and returns its nodes with the preferred leader first. */
+  List<Integer> place() {
+    Shelf shelf = emptiest();
+    List<Integer> lineUp = shelf == null ? improvise() : lineUp(shelf);
+    count(lineUp, 1);
+    return lineUp;
+  }
+
+  /** The alternative to copysets: leaders in turn, and followers anywhere. */
+  List<Integer> placeAtRandom(RandomGenerator random) {
+    var ids = new ArrayList<>(nodes.stream().map(Node::id).toList());
+    Collections.shuffle(ids, random);
+    Collections.swap(ids, 0, ids.indexOf(Collections.min(ids, Comparator.comparing(this::leads))));
+    List<Integer> lineUp = List.copyOf(ids.subList(0, replicas));
+    count(lineUp, 1);
+    return lineUp;
+  }
+
+  @Nullable Shelf shelfOf(List<Integer> lineUp) {
+    return shelvesByNodes.get(new HashSet<>(lineUp));
+  }
+
+  boolean canTakeReplicas(int node) {
+    return canTakeReplicas.test(node);
+  }
+
+  int leads(int node) {
+    return leads.get(node);
+  }
+
+  /** Adds (1) or takes away (-1) a stream on these nodes, led by the first. */
+  void count(List<Integer> lineUp, int sign) {
+    Shelf shelf = shelfOf(lineUp);
+    if (shelf != null) {
+      shelf.streams += sign;
+    }
+    leads.addAndGet(lineUp.getFirst(), sign);
+    lineUp.forEach(node -> holds.addAndGet(node, sign));
+  }
+
+  /** The open shelf with the fewest streams. */
+  @Nullable Shelf emptiest() {
+    Shelf best = null;
+    int ties = 0;
+    for (Shelf shelf : shelves) {
+      if (!shelf.open) {
+        continue;
+      }
+      if (best == null || shelf.streams < best.streams) {
+        best = shelf;
+        ties = 0;
+      } else if (shelf.streams == best.streams && ties++ < TIES_COMPARED) {
+        best = load(shelf) < load(best) ? shelf : best;
+      }
+    }
+    return best;
+  }
+
+  /** The shelf's nodes in the order for its next stream. Whoever leads least goes first. */
+  List<Integer> lineUp(Shelf shelf) {
+    var lineUp = new ArrayList<>(shelf.nodes);
+    Collections.rotate(lineUp, -shelf.streams);
+    if (shelf.streams / replicas % 2 == 1) {
+      // So that one leader's streams do not all have the same node next in line.
+      Collections.reverse(lineUp.subList(1, replicas));
+    }
+    return ledBy(Collections.min(lineUp, Comparator.comparingInt(this::leads)), lineUp);
+  }
+
+  static List<Integer> ledBy(int leader, List<Integer> nodes) {
+    var lineUp = new ArrayList<>(nodes);
+    Collections.swap(lineUp, 0, lineUp.indexOf(leader));
+    return List.copyOf(lineUp);
+  }
+
+  private int load(Shelf shelf) {
+    int load = 0;
+    for (int node : shelf.nodes) {
+      load += holds.get(node);
+    }
+    return load;
+  }
+
+  /** With a node down in every copyset, takes the best nodes there are, until it can be moved. */
+  private List<Integer> improvise() {
+    var chosen = new ArrayList<Node>();
+    while (chosen.size() < replicas) {
+      Comparator<Node> better =
+          Comparator.comparing((Node node) -> !canTakeReplicas(node.id()))
+              .thenComparing(node -> chosen.stream().anyMatch(c -> c.rack().equals(node.rack())))
+              .thenComparingInt(node -> (chosen.isEmpty() ? leads : holds).get(node.id()));
+      chosen.add(nodes.stream().filter(node -> !chosen.contains(node)).min(better).orElseThrow());
+    }
+    return chosen.stream().map(Node::id).toList();
+  }
+}

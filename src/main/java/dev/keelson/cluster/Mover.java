@@ -1,0 +1,170 @@
+package dev.keelson.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.Node.State;
+import dev.keelson.cluster.Rebalance.Move;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.agrona.collections.Int2IntCounterMap;
+
+/**
+ * The controller's background work: it gives up on nodes that stay down, plans when something has
+ * changed, and starts the planned moves a few at a time.
+ */
+final class Mover {
+  /** Nodes come and go in groups, and one plan for the lot moves less than one for each. */
+  private static final long QUIET_NANOS = Nanos.seconds(3);
+
+  private static final long LOOK_GAP_NANOS = Nanos.millis(200);
+  private static final int MOVES_AT_ONCE_PER_NODE = 4;
+  private static final int CONTROLLER_SEATS = 3;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Loop loop;
+  private final Health health;
+  private final Placer placer;
+  private final long rebuildAfterNanos;
+  private final List<Move> planned = new ArrayList<>();
+  private final Set<Long> moving = new TreeSet<>();
+  private List<Integer> down = List.of();
+  private long planAtNanos;
+  private long lookAtNanos;
+
+  Mover(Loop loop, Health health, Placer placer, long rebuildAfterNanos) {
+    this.loop = loop;
+    this.health = health;
+    this.placer = placer;
+    this.rebuildAfterNanos = rebuildAfterNanos;
+    planAtNanos = loop.nanos() + QUIET_NANOS;
+  }
+
+  /** Plans again soon. */
+  void reconsider() {
+    planAtNanos = Math.min(planAtNanos, loop.nanos() + QUIET_NANOS);
+  }
+
+  /** Adds what is due to a draft, after the requests. */
+  void contribute(Draft draft) {
+    boolean looks = loop.nanos() >= lookAtNanos;
+    if (looks) {
+      lookAtNanos = loop.nanos() + LOOK_GAP_NANOS;
+      watchNodes(draft);
+    }
+    if (draft.changesNodes()) {
+      planned.clear();
+      planAtNanos = loop.nanos() + QUIET_NANOS;
+    } else if (draft.deletesTopics()) {
+      reconsider();
+    }
+    if (looks && loop.nanos() >= planAtNanos) {
+      plan(draft);
+    }
+    if (looks && !(planned.isEmpty() && moving.isEmpty())) {
+      startMoves(draft);
+      if (planned.isEmpty()) {
+        reconsider();
+      }
+    }
+  }
+
+  private void watchNodes(Draft draft) {
+    List<Integer> downNow = health.downFor(0);
+    if (!downNow.equals(down)) {
+      down = downNow;
+      reconsider();
+    }
+    for (int id : health.downFor(rebuildAfterNanos)) {
+      Node node = draft.node(id);
+      if (node != null && node.state() == State.ACTIVE) {
+        draft.add(new Change.NodePut(node.in(State.AWAY)));
+      }
+    }
+  }
+
+  private void plan(Draft draft) {
+    planAtNanos = NEVER;
+    planned.clear();
+    var replicaCounts = new TreeSet<Integer>();
+    for (Placement placement : draft.committed().placements()) {
+      if (placement.isMoving()) {
+        moving.add(placement.stream());
+      }
+      if (placement.stream() == Cluster.CONTROLLER_STREAM) {
+        planController(placement, draft.committed());
+      } else if (!Placer.RANDOM) {
+        replicaCounts.add(placement.seats().size());
+      }
+    }
+    for (int replicas : replicaCounts) {
+      planned.addAll(Rebalance.plan(placer.layout(replicas, draft), health::isUp));
+    }
+  }
+
+  /** Replaces seats that are out of service, and adds some if the cluster began with too few. */
+  private void planController(Placement placement, Metadata metadata) {
+    List<Node> active = Placer.active(metadata);
+    List<Integer> seated = placement.replicas();
+    if (seated.stream().anyMatch(id -> metadata.node(id) == null)
+        || (placement.isMoving() && seated.stream().allMatch(health::isUp))) {
+      return;
+    }
+    var chosen = new ArrayList<Node>();
+    seated.stream().map(metadata::node).filter(active::contains).forEach(chosen::add);
+    var spare = new ArrayList<>(active);
+    spare.removeIf(node -> chosen.contains(node) || !placer.canTakeReplicas(node.id()));
+    int wanted =
+        chosen.size() + spare.size() >= CONTROLLER_SEATS
+            ? Math.max(seated.size(), CONTROLLER_SEATS)
+            : seated.size();
+    while (chosen.size() < wanted && !spare.isEmpty()) {
+      spare.sort(
+          Comparator.comparing(n -> chosen.stream().anyMatch(c -> c.rack().equals(n.rack()))));
+      chosen.add(spare.removeFirst());
+    }
+    List<Integer> to = chosen.stream().map(Node::id).toList();
+    if (to.size() == wanted && !to.equals(seated)) {
+      planned.add(new Move(placement, to));
+    }
+  }
+
+  private void startMoves(Draft draft) {
+    var busy = new Int2IntCounterMap(0);
+    moving.removeIf(stream -> !isMoving(draft, stream));
+    for (long stream : moving) {
+      Placement placement = requireNonNull(draft.placement(stream));
+      // A move that cannot finish is no load on anybody, and must not hold up the others.
+      if (placement.replicas().stream().allMatch(health::isUp)) {
+        placement.holders().forEach(seat -> busy.incrementAndGet(seat.node()));
+      }
+    }
+    var later = new ArrayList<Move>();
+    for (Move move : planned) {
+      long stream = move.from().stream();
+      if (!move.from().equals(draft.placement(stream))) {
+        continue;
+      }
+      Placement next = move.from().movedTo(move.to(), draft.version());
+      if (!draft.isLarge()
+          && next.holders().stream().allMatch(s -> busy.get(s.node()) < MOVES_AT_ONCE_PER_NODE)) {
+        next.holders().forEach(seat -> busy.incrementAndGet(seat.node()));
+        moving.add(stream);
+        draft.add(new Change.Placed(next));
+      } else {
+        later.add(move);
+      }
+    }
+    planned.clear();
+    planned.addAll(later);
+  }
+
+  private static boolean isMoving(Draft draft, long stream) {
+    Placement placement = draft.placement(stream);
+    return placement != null && placement.isMoving();
+  }
+}

@@ -1,0 +1,83 @@
+package dev.keelson.cluster;
+
+import dev.keelson.cluster.Change.Copysets;
+import dev.keelson.peer.DiskReport.Fitness;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Gives the pure placement code what it needs from the metadata and from gossip. */
+final class Placer {
+  /** For comparison only: {@code -Dkeelson.placement=random}. */
+  static final boolean RANDOM = "random".equals(System.getProperty("keelson.placement"));
+
+  private final Health health;
+
+  /** By number of replicas. Kept from one draft to the next, as making one visits every stream. */
+  private final Map<Integer, Layout> layouts = new HashMap<>();
+
+  private long surveyedVersion = -1;
+
+  Placer(Health health) {
+    this.health = health;
+  }
+
+  static List<Node> inService(Metadata metadata) {
+    return metadata.nodes().stream().filter(node -> node.state() != Node.State.DRAINING).toList();
+  }
+
+  static List<Node> active(Metadata metadata) {
+    return metadata.nodes().stream().filter(node -> node.state() == Node.State.ACTIVE).toList();
+  }
+
+  /** The nodes for a new stream, its preferred leader first. There are enough in service. */
+  List<Integer> place(int replicas, Draft draft, RandomGenerator random) {
+    if (surveyedVersion != draft.version()) {
+      surveyedVersion = draft.version();
+      layouts.values().forEach(layout -> layout.survey(this::canTakeReplicas));
+    }
+    Layout layout = layouts.computeIfAbsent(replicas, _ -> layout(replicas, draft));
+    return RANDOM ? layout.placeAtRandom(random) : layout.place();
+  }
+
+  /** Called when streams or nodes have changed other than through {@link #place}. */
+  void forget() {
+    layouts.clear();
+  }
+
+  /** The streams that have this many replicas, as committed, on up-to-date copysets. */
+  Layout layout(int replicas, Draft draft) {
+    var streams = new ArrayList<Placement>();
+    for (Placement placement : draft.committed().placements()) {
+      if (placement.seats().size() == replicas && placement.stream() != Cluster.CONTROLLER_STREAM) {
+        streams.add(placement);
+      }
+    }
+    var layout =
+        new Layout(replicas, inService(draft.committed()), copysets(replicas, draft), streams);
+    layout.survey(this::canTakeReplicas);
+    return layout;
+  }
+
+  /** A slow disk is no bar: it passes, and meanwhile the stream layer leads from elsewhere. */
+  boolean canTakeReplicas(int node) {
+    return health.isUp(node) && health.fitnessOf(node) != Fitness.FULL;
+  }
+
+  private static List<List<Integer>> copysets(int replicas, Draft draft) {
+    List<Node> nodes = active(draft.committed());
+    long fingerprint = 0;
+    for (Node node : nodes) {
+      fingerprint ^= Hash.of(node.id(), node.rack().hashCode());
+    }
+    Copysets known = draft.copysets(replicas);
+    if (known != null && known.fingerprint() == fingerprint) {
+      return known.sets();
+    }
+    var sets = CopysetDesign.revise(known == null ? List.of() : known.sets(), nodes, replicas);
+    draft.add(new Copysets(replicas, fingerprint, sets));
+    return sets;
+  }
+}

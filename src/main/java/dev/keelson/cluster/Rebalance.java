@@ -1,0 +1,211 @@
+package dev.keelson.cluster;
+
+import dev.keelson.cluster.Layout.Shelf;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out the moves that put every stream on a copyset, and even out the sets and the leaders.
+ * Once they are made it finds no more, and it starts none over a small unevenness.
+ */
+final class Rebalance {
+  /** Gives {@code from}'s stream these nodes, the preferred leader first. */
+  record Move(Placement from, List<Integer> to) {}
+
+  /** A stream that may be moved, and where the plan has it so far. */
+  private static final class Item {
+    final Placement placement;
+    List<Integer> lineUp;
+
+    Item(Placement placement) {
+      this.placement = placement;
+      lineUp = placement.replicas();
+    }
+  }
+
+  private record Corner(List<Integer> shelf, int leader) {}
+
+  private final Layout layout;
+  private final IntPredicate isUp;
+  private final Map<Integer, List<Shelf>> shelvesByNode = new HashMap<>();
+  private final Map<Corner, ArrayDeque<Item>> shelved = new HashMap<>();
+
+  /** Those that are on a node which is out of service come first. */
+  private final List<Item> items = new ArrayList<>();
+
+  private boolean disturbed;
+
+  private Rebalance(Layout layout, IntPredicate isUp) {
+    this.layout = layout;
+    this.isUp = isUp;
+    for (Shelf shelf : layout.shelves) {
+      shelf.nodes.forEach(n -> shelvesByNode.computeIfAbsent(n, _ -> new ArrayList<>()).add(shelf));
+    }
+  }
+
+  /** The most urgent come first. Uses up the layout. */
+  static List<Move> plan(Layout layout, IntPredicate isUp) {
+    if (layout.shelves.isEmpty()) {
+      return List.of();
+    }
+    var plan = new Rebalance(layout, isUp);
+    plan.gather();
+    // Streams that can get there by changing one replica have first claim on a shelf's room.
+    plan.shelveStrays(Math.max(1, layout.replicas - 1));
+    plan.shelveStrays(0);
+    plan.levelShelves();
+    plan.levelLeaders();
+    return plan.items.stream()
+        .filter(item -> !item.lineUp.equals(item.placement.replicas()))
+        .map(item -> new Move(item.placement, item.lineUp))
+        .toList();
+  }
+
+  static boolean hasMajorityUp(Placement placement, IntPredicate isUp) {
+    long up = placement.holders().stream().filter(seat -> isUp.test(seat.node())).count();
+    return up > placement.seats().size() / 2;
+  }
+
+  private void gather() {
+    var calm = new ArrayList<Item>();
+    for (Placement placement : layout.streams) {
+      List<Integer> nodes = placement.replicas();
+      List<Integer> outOfService = nodes.stream().filter(n -> shelvesOf(n).isEmpty()).toList();
+      if (outOfService.isEmpty()) {
+        if (!placement.isMoving() && nodes.stream().allMatch(isUp::test)) {
+          calm.add(new Item(placement));
+        }
+      } else if (hasMajorityUp(placement, isUp)
+          && !(placement.isMoving() && outOfService.stream().allMatch(isUp::test))) {
+        items.add(new Item(placement));
+      }
+    }
+    items.addAll(calm);
+    items.forEach(this::file);
+  }
+
+  private void shelveStrays(int minShared) {
+    int quota = Math.ceilDiv(layout.streams.size(), layout.shelves.size());
+    for (Item item : items) {
+      if (layout.shelfOf(item.lineUp) == null) {
+        Shelf shelf = nearestWithRoom(item, minShared, quota);
+        if (shelf == null && minShared == 0) {
+          shelf = layout.emptiest();
+        }
+        if (shelf != null) {
+          move(item, shelf);
+        }
+      }
+    }
+  }
+
+  private @Nullable Shelf nearestWithRoom(Item item, int minShared, int quota) {
+    return item.lineUp.stream()
+        .flatMap(node -> shelvesOf(node).stream())
+        .filter(shelf -> shelf.open && shelf.streams < quota && shared(item, shelf) >= minShared)
+        .min(
+            Comparator.comparingLong((Shelf shelf) -> -shared(item, shelf))
+                .thenComparingInt(shelf -> shelf.streams))
+        .orElse(null);
+  }
+
+  private static long shared(Item item, Shelf shelf) {
+    return shelf.nodes.stream().filter(item.lineUp::contains).count();
+  }
+
+  private void levelShelves() {
+    int slack = disturbed ? 1 : slack(layout.shelves.size());
+    while (true) {
+      Shelf emptiest = layout.emptiest();
+      Shelf fullest = fullest();
+      if (emptiest == null || fullest == null || fullest.streams - emptiest.streams <= slack) {
+        return;
+      }
+      move(corner(fullest, busiestLeader(fullest)).remove(), emptiest);
+      slack = 1;
+    }
+  }
+
+  private @Nullable Shelf fullest() {
+    Shelf fullest = null;
+    for (Shelf shelf : layout.shelves) {
+      if ((fullest == null || shelf.streams > fullest.streams) && busiestLeader(shelf) >= 0) {
+        fullest = shelf;
+      }
+    }
+    return fullest;
+  }
+
+  private void levelLeaders() {
+    int slack = disturbed ? 1 : 1 + slack(shelvesByNode.size());
+    boolean moved = true;
+    while (moved) {
+      moved = false;
+      for (Shelf shelf : layout.shelves) {
+        int from = busiestLeader(shelf);
+        int to = Collections.min(shelf.nodes, Comparator.comparingInt(layout::leads));
+        if (shelf.open && from >= 0 && layout.leads(from) - layout.leads(to) > slack) {
+          Item item = corner(shelf, from).remove();
+          layout.count(item.lineUp, -1);
+          put(item, Layout.ledBy(to, item.lineUp));
+          moved = true;
+          slack = 1;
+        }
+      }
+    }
+  }
+
+  /** The unevenness that is let be: one stream, and a tenth of a fair share. */
+  private int slack(int sharers) {
+    return 1 + layout.streams.size() / sharers / 10;
+  }
+
+  /** Of the nodes that lead a movable stream on this shelf, the one that leads most; or -1. */
+  private int busiestLeader(Shelf shelf) {
+    int busiest = -1;
+    for (int node : shelf.nodes) {
+      if (!corner(shelf, node).isEmpty()
+          && (busiest < 0 || layout.leads(node) > layout.leads(busiest))) {
+        busiest = node;
+      }
+    }
+    return busiest;
+  }
+
+  private void move(Item item, Shelf shelf) {
+    int leader = item.lineUp.getFirst();
+    layout.count(item.lineUp, -1);
+    List<Integer> lineUp = layout.lineUp(shelf);
+    put(item, lineUp.contains(leader) ? Layout.ledBy(leader, lineUp) : lineUp);
+    disturbed = true;
+  }
+
+  private void put(Item item, List<Integer> lineUp) {
+    item.lineUp = lineUp;
+    layout.count(lineUp, 1);
+    file(item);
+  }
+
+  /** The latest to be filed is the first to be moved, which costs nothing if it moves anyway. */
+  private void file(Item item) {
+    Shelf shelf = layout.shelfOf(item.lineUp);
+    if (shelf != null) {
+      corner(shelf, item.lineUp.getFirst()).addFirst(item);
+    }
+  }
+
+  private ArrayDeque<Item> corner(Shelf shelf, int leader) {
+    return shelved.computeIfAbsent(new Corner(shelf.nodes, leader), _ -> new ArrayDeque<>());
+  }
+
+  private List<Shelf> shelvesOf(int node) {
+    return shelvesByNode.getOrDefault(node, List.of());
+  }
+}

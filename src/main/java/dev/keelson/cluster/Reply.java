@@ -1,0 +1,57 @@
+package dev.keelson.cluster;
+
+import dev.keelson.peer.Address;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The answer to one sending of a {@link Request}. */
+sealed interface Reply {
+  /** The outcome shows in the metadata from {@code version} on. */
+  record Decided(long version, List<Verdict> verdicts) implements Reply {}
+
+  /** Not taken up. The controller is thought to be on this node, which the caller may not know. */
+  record Elsewhere(int node, Address address) implements Reply {}
+
+  /** Not taken up. Try again later. */
+  record NotNow() implements Reply {}
+
+  /** It may or may not be carried out. Sending it again will tell. */
+  record Interrupted() implements Reply {}
+
+  /** So much has happened since it was first sent that nobody can tell what became of it. */
+  record Forgotten() implements Reply {}
+
+  /** The ordinal is sent. */
+  enum Kind {
+    DECIDED,
+    ELSEWHERE,
+    NOT_NOW,
+    INTERRUPTED,
+    FORGOTTEN
+  }
+
+  default ByteBuffer encode() {
+    var out = new Encoder();
+    switch (this) {
+      case Decided(long version, var verdicts) ->
+          out.constant(Kind.DECIDED).number(version).list(verdicts, out::constant);
+      case Elsewhere(int node, Address address) ->
+          out.constant(Kind.ELSEWHERE).number(node).address(address);
+      case NotNow _ -> out.constant(Kind.NOT_NOW);
+      case Interrupted _ -> out.constant(Kind.INTERRUPTED);
+      case Forgotten _ -> out.constant(Kind.FORGOTTEN);
+    }
+    return out.written();
+  }
+
+  static Reply decode(ByteBuffer bytes) {
+    var in = new Decoder(bytes);
+    return switch (in.constant(Kind.values())) {
+      case DECIDED -> new Decided(in.number(), ChangeFormat.readVerdicts(in));
+      case ELSEWHERE -> new Elsewhere(in.integer(), in.address());
+      case NOT_NOW -> new NotNow();
+      case INTERRUPTED -> new Interrupted();
+      case FORGOTTEN -> new Forgotten();
+    };
+  }
+}
