@@ -2,10 +2,42 @@ package dev.keelson.store;
 
 import dev.keelson.loop.Loop;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** The store on a {@link Disk}. */
-public abstract class DiskStore implements Store {
+/** The store on a {@link Disk}. The package's own page shows how its parts fit together. */
+public final class DiskStore implements Store {
+  private final Loop loop;
+  private final StoreSettings settings;
+  private final Workers workers;
+  private final Catalog catalog;
+  private final Wal wal;
+  private final FreeSpace space;
+  private final Sweeper sweeper;
+  private final Scrubber scrubber;
+  private final Reads reads;
+  private int incarnation;
+
+  private DiskStore(
+      Loop loop, Disk disk, StoreSettings settings, Workers workers, Recovery.Result start)
+      throws IOException {
+    this.loop = loop;
+    this.settings = settings;
+    this.workers = workers;
+    this.incarnation = start.incarnation();
+    this.catalog = new Catalog(start);
+    this.wal = new Wal(loop, disk, settings, workers, start);
+    this.space = new FreeSpace(disk, settings, workers);
+    this.sweeper = new Sweeper(loop, disk, settings, workers, wal, catalog, space);
+    SegmentFiles files = new SegmentFiles(disk, settings);
+    this.scrubber = new Scrubber(loop, settings, workers, files, catalog);
+    this.reads = new Reads(loop, workers, files, wal.memory(), scrubber);
+  }
+
   /**
    * Recovers what the disk holds, and makes it durable. This blocks, so it is for start-up only.
    *
@@ -16,9 +48,118 @@ public abstract class DiskStore implements Store {
   public static DiskStore open(
       Loop loop, Disk disk, Lane.Source lanes, StoreSettings settings, Consumer<Throwable> onFatal)
       throws IOException {
-    throw new UnsupportedOperationException("the store cannot be opened yet");
+    Recovery.Result start = new Recovery(loop, disk, settings).run();
+    DiskStore store = new DiskStore(loop, disk, settings, new Workers(lanes, onFatal), start);
+    start.logs().forEach(store::add);
+    store.sweeper.start();
+    store.scrubber.scheduleRound();
+    return store;
   }
 
   /** Writes a last checkpoint, so that the next start has little to replay, and then stops. */
-  public abstract void close(Runnable whenClosed);
+  public void close(Runnable whenClosed) {
+    Runnable stop =
+        () -> {
+          workers.stop();
+          whenClosed.run();
+        };
+    sweeper.checkpointNow(() -> wal.close(stop));
+  }
+
+  @Override
+  public int incarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public void renewIncarnation(Runnable whenDurable) {
+    int drawn = loop.random().nextInt();
+    catalog.incarnation = drawn;
+    wal.write(new WalRecord.Incarnation(drawn));
+    wal.whenDurable(
+        () -> {
+          incarnation = drawn;
+          whenDurable.run();
+        });
+  }
+
+  @Override
+  public Collection<StoredLog> logs() {
+    return List.copyOf(catalog.logs.values());
+  }
+
+  @Override
+  public StoredLog create(long id, long generation) {
+    if (catalog.logs.containsKey(id)) {
+      throw new IllegalStateException("log " + id + " exists already");
+    }
+    wal.write(new WalRecord.Create(id, generation));
+    return add(LogState.created(id, generation));
+  }
+
+  private DiskLog add(LogState state) {
+    DiskLog log = new DiskLog(state, wal, catalog, reads, scrubber);
+    catalog.logs.put(state.id(), log);
+    return log;
+  }
+
+  @Override
+  public byte @Nullable [] note(String key) {
+    return catalog.notes.get(key);
+  }
+
+  @Override
+  public void putNote(String key, byte[] value, Runnable whenDurable) {
+    wal.write(new WalRecord.Note(key, ByteBuffer.wrap(value)));
+    catalog.notes.put(key, value.clone());
+    wal.whenDurable(whenDurable);
+  }
+
+  @Override
+  public long appendedPosition() {
+    return wal.end();
+  }
+
+  @Override
+  public long durablePosition() {
+    return wal.durable().position();
+  }
+
+  @Override
+  public long capacityBytes() {
+    return settings.memoryBytes();
+  }
+
+  @Override
+  public long roomBytes() {
+    return sweeper.roomBytes();
+  }
+
+  @Override
+  public long oldestPendingWriteNanos() {
+    return wal.oldestPendingWriteNanos();
+  }
+
+  @Override
+  public void onSync(LongConsumer durationNanos) {
+    wal.onSync(durationNanos);
+  }
+
+  /** A write that is already under way will tell as much, so a frozen disk collects no probes. */
+  @Override
+  public void probe() {
+    if (durablePosition() == appendedPosition()) {
+      wal.write(new WalRecord.Probe());
+    }
+  }
+
+  @Override
+  public long freeBytes() {
+    return space.freeBytes();
+  }
+
+  @Override
+  public boolean isFull() {
+    return space.isFull();
+  }
 }

@@ -1,0 +1,21 @@
+package dev.keelson.store;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The whole store as it was at one position of the write-ahead log, apart from what is in segments.
+ *
+ * @param salt that of the frames which follow
+ * @param walFileBytes no file of the write-ahead log is shorter, unless it has been damaged
+ * @param replayFrom the start of a frame at or before {@code position}
+ */
+record Checkpoint(
+    int incarnation,
+    long position,
+    long salt,
+    long walFileBytes,
+    WalFrame.Place replayFrom,
+    long nextSegmentSerial,
+    Map<String, byte[]> notes,
+    List<LogState.Image> logs) {}

@@ -1,0 +1,203 @@
+package dev.keelson.store;
+
+import dev.keelson.loop.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+
+/**
+ * Bounds the write-ahead log, and so the time that a start takes. A checkpoint collects snapshots,
+ * applies retention, records the store at one position, syncs the segments that this refers to, and
+ * only then lets log files and dropped segments go.
+ */
+final class Checkpointer {
+  private static final int SWEEPS_BETWEEN_CHECKPOINTS = 30;
+  private static final int SNAPSHOTS_PER_CYCLE = 16;
+  private static final int SNAPSHOT_BYTES_PER_CYCLE = 64 << 10;
+
+  /** A segment is synced early once it has this much waiting, so that no single sync is long. */
+  private static final int UNSYNCED_CHUNKS = 4;
+
+  /** Appends are held back when the log is this many checkpoints long. */
+  private static final int MAX_CHECKPOINTS_BEHIND = 8;
+
+  /** A checkpoint on its way to disk, and what waits for it. */
+  private record Pending(
+      Checkpoint checkpoint,
+      Deque<String> unsynced,
+      Queue<Segment> discarded,
+      List<Runnable> waiters) {}
+
+  private final Loop loop;
+  private final Disk disk;
+  private final StoreSettings settings;
+  private final Workers workers;
+  private final Wal wal;
+  private final Catalog catalog;
+  private final CheckpointFiles files;
+  private final SegmentFiles segmentFiles;
+  private final Map<String, Long> unsyncedBytes = new LinkedHashMap<>();
+  private final List<Runnable> waiters = new ArrayList<>();
+  private boolean running;
+  private int earlySyncs;
+  private long cutPosition;
+  private long durablePosition;
+  private long dueNanos;
+
+  Checkpointer(
+      Loop loop, Disk disk, StoreSettings settings, Workers workers, Wal wal, Catalog catalog) {
+    this.loop = loop;
+    this.disk = disk;
+    this.settings = settings;
+    this.workers = workers;
+    this.wal = wal;
+    this.catalog = catalog;
+    this.files = new CheckpointFiles(disk, settings);
+    this.segmentFiles = new SegmentFiles(disk, settings);
+    this.cutPosition = wal.end();
+    this.durablePosition = wal.end();
+  }
+
+  /** How much more the log may grow before a checkpoint must finish. */
+  long roomBytes() {
+    long maxBytes = settings.memoryBytes() + MAX_CHECKPOINTS_BEHIND * settings.checkpointBytes();
+    return maxBytes - (wal.end() - durablePosition);
+  }
+
+  /** True if a checkpoint should begin without waiting for the next timed sweep. */
+  boolean isUrgent() {
+    return !running
+        && (!waiters.isEmpty() || wal.end() - cutPosition >= settings.checkpointBytes());
+  }
+
+  void request(Runnable whenDurable) {
+    waiters.add(whenDurable);
+  }
+
+  /** The lane keeps its order, so an early sync is over before any later checkpoint counts. */
+  void written(Segment segment, long bytes) {
+    String name = segment.fileName();
+    long waitingBytes = unsyncedBytes.merge(name, bytes, Long::sum);
+    if (waitingBytes >= (long) UNSYNCED_CHUNKS * settings.chunkBytes() && earlySyncs < 2) {
+      unsyncedBytes.remove(name);
+      earlySyncs++;
+      workers.upkeep.run(() -> disk.syncTogether(List.of(name)), () -> earlySyncs--);
+    }
+  }
+
+  /**
+   * Called between sweeps. Until {@code resume} runs, nothing is spilled, so that every snapshot
+   * covers its log's segments, and no memory is released.
+   */
+  void beginIfDue(Runnable resume, Runnable whenOver) {
+    if (running || !isDue()) {
+      resume.run();
+      return;
+    }
+    running = true;
+    takeSnapshots(new ArrayDeque<>(catalog.logs.values()), () -> draft(resume, whenOver));
+  }
+
+  private boolean isDue() {
+    long nowMillis = loop.wallMillis();
+    return isUrgent()
+        || !catalog.discarded.isEmpty()
+        || (loop.nanos() >= dueNanos && wal.end() > cutPosition)
+        || catalog.logs.values().stream()
+            .anyMatch(log -> log.retention().expired(log.state(), nowMillis) > 0);
+  }
+
+  private void takeSnapshots(Queue<DiskLog> left, Runnable then) {
+    int count = 0;
+    long bytes = 0;
+    while (!left.isEmpty() && count < SNAPSHOTS_PER_CYCLE && bytes < SNAPSHOT_BYTES_PER_CYCLE) {
+      int size = left.remove().refreshSnapshot();
+      count += size > 0 ? 1 : 0;
+      bytes += size;
+    }
+    loop.schedule(0, left.isEmpty() ? then : () -> takeSnapshots(left, then));
+  }
+
+  private void draft(Runnable resume, Runnable whenOver) {
+    Pending pending = cut();
+    workers.spill.run(
+        () -> files.draft(pending.checkpoint()),
+        () -> {
+          syncSegments(pending, whenOver);
+          resume.run();
+        });
+  }
+
+  private Pending cut() {
+    List<LogState.Image> images = new ArrayList<>();
+    for (DiskLog log : catalog.logs.values()) {
+      LogState state = log.state();
+      List<Segment> segments = state.segments();
+      long covered = state.snapshot().index();
+      int droppable = Search.last(segments.size(), i -> segments.get(i).lastIndex() <= covered) + 1;
+      int expired = log.retention().expired(state, loop.wallMillis());
+      catalog.discarded.addAll(state.dropOldest(Math.min(expired, droppable)));
+      images.add(state.image(wal.memory().view()));
+    }
+    cutPosition = wal.end();
+    dueNanos = loop.nanos() + SWEEPS_BETWEEN_CHECKPOINTS * settings.sweepNanos();
+    catalog.discarded.forEach(segment -> unsyncedBytes.remove(segment.fileName()));
+    Pending pending =
+        new Pending(
+            new Checkpoint(
+                catalog.incarnation,
+                cutPosition,
+                wal.salt(),
+                settings.walFileBytes(),
+                wal.durable(),
+                catalog.nextSegmentSerial,
+                new TreeMap<>(catalog.notes),
+                images),
+            new ArrayDeque<>(unsyncedBytes.keySet()),
+            new ArrayDeque<>(catalog.discarded),
+            List.copyOf(waiters));
+    unsyncedBytes.clear();
+    catalog.discarded.clear();
+    waiters.clear();
+    return pending;
+  }
+
+  /** One at a time, which the log's own syncs hardly feel, unless the log is getting ahead. */
+  private void syncSegments(Pending pending, Runnable whenOver) {
+    if (pending.unsynced().isEmpty()) {
+      wal.whenDurable(() -> workers.upkeep.run(files::adopt, () -> finish(pending, whenOver)));
+      return;
+    }
+    boolean hurried =
+        wal.end() - cutPosition > settings.checkpointBytes() / 2
+            || !waiters.isEmpty()
+            || !pending.waiters().isEmpty();
+    int count = Math.min(pending.unsynced().size(), hurried ? Disk.MAX_SYNCS_TOGETHER : 1);
+    List<String> names = new ArrayList<>();
+    while (names.size() < count) {
+      names.add(pending.unsynced().remove());
+    }
+    workers.upkeep.run(() -> disk.syncTogether(names), () -> syncSegments(pending, whenOver));
+  }
+
+  private void finish(Pending pending, Runnable whenOver) {
+    running = false;
+    durablePosition = pending.checkpoint().position();
+    wal.files().recycleBefore(pending.checkpoint().replayFrom().file());
+    delete(pending.discarded());
+    pending.waiters().forEach(Runnable::run);
+    whenOver.run();
+  }
+
+  private void delete(Queue<Segment> segments) {
+    Segment segment = segments.poll();
+    if (segment != null) {
+      workers.upkeep.run(() -> segmentFiles.delete(segment), () -> delete(segments));
+    }
+  }
+}

@@ -1,0 +1,231 @@
+package dev.keelson.store;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.store.Segment.Point;
+import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.StoredLog.Snapshot;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one log holds: segments up to {@link #spilledIndex()}, then a tail in memory, which may
+ * overlap them. Recovery and the running store make the same changes to it. It does no I/O.
+ */
+final class LogState {
+  /** The state at one moment, as a checkpoint stores it. {@code tail} follows the segments. */
+  record Image(
+      long id,
+      long generation,
+      Base base,
+      long commitIndex,
+      Snapshot snapshot,
+      List<Terms.Run> terms,
+      List<Segment> segments,
+      Tail.Bodies tail) {}
+
+  private final long id;
+  private final long generation;
+  private final List<Segment> segments;
+  private final Terms terms;
+  private Tail tail;
+  private Base base;
+  private Snapshot snapshot;
+  private long commitIndex;
+  private long endOffset;
+  private long segmentBytes;
+  private long unspilledBytes;
+
+  /** An empty log. */
+  LogState(long id, long generation, Base base, Snapshot snapshot) {
+    this(id, generation, base, snapshot, Terms.startingAt(base), List.of());
+  }
+
+  /** A log that ends with its segments. */
+  LogState(
+      long id, long generation, Base base, Snapshot snapshot, Terms terms, List<Segment> segments) {
+    this.id = id;
+    this.generation = generation;
+    this.base = base;
+    this.snapshot = snapshot;
+    this.terms = terms;
+    this.segments = new ArrayList<>(segments);
+    this.tail = new Tail(0);
+    endAtSegments();
+  }
+
+  static LogState created(long id, long generation) {
+    return new LogState(id, generation, new Base(0, 0, 0), Snapshot.EMPTY);
+  }
+
+  long id() {
+    return id;
+  }
+
+  long generation() {
+    return generation;
+  }
+
+  Base base() {
+    return base;
+  }
+
+  Snapshot snapshot() {
+    return snapshot;
+  }
+
+  Tail tail() {
+    return tail;
+  }
+
+  /** Oldest first. The caller does not change it. */
+  List<Segment> segments() {
+    return segments;
+  }
+
+  long commitIndex() {
+    return commitIndex;
+  }
+
+  long lastIndex() {
+    return tail.lastIndex();
+  }
+
+  long endOffset() {
+    return endOffset;
+  }
+
+  long spilledIndex() {
+    return segments.isEmpty() ? base.index() : segments.getLast().lastIndex();
+  }
+
+  long spilledOffset() {
+    return segments.isEmpty() ? base.offset() : segments.getLast().end().offset();
+  }
+
+  long unspilledBytes() {
+    return unspilledBytes;
+  }
+
+  long sizeBytes() {
+    return segmentBytes + unspilledBytes;
+  }
+
+  long termAt(long index) {
+    if (index < base.index() || index > lastIndex()) {
+      throw new IllegalArgumentException("no term at index " + index + " of " + this);
+    }
+    return terms.at(index);
+  }
+
+  /** The segment that holds {@code index}, if one does. */
+  @Nullable Segment segmentAt(long index) {
+    int found = Search.last(segments.size(), i -> segments.get(i).firstIndex() <= index);
+    return found < 0 || index > spilledIndex() ? null : segments.get(found);
+  }
+
+  /** {@code segment} as it is now, which may be longer; null if it has been dropped. */
+  @Nullable Segment latest(Segment segment) {
+    Segment now = segmentAt(segment.firstIndex());
+    return now != null && now.serial() == segment.serial() ? now : null;
+  }
+
+  /** Adds an entry whose body is at {@code position} in memory, or else in {@code copy}. */
+  void append(long term, int records, long position, int bodyBytes, byte @Nullable [] copy) {
+    tail.add(position, endOffset, bodyBytes, copy);
+    terms.append(lastIndex(), term);
+    endOffset += records;
+    unspilledBytes += Segment.RECORD_HEADER_BYTES + bodyBytes;
+  }
+
+  /** Adds an entry that was read from a file. False if it does not belong here. */
+  boolean appendRecovered(ByteBuffer body) {
+    if (!EntryBody.fits(body, lastIndex() + 1, endOffset)) {
+      return false;
+    }
+    Entry entry = EntryBody.decode(body);
+    append(entry.term(), entry.records(), -1, body.limit(), WalRecord.copy(body));
+    return true;
+  }
+
+  void truncateAfter(long index) {
+    if (index < lastIndex()) {
+      endOffset = tail.offset(index + 1);
+      for (long dropped = index + 1; dropped <= lastIndex(); dropped++) {
+        unspilledBytes -= Segment.RECORD_HEADER_BYTES + tail.length(dropped);
+      }
+      tail.dropAfter(index);
+      terms.dropAfter(index);
+    }
+  }
+
+  void commit(long index) {
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  void setSnapshot(Snapshot snapshot) {
+    this.snapshot = snapshot;
+  }
+
+  /** More of the tail is now in {@code segment}, which is the last one grown, or a new one. */
+  void spilled(Segment segment) {
+    long added = segment.bytes();
+    if (!segments.isEmpty() && segments.getLast().serial() == segment.serial()) {
+      added -= segments.removeLast().bytes();
+    }
+    segments.add(segment);
+    segmentBytes += added;
+    unspilledBytes -= added;
+  }
+
+  /** Drops the oldest {@code count} segments, and returns them. */
+  List<Segment> dropOldest(int count) {
+    List<Segment> dropped = List.copyOf(segments.subList(0, count));
+    if (count > 0) {
+      Segment last = dropped.getLast();
+      base = new Base(last.lastIndex(), terms.at(last.lastIndex()), last.end().offset());
+      segments.subList(0, count).clear();
+      segmentBytes -= dropped.stream().mapToLong(Segment::bytes).sum();
+      terms.dropBefore(base.index());
+      tail.dropThrough(base.index());
+    }
+    return dropped;
+  }
+
+  /** Gives up everything after a point in a segment, committed or not. */
+  void cutAt(Segment segment, Point point) {
+    segments.removeIf(other -> other.firstIndex() >= segment.firstIndex());
+    if (point.position() > 0) {
+      segments.add(segment.endingAt(point, segment.writtenMillis()));
+    }
+    endAtSegments();
+  }
+
+  private void endAtSegments() {
+    commitIndex = spilledIndex();
+    endOffset = spilledOffset();
+    tail = new Tail(commitIndex + 1);
+    terms.dropAfter(commitIndex);
+    segmentBytes = segments.stream().mapToLong(Segment::bytes).sum();
+    unspilledBytes = 0;
+  }
+
+  Image image(WalMemory.@Nullable View view) {
+    return new Image(
+        id,
+        generation,
+        base,
+        commitIndex,
+        snapshot,
+        terms.runs(),
+        List.copyOf(segments),
+        tail.bodies(spilledIndex() + 1, lastIndex(), view));
+  }
+
+  @Override
+  public String toString() {
+    return "log %d (base %d, commit %d, last %d)"
+        .formatted(id, base.index(), commitIndex, lastIndex());
+  }
+}

@@ -1,0 +1,282 @@
+package dev.keelson.store;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.StoredLog.Snapshot;
+import dev.keelson.store.WalFrame.Place;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Start-up: the last checkpoint plus the write-ahead log after it become a new checkpoint, and a
+ * new log begins. What was read may have been only in the page cache, where a failed sync can leave
+ * it for good; so it is written again and synced, not merely synced (rule 5). Until the new
+ * checkpoint is durable nothing that the old one needs is changed, so a crash here changes nothing.
+ */
+final class Recovery {
+  /** The durable state from which the store runs. The log starts in the first of its files. */
+  record Result(
+      int incarnation,
+      long salt,
+      Place place,
+      List<Integer> walFiles,
+      int nextWalFile,
+      long nextSegmentSerial,
+      Map<String, byte[]> notes,
+      List<LogState> logs) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  private final Loop loop;
+  private final Disk disk;
+  private final StoreSettings settings;
+  private final SegmentFiles segmentFiles;
+  private final CheckpointFiles checkpointFiles;
+  private final ByteBuffer buffer;
+  private final Map<Long, LogState> logs = new TreeMap<>();
+  private final Map<String, byte[]> notes = new TreeMap<>();
+  private final Set<String> unsynced = new TreeSet<>();
+  private int incarnation;
+  private long position;
+  private long firstNewSerial;
+  private long nextSerial;
+  private int nextWalFile;
+  private long bytesSinceSpill;
+
+  Recovery(Loop loop, Disk disk, StoreSettings settings) {
+    this.loop = loop;
+    this.disk = disk;
+    this.settings = settings;
+    this.segmentFiles = new SegmentFiles(disk, settings);
+    this.checkpointFiles = new CheckpointFiles(disk, settings);
+    this.buffer = ByteBuffer.allocate(settings.chunkBytes());
+  }
+
+  Result run() throws IOException {
+    disk.syncFolder();
+    List<String> names = disk.list();
+    List<Integer> walFiles = WalFiles.numbers(names);
+    walFiles.forEach(number -> nextWalFile = Math.max(nextWalFile, number + 1));
+    CheckpointCodec.Loaded loaded = checkpointFiles.load(names);
+    if (loaded != null) {
+      restore(loaded, walFiles);
+    } else {
+      incarnation = loop.random().nextInt();
+      if (names.stream().anyMatch(Segment::isFileName)) {
+        renewIncarnation("it has no sound checkpoint");
+      }
+      deleteStraySegments();
+    }
+    return startAnew(walFiles);
+  }
+
+  private void restore(CheckpointCodec.Loaded loaded, List<Integer> walFiles) throws IOException {
+    Checkpoint checkpoint = loaded.checkpoint();
+    incarnation = checkpoint.incarnation();
+    position = checkpoint.position();
+    firstNewSerial = checkpoint.nextSegmentSerial();
+    nextSerial = firstNewSerial;
+    notes.putAll(checkpoint.notes());
+    loaded.logs().forEach(log -> logs.put(log.id(), log));
+    deleteStraySegments();
+
+    WalReader reader = new WalReader(disk, checkpoint);
+    reader.read(walFiles, this::replayFrame);
+    nextWalFile = Math.max(nextWalFile, reader.highestFile() + 1);
+    String damage = reader.damage();
+    if (damage != null) {
+      renewIncarnation(damage);
+    } else if (reader.end() < checkpoint.position()) {
+      renewIncarnation("the write-ahead log ends before its checkpoint");
+    }
+    for (LogState log : logs.values()) {
+      checkReplayable(log);
+    }
+    if (logs.values().stream().mapToLong(LogState::unspilledBytes).sum() > buffer.capacity()) {
+      spill();
+    }
+  }
+
+  private void renewIncarnation(String reason) {
+    LOG.warn(
+        "{} may have lost data, because {}. This node will catch up from its peers before it votes.",
+        disk,
+        reason);
+    incarnation = loop.random().nextInt();
+  }
+
+  private boolean replayFrame(long framePosition, ByteBuffer records) throws IOException {
+    while (records.hasRemaining()) {
+      boolean inCheckpoint = framePosition + records.position() < position;
+      WalRecord record = WalRecord.decode(records);
+      if (record == null || !(inCheckpoint || apply(record))) {
+        return false;
+      }
+      position = Math.max(position, framePosition + records.position());
+    }
+    bytesSinceSpill += records.limit();
+    if (bytesSinceSpill > settings.memoryBytes() / 8) {
+      spill();
+    }
+    return true;
+  }
+
+  /** False if the running store could not have made this change. */
+  private boolean apply(WalRecord record) {
+    return switch (record) {
+      case WalRecord.Append(long id, long commitIndex, ByteBuffer body) -> {
+        LogState log = logs.get(id);
+        if (log == null || commitIndex > log.lastIndex() || !log.appendRecovered(body)) {
+          yield false;
+        }
+        log.commit(commitIndex);
+        yield true;
+      }
+      case WalRecord.Truncate(long id, long afterIndex) -> {
+        LogState log = logs.get(id);
+        if (log == null || afterIndex < log.commitIndex()) {
+          yield false;
+        }
+        log.truncateAfter(afterIndex);
+        yield true;
+      }
+      case WalRecord.Create(long id, long generation) ->
+          logs.putIfAbsent(id, LogState.created(id, generation)) == null;
+      case WalRecord.Reset(long id, Base base, Snapshot snapshot) ->
+          logs.computeIfPresent(id, (_, old) -> new LogState(id, old.generation(), base, snapshot))
+              != null;
+      case WalRecord.Delete(long id) -> logs.remove(id) != null;
+      case WalRecord.Note(String key, ByteBuffer value) -> {
+        notes.put(key, WalRecord.copy(value));
+        yield true;
+      }
+      case WalRecord.Incarnation(int number) -> {
+        incarnation = number;
+        yield true;
+      }
+      case WalRecord.Probe _ -> true;
+    };
+  }
+
+  /**
+   * Moves committed entries out of memory. They go to new segments, so that old damage cannot stand
+   * between an owner and the entries that it must replay.
+   */
+  private void spill() throws IOException {
+    bytesSinceSpill = 0;
+    long nowMillis = loop.wallMillis();
+    for (LogState log : logs.values()) {
+      long from = log.spilledIndex() + 1;
+      if (from > log.commitIndex()) {
+        continue;
+      }
+      Segment segment = log.segmentAt(from - 1);
+      if (segment == null
+          || segment.serial() < firstNewSerial
+          || segment.bytes() >= settings.segmentBytes()) {
+        segment = Segment.empty(log.id(), nextSerial++, from, log.spilledOffset(), nowMillis);
+      }
+      Tail.Bodies bodies = log.tail().bodies(from, log.commitIndex(), null);
+      Segment.Point end =
+          segmentFiles.write(segment, segment.end(), bodies.count(), bodies::get, buffer);
+      log.spilled(segment.endingAt(end, nowMillis));
+      log.tail().dropThrough(log.commitIndex());
+      unsynced.add(segment.fileName());
+    }
+  }
+
+  /**
+   * A snapshot normally covers all of a log's older segments. It does not after two starts with no
+   * snapshot between them, and then damage there leaves no way to rebuild the owner's state.
+   */
+  private void checkReplayable(LogState log) throws IOException {
+    long from = log.snapshot().index() + 1;
+    for (Segment segment : log.segments()) {
+      if (segment.lastIndex() >= from && segment.serial() < firstNewSerial) {
+        SegmentFiles.Checked checked = segmentFiles.visit(segment, from, _ -> {});
+        if (checked.damaged()) {
+          renewIncarnation(segment.fileName() + " is damaged, and no snapshot covers it");
+          log.cutAt(segment, checked.upTo());
+          return;
+        }
+      }
+    }
+  }
+
+  private Result startAnew(List<Integer> oldWalFiles) throws IOException {
+    List<Integer> walFiles = reusable(oldWalFiles);
+    if (walFiles.isEmpty()) {
+      // The number is a new one: taking that of a missing file would hide that it was missing.
+      walFiles.add(nextWalFile++);
+      WalFiles.fill(disk, walFiles.getFirst(), 0, settings.walFileBytes(), settings.chunkBytes());
+    }
+    walFiles.forEach(number -> unsynced.add(WalFiles.name(number)));
+    List<String> names = List.copyOf(unsynced);
+    for (int i = 0; i < names.size(); i += Disk.MAX_SYNCS_TOGETHER) {
+      disk.syncTogether(names.subList(i, Math.min(names.size(), i + Disk.MAX_SYNCS_TOGETHER)));
+    }
+
+    long salt = loop.random().nextLong();
+    Place start = new Place(position, walFiles.getFirst(), 0);
+    List<LogState.Image> images = logs.values().stream().map(log -> log.image(null)).toList();
+    checkpointFiles.draft(
+        new Checkpoint(
+            incarnation,
+            position,
+            salt,
+            settings.walFileBytes(),
+            start,
+            nextSerial,
+            notes,
+            images));
+    checkpointFiles.adopt();
+
+    deleteStraySegments();
+    for (int number : oldWalFiles) {
+      if (!walFiles.contains(number)) {
+        disk.delete(WalFiles.name(number));
+      }
+    }
+    List<LogState> states = List.copyOf(logs.values());
+    return new Result(incarnation, salt, start, walFiles, nextWalFile, nextSerial, notes, states);
+  }
+
+  private List<Integer> reusable(List<Integer> walFiles) throws IOException {
+    List<Integer> reusable = new ArrayList<>();
+    for (int number : walFiles) {
+      try (Disk.File file = disk.open(WalFiles.name(number))) {
+        long size = file.size();
+        if (size >= settings.walFileBytes()
+            && size <= 2 * settings.walFileBytes()
+            && reusable.size() < WalFiles.maxSpares(settings)) {
+          reusable.add(number);
+        }
+      }
+    }
+    return reusable;
+  }
+
+  private void deleteStraySegments() throws IOException {
+    Set<String> wanted = new HashSet<>();
+    for (LogState log : logs.values()) {
+      for (Segment segment : log.segments()) {
+        wanted.add(segment.fileName());
+        wanted.add(segment.indexName());
+      }
+    }
+    for (String name : disk.list()) {
+      if (Segment.isFileName(name) && !wanted.contains(name)) {
+        disk.delete(name);
+      }
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.keelson.store;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.Segment.Point;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds damage in segments before a reader does, by slowly reading them all, and keeps reporting it
+ * until it has been repaired. Indexes are put right on the way.
+ */
+final class Scrubber {
+  private static final int CHUNKS_PER_STEP = 2;
+  private static final int STEPS_PER_SWEEP = 8;
+  private static final int HURRIED_STEPS_PER_SWEEP = 200;
+  private static final int SWEEPS_BETWEEN_ROUNDS = 15;
+  private static final int SWEEPS_BETWEEN_REMINDERS = 3;
+
+  private final Loop loop;
+  private final Workers.Worker worker;
+  private final SegmentFiles files;
+  private final Catalog catalog;
+  private final long stepBytes;
+  private final long sweepNanos;
+  private final Set<Long> awaitingReminder = new HashSet<>();
+  private final Set<Long> rebuilding = new HashSet<>();
+
+  Scrubber(
+      Loop loop, StoreSettings settings, Workers workers, SegmentFiles files, Catalog catalog) {
+    this.loop = loop;
+    this.worker = workers.upkeep;
+    this.files = files;
+    this.catalog = catalog;
+    this.stepBytes = (long) CHUNKS_PER_STEP * settings.chunkBytes();
+    this.sweepNanos = settings.sweepNanos();
+  }
+
+  void scheduleRound() {
+    loop.schedule(SWEEPS_BETWEEN_ROUNDS * sweepNanos, () -> scrubFrom(catalog.logs.firstEntry()));
+  }
+
+  private void scrubFrom(Map.@Nullable Entry<Long, DiskLog> first) {
+    Map.Entry<Long, DiskLog> next = first;
+    while (next != null && next.getValue().state().segments().isEmpty()) {
+      next = catalog.logs.higherEntry(next.getKey());
+    }
+    if (next == null) {
+      scheduleRound();
+    } else {
+      DiskLog log = next.getValue();
+      scrub(log, new ArrayDeque<>(log.state().segments()));
+    }
+  }
+
+  private void scrub(DiskLog log, Queue<Segment> left) {
+    left.removeIf(segment -> log.state().latest(segment) == null);
+    Segment segment = left.poll();
+    if (segment == null) {
+      scrubFrom(catalog.logs.higherEntry(log.id()));
+    } else {
+      check(log, segment, segment.start(), sweepNanos / STEPS_PER_SWEEP, () -> scrub(log, left));
+    }
+  }
+
+  void rebuildIndex(DiskLog log, Segment segment) {
+    if (rebuilding.add(segment.serial())) {
+      hurry(log, segment, segment.start(), () -> rebuilding.remove(segment.serial()));
+    }
+  }
+
+  void foundDamage(DiskLog log, Segment segment, Point at) {
+    if (awaitingReminder.add(segment.serial())) {
+      loop.schedule(
+          SWEEPS_BETWEEN_REMINDERS * sweepNanos,
+          () -> {
+            awaitingReminder.remove(segment.serial());
+            hurry(log, segment, segment.start(), () -> {});
+          });
+    }
+    log.reportDamage(at.index());
+  }
+
+  /** Entries that are in no segment, or are not the ones that belong there, are ignored. */
+  void repair(DiskLog log, List<Entry> entries) {
+    LogState state = log.state();
+    Map<Segment, List<Entry>> bySegment = new LinkedHashMap<>();
+    long expectedIndex = entries.isEmpty() ? 0 : entries.getFirst().index();
+    for (Entry entry : entries) {
+      Segment segment = state.segmentAt(entry.index());
+      if (entry.index() != expectedIndex++
+          || (segment != null && state.termAt(entry.index()) != entry.term())) {
+        break;
+      }
+      if (segment != null) {
+        Entry copy = EntryBody.decode(EntryBody.encode(entry, 0));
+        bySegment.computeIfAbsent(segment, _ -> new ArrayList<>()).add(copy);
+      }
+    }
+    bySegment.forEach(
+        (segment, copies) ->
+            worker.call(
+                () -> files.repair(segment, copies), from -> hurry(log, segment, from, () -> {})));
+  }
+
+  private void hurry(DiskLog log, Segment segment, Point from, Runnable then) {
+    check(log, segment, from, sweepNanos / HURRIED_STEPS_PER_SWEEP, then);
+  }
+
+  /** Checks up to the first damage, or the end that {@code segment} had when this began. */
+  private void check(DiskLog log, Segment segment, Point from, long pauseNanos, Runnable then) {
+    if (log.state().latest(segment) == null || from.position() >= segment.bytes()) {
+      then.run();
+      return;
+    }
+    worker.call(
+        () -> files.check(segment, from, stepBytes),
+        checked -> {
+          Segment now = log.state().latest(segment);
+          if (checked.damaged() && now != null) {
+            foundDamage(log, now, checked.upTo());
+            loop.schedule(pauseNanos, then);
+          } else {
+            loop.schedule(pauseNanos, () -> check(log, segment, checked.upTo(), pauseNanos, then));
+          }
+        });
+  }
+}

@@ -1,0 +1,78 @@
+package dev.keelson.store;
+
+import java.nio.ByteBuffer;
+import java.util.regex.Pattern;
+
+/**
+ * A file of one log's committed entries, each laid out as checksum, length and {@link EntryBody}.
+ * What it holds is known from checkpoints, never from the file, so damage cannot move its bounds.
+ *
+ * @param serial tells it from every other segment in the folder
+ * @param createdMillis by this node's clock, as is {@code writtenMillis}. Retention goes by these,
+ *     so that a device with a wrong clock can neither lose its messages nor keep them for ever.
+ */
+record Segment(
+    long log,
+    long serial,
+    long firstIndex,
+    long firstOffset,
+    Point end,
+    long createdMillis,
+    long writtenMillis) {
+  static final int RECORD_HEADER_BYTES = 8;
+
+  private static final Pattern NAME = Pattern.compile("stream-?[0-9]+-[0-9]+\\.(segment|index)");
+
+  /**
+   * The place just before an entry.
+   *
+   * @param maxTimeMillis the newest time among the entries before it in the segment
+   */
+  record Point(long position, long index, long offset, long maxTimeMillis) {
+    Point after(ByteBuffer body) {
+      return new Point(
+          position + RECORD_HEADER_BYTES + body.limit(),
+          index + 1,
+          offset + EntryBody.records(body),
+          Math.max(maxTimeMillis, EntryBody.timeMillis(body)));
+    }
+  }
+
+  static Segment empty(long log, long serial, long index, long offset, long nowMillis) {
+    Point start = new Point(0, index, offset, Long.MIN_VALUE);
+    return new Segment(log, serial, index, offset, start, nowMillis, nowMillis);
+  }
+
+  static boolean isFileName(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  String fileName() {
+    return "stream" + log + "-" + serial + ".segment";
+  }
+
+  String indexName() {
+    return "stream" + log + "-" + serial + ".index";
+  }
+
+  Point start() {
+    return new Point(0, firstIndex, firstOffset, Long.MIN_VALUE);
+  }
+
+  long bytes() {
+    return end.position();
+  }
+
+  long lastIndex() {
+    return end.index() - 1;
+  }
+
+  Segment endingAt(Point point, long nowMillis) {
+    return new Segment(log, serial, firstIndex, firstOffset, point, createdMillis, nowMillis);
+  }
+
+  /** Mixes in the serial, so that bytes which belong in another segment do not pass. */
+  int checksum(ByteBuffer bytes, int from, int length) {
+    return Checksum.of(bytes, from, length) + Long.hashCode(serial);
+  }
+}

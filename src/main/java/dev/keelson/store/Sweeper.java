@@ -1,0 +1,197 @@
+package dev.keelson.store;
+
+import dev.keelson.loop.Loop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Frees memory. A sweep goes through all logs in small steps, moving what is committed and durable
+ * to segments; then it releases the oldest memory, and begins a checkpoint if one is due. It never
+ * waits for a sync, and only it releases memory, so its own jobs can read memory in place.
+ */
+final class Sweeper {
+  private static final int CHUNKS_PER_STEP = 2;
+  private static final int LOGS_PER_STEP = 32;
+  private static final int PAUSES_PER_SWEEP = 1000;
+
+  /** Entries of one log on their way to the end of {@code segment}. */
+  private record Spill(DiskLog log, LogState state, Segment segment, Tail.Bodies bodies) {}
+
+  private final Loop loop;
+  private final StoreSettings settings;
+  private final Workers.Worker worker;
+  private final Wal wal;
+  private final Catalog catalog;
+  private final SegmentFiles files;
+  private final Checkpointer checkpointer;
+  private final FreeSpace space;
+  private final ByteBuffer buffer;
+  private final Deque<DiskLog> left = new ArrayDeque<>();
+  private boolean running;
+  private long sweptPosition;
+  private long targetPosition;
+  private long heapBytes;
+
+  Sweeper(
+      Loop loop,
+      Disk disk,
+      StoreSettings settings,
+      Workers workers,
+      Wal wal,
+      Catalog catalog,
+      FreeSpace space) {
+    this.loop = loop;
+    this.settings = settings;
+    this.worker = workers.spill;
+    this.wal = wal;
+    this.catalog = catalog;
+    this.space = space;
+    this.files = new SegmentFiles(disk, settings);
+    this.checkpointer = new Checkpointer(loop, disk, settings, workers, wal, catalog);
+    this.buffer = disk.allocate(settings.chunkBytes());
+    this.sweptPosition = wal.end();
+  }
+
+  /** Nodes that start together should not all sweep at the same moment. */
+  void start() {
+    long periodNanos = settings.sweepNanos();
+    loop.schedule(loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::sweep));
+    wal.onSync(_ -> sweepIfPressed());
+  }
+
+  /**
+   * Entries that wait on the heap for a commit count for half the memory at most, so that streams
+   * with no majority cannot stop the others.
+   */
+  long roomBytes() {
+    long capacity = settings.memoryBytes();
+    long used = wal.end() - wal.memory().start() + Math.min(heapBytes, capacity / 2);
+    return Math.max(0, Math.min(capacity - used, checkpointer.roomBytes()));
+  }
+
+  /** Runs {@code done} once a checkpoint of everything written so far is durable. */
+  void checkpointNow(Runnable done) {
+    checkpointer.request(done);
+    sweep();
+  }
+
+  private void sweepIfPressed() {
+    if (wal.durable().position() - sweptPosition >= settings.memoryBytes() / 8
+        || checkpointer.isUrgent()) {
+      sweep();
+    }
+  }
+
+  private void sweep() {
+    if (!running) {
+      running = true;
+      targetPosition = wal.durable().position();
+      left.addAll(catalog.logs.values());
+      step();
+    }
+  }
+
+  private void step() {
+    List<Spill> spills = planStep();
+    if (spills.isEmpty()) {
+      release();
+      checkpointer.beginIfDue(this::finish, this::sweepIfPressed);
+      return;
+    }
+    long nowMillis = loop.wallMillis();
+    worker.call(() -> write(spills, nowMillis), grown -> onWritten(spills, grown));
+  }
+
+  private List<Spill> planStep() {
+    List<Spill> spills = new ArrayList<>();
+    long budgetBytes = (long) CHUNKS_PER_STEP * settings.chunkBytes();
+    while (!left.isEmpty() && budgetBytes > 0 && spills.size() < LOGS_PER_STEP) {
+      DiskLog log = left.remove();
+      LogState state = log.state();
+      Tail tail = state.tail();
+      long first = state.spilledIndex() + 1;
+      if (first > log.spillableIndex()) {
+        continue;
+      }
+      Segment segment = segmentFor(log);
+      long room = log.retention().roomIn(segment, settings.segmentBytes(), loop.wallMillis());
+      long limit = Math.min(budgetBytes, room);
+      long next = first;
+      long bytes = 0;
+      do {
+        bytes += Segment.RECORD_HEADER_BYTES + tail.length(next++);
+      } while (bytes < limit && next <= log.spillableIndex());
+      budgetBytes -= bytes;
+      spills.add(new Spill(log, state, segment, tail.bodies(first, next - 1, wal.memory().view())));
+      if (next <= log.spillableIndex() && tail.position(next) < targetPosition) {
+        left.addFirst(log);
+        break;
+      }
+    }
+    return spills;
+  }
+
+  private Segment segmentFor(DiskLog log) {
+    LogState state = log.state();
+    long nowMillis = loop.wallMillis();
+    Segment last = state.segmentAt(state.spilledIndex());
+    if (last != null && log.retention().roomIn(last, settings.segmentBytes(), nowMillis) > 0) {
+      return last;
+    }
+    long serial = catalog.nextSegmentSerial++;
+    return Segment.empty(
+        log.id(), serial, state.spilledIndex() + 1, state.spilledOffset(), nowMillis);
+  }
+
+  private List<Segment> write(List<Spill> spills, long nowMillis) throws IOException {
+    List<Segment> grown = new ArrayList<>();
+    for (Spill spill : spills) {
+      Segment segment = spill.segment();
+      Tail.Bodies bodies = spill.bodies();
+      Segment.Point end = files.write(segment, segment.end(), bodies.count(), bodies::get, buffer);
+      grown.add(segment.endingAt(end, nowMillis));
+    }
+    return grown;
+  }
+
+  private void onWritten(List<Spill> spills, List<Segment> grown) {
+    for (int i = 0; i < spills.size(); i++) {
+      Spill spill = spills.get(i);
+      Segment segment = grown.get(i);
+      if (spill.log().state() == spill.state()) {
+        spill.state().spilled(segment);
+        checkpointer.written(segment, segment.bytes() - spill.segment().bytes());
+      } else {
+        catalog.discarded.add(segment);
+      }
+    }
+    boolean pressed = roomBytes() < settings.memoryBytes() / 2 || checkpointer.isUrgent();
+    loop.schedule(pressed ? 0 : settings.sweepNanos() / PAUSES_PER_SWEEP, this::step);
+  }
+
+  /** About one sweep's worth stays cached, for followers and consumers that are a little behind. */
+  private void release() {
+    long capacity = settings.memoryBytes();
+    long keptBytes = Math.clamp(targetPosition - sweptPosition, capacity / 16, capacity / 4);
+    WalMemory memory = wal.memory();
+    long position = Math.max(memory.start(), targetPosition - keptBytes);
+    heapBytes = 0;
+    for (DiskLog log : catalog.logs.values()) {
+      heapBytes += log.state().tail().vacate(position, log.state().spilledIndex(), memory.view());
+    }
+    memory.release(position);
+    sweptPosition = targetPosition;
+  }
+
+  private void finish() {
+    space.refresh(
+        () -> {
+          running = false;
+          sweepIfPressed();
+        });
+  }
+}

@@ -1,0 +1,155 @@
+package dev.keelson.store;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.WalFrame.Place;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** The write-ahead log as the loop sees it: records go in, and are durable some time later. */
+final class Wal {
+  /** A log that has writes under way. */
+  interface Writer {
+    /** Takes note of the new durable position. True while more of its writes lie beyond. */
+    boolean advance(long durablePosition);
+
+    /** Follows {@link #advance}, once that has been called on every log. */
+    void announce();
+  }
+
+  private record Waiter(long position, Runnable task) {}
+
+  private final Loop loop;
+  private final Workers.Worker worker;
+  private final WalMemory memory;
+  private final WalFiles files;
+  private final WalWriter writer;
+  private final long salt;
+  private final ByteBuffer header =
+      ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
+  private final Runnable publish = this::publish;
+  private final Deque<Long> turnsQueuedAtNanos = new ArrayDeque<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final List<LongConsumer> syncListeners = new ArrayList<>();
+  private final List<Writer> writing = new ArrayList<>();
+  private final List<Writer> advanced = new ArrayList<>();
+  private boolean publishScheduled;
+  private Place durable;
+
+  Wal(Loop loop, Disk disk, StoreSettings settings, Workers workers, Recovery.Result start) {
+    this.loop = loop;
+    this.worker = workers.wal;
+    this.salt = start.salt();
+    this.durable = start.place();
+    this.memory = new WalMemory(disk, settings, durable.position());
+    this.files = new WalFiles(disk, settings, workers, start.walFiles(), start.nextWalFile());
+    this.writer = new WalWriter(disk, settings, memory, files, salt, durable);
+  }
+
+  WalMemory memory() {
+    return memory;
+  }
+
+  WalFiles files() {
+    return files;
+  }
+
+  long salt() {
+    return salt;
+  }
+
+  long end() {
+    return memory.end();
+  }
+
+  /** Where the first frame that is not yet known to be durable begins. */
+  Place durable() {
+    return durable;
+  }
+
+  /** Returns the position of the entry's body. */
+  long append(long log, long commitIndex, Entry entry, long offset) {
+    WalRecord.Append.putPrefix(header.clear(), log, commitIndex, EntryBody.length(entry));
+    long position = memory.end() + WalRecord.APPEND_PREFIX_BYTES;
+    memory.append(EntryBody.putHeader(header, entry, offset).flip());
+    memory.append(entry.payload());
+    schedulePublish();
+    return position;
+  }
+
+  void write(WalRecord.Rare record) {
+    memory.append(WalRecord.encode(record));
+    schedulePublish();
+  }
+
+  /** Tells {@code log} of each sync, for as long as it says that it has writes under way. */
+  void track(Writer log) {
+    writing.add(log);
+  }
+
+  /** Runs {@code task} once everything written so far is durable, and never within this call. */
+  void whenDurable(Runnable task) {
+    if (durable.position() == end()) {
+      loop.schedule(0, task);
+    } else {
+      waiters.add(new Waiter(end(), task));
+    }
+  }
+
+  void onSync(LongConsumer durationNanos) {
+    syncListeners.add(durationNanos);
+  }
+
+  /** A turn is queued by the first write that the turn before it does not take. */
+  long oldestPendingWriteNanos() {
+    return turnsQueuedAtNanos.isEmpty() || durable.position() == end()
+        ? 0
+        : loop.nanos() - turnsQueuedAtNanos.getFirst();
+  }
+
+  void close(Runnable done) {
+    worker.run(writer::close, done);
+  }
+
+  private void schedulePublish() {
+    if (!publishScheduled) {
+      publishScheduled = true;
+      loop.atCycleEnd(publish);
+    }
+  }
+
+  private void publish() {
+    publishScheduled = false;
+    if (writer.publish(memory.end())) {
+      turnsQueuedAtNanos.add(loop.nanos());
+      worker.time(writer::takeTurn, this::onTurn);
+    }
+  }
+
+  private void onTurn(WalWriter.Synced synced, long tookNanos) {
+    turnsQueuedAtNanos.removeFirst();
+    long position = synced.next().position();
+    if (position == durable.position()) {
+      return;
+    }
+    durable = synced.next();
+    files.entered(synced.enteredFiles());
+    advanced.addAll(writing);
+    writing.clear();
+    for (Writer log : advanced) {
+      if (log.advance(position)) {
+        writing.add(log);
+      }
+    }
+    advanced.forEach(Writer::announce);
+    advanced.clear();
+    while (!waiters.isEmpty() && waiters.getFirst().position() <= position) {
+      waiters.removeFirst().task().run();
+    }
+    syncListeners.forEach(listener -> listener.accept(tookNanos));
+  }
+}

@@ -1,0 +1,116 @@
+package dev.keelson.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of the write-ahead log. Each is filled and synced before the log enters it, and used
+ * again and again, so that syncing the log changes no metadata and waits for no journal commit.
+ */
+final class WalFiles {
+  private static final Pattern NAME = Pattern.compile("([0-9]{1,9})\\.wal");
+  private static final int WANTED_SPARES = 2;
+
+  /** A new file is synced in pieces, so that the log's own syncs never queue behind all of it. */
+  private static final int CHUNKS_PER_SYNC = 4;
+
+  private final Disk disk;
+  private final StoreSettings settings;
+  private final Workers.Worker upkeep;
+  private final Queue<Integer> spares = new ConcurrentLinkedQueue<>();
+  private final Deque<Integer> inUse = new ArrayDeque<>();
+  private int nextNumber;
+  private boolean preparing;
+
+  /** The log starts in the first of {@code ready}. No file is numbered {@code nextNumber} or up. */
+  WalFiles(
+      Disk disk, StoreSettings settings, Workers workers, List<Integer> ready, int nextNumber) {
+    this.disk = disk;
+    this.settings = settings;
+    this.upkeep = workers.upkeep;
+    this.nextNumber = nextNumber;
+    inUse.add(ready.getFirst());
+    spares.addAll(ready.subList(1, ready.size()));
+  }
+
+  static String name(int number) {
+    return number + ".wal";
+  }
+
+  /** The numbers of the log's files among {@code names}. */
+  static List<Integer> numbers(List<String> names) {
+    return names.stream()
+        .map(NAME::matcher)
+        .filter(Matcher::matches)
+        .map(name -> Integer.valueOf(name.group(1)))
+        .toList();
+  }
+
+  /** Enough for the log to go round between checkpoints without a new file. */
+  static int maxSpares(StoreSettings settings) {
+    return (int) (settings.checkpointBytes() / settings.walFileBytes()) + 2 * WANTED_SPARES;
+  }
+
+  /** Blocks while it writes zeros. The caller syncs them. */
+  static void fill(Disk disk, int number, long from, long to, int chunkBytes) throws IOException {
+    ByteBuffer zeros = ByteBuffer.allocate(chunkBytes);
+    try (Disk.File file = disk.openOrCreate(name(number))) {
+      for (long at = from; at < to; at += chunkBytes) {
+        file.write(zeros.clear(), at);
+      }
+    }
+  }
+
+  /** Called by the log's own thread. */
+  @Nullable Integer takeSpare() {
+    return spares.poll();
+  }
+
+  /** The log has gone on in these files. */
+  void entered(List<Integer> numbers) {
+    inUse.addAll(numbers);
+    if (!preparing && spares.size() < WANTED_SPARES) {
+      preparing = true;
+      prepare(nextNumber++, 0);
+    }
+  }
+
+  private void prepare(int number, long from) {
+    if (from >= settings.walFileBytes()) {
+      upkeep.run(
+          disk::syncFolder,
+          () -> {
+            spares.add(number);
+            preparing = false;
+          });
+      return;
+    }
+    long to = Math.min(settings.walFileBytes(), from + CHUNKS_PER_SYNC * settings.chunkBytes());
+    upkeep.run(
+        () -> {
+          fill(disk, number, from, to, settings.chunkBytes());
+          disk.syncTogether(List.of(name(number)));
+        },
+        () -> prepare(number, to));
+  }
+
+  /** Recovery will start in file {@code number}, and needs none before it. */
+  void recycleBefore(int number) {
+    while (inUse.getFirst() != number) {
+      int freed = inUse.removeFirst();
+      if (spares.size() < maxSpares(settings)) {
+        spares.add(freed);
+      } else {
+        upkeep.run(() -> disk.delete(name(freed)), () -> {});
+      }
+    }
+  }
+}

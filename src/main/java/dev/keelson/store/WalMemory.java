@@ -1,0 +1,124 @@
+package dev.keelson.store;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/**
+ * The newest stretch of the write-ahead log, addressed by position. It is at once the log's write
+ * buffer and the cache of every stream's tail. Only the loop changes it.
+ */
+final class WalMemory {
+  /** The chunks held at some moment. Any thread may read the bytes that are not yet released. */
+  static final class View {
+    private final int shift;
+    private final long firstChunk;
+    private final ByteBuffer[] chunks;
+
+    private View(int shift, long firstChunk, ByteBuffer[] chunks) {
+      this.shift = shift;
+      this.firstChunk = firstChunk;
+      this.chunks = chunks;
+    }
+
+    /** The bytes in place, or a copy of them in the rare case that they span chunks. */
+    ByteBuffer slice(long position, int length) {
+      if (length <= leftInChunk(position)) {
+        return chunk(position).slice(offset(position), length);
+      }
+      return ByteBuffer.wrap(bytes(position, length));
+    }
+
+    byte[] bytes(long position, int length) {
+      byte[] bytes = new byte[length];
+      copy(position, length, ByteBuffer.wrap(bytes));
+      return bytes;
+    }
+
+    void copy(long position, int length, ByteBuffer into) {
+      for (long at = position, end = position + length; at < end; ) {
+        int piece = (int) Math.min(end - at, leftInChunk(at));
+        into.put(into.position(), chunk(at), offset(at), piece).position(into.position() + piece);
+        at += piece;
+      }
+    }
+
+    private ByteBuffer chunk(long position) {
+      return chunks[(int) ((position >> shift) - firstChunk)];
+    }
+
+    private int offset(long position) {
+      return (int) position & ((1 << shift) - 1);
+    }
+
+    private int leftInChunk(long position) {
+      return (1 << shift) - offset(position);
+    }
+  }
+
+  private final Disk disk;
+  private final int chunkBytes;
+  private final long maxChunks;
+  private final Deque<ByteBuffer> free = new ArrayDeque<>();
+  private volatile View view;
+  private long start;
+  private long end;
+
+  WalMemory(Disk disk, StoreSettings settings, long position) {
+    this.disk = disk;
+    this.chunkBytes = settings.chunkBytes();
+    this.maxChunks = settings.memoryBytes() / chunkBytes + 1;
+    int shift = Integer.numberOfTrailingZeros(chunkBytes);
+    this.view = new View(shift, position >> shift, new ByteBuffer[0]);
+    this.start = position;
+    this.end = position;
+  }
+
+  long start() {
+    return start;
+  }
+
+  long end() {
+    return end;
+  }
+
+  View view() {
+    return view;
+  }
+
+  /** Copies in the bytes from position to limit, leaving {@code bytes} as it is. */
+  void append(ByteBuffer bytes) {
+    for (int from = bytes.position(); from < bytes.limit(); ) {
+      View now = view;
+      if (end >> now.shift == now.firstChunk + now.chunks.length) {
+        now = grow(now);
+      }
+      int piece = Math.min(bytes.limit() - from, now.leftInChunk(end));
+      now.chunk(end).put(now.offset(end), bytes, from, piece);
+      from += piece;
+      end += piece;
+    }
+  }
+
+  /** Chunks are made only when needed, so a light load never touches the whole budget. */
+  private View grow(View old) {
+    ByteBuffer[] chunks = Arrays.copyOf(old.chunks, old.chunks.length + 1);
+    chunks[old.chunks.length] = free.isEmpty() ? disk.allocate(chunkBytes) : free.pop();
+    View grown = new View(old.shift, old.firstChunk, chunks);
+    view = grown;
+    return grown;
+  }
+
+  /** Gives up the bytes before {@code position}. No thread may be reading them. */
+  void release(long position) {
+    start = position;
+    View old = view;
+    int count = (int) ((position >> old.shift) - old.firstChunk);
+    ByteBuffer[] kept = Arrays.copyOfRange(old.chunks, count, old.chunks.length);
+    for (int i = 0; i < count && free.size() + kept.length < maxChunks; i++) {
+      free.push(old.chunks[i]);
+    }
+    view = new View(old.shift, old.firstChunk + count, kept);
+  }
+}

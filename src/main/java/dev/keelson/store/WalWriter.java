@@ -1,0 +1,112 @@
+package dev.keelson.store;
+
+import dev.keelson.store.WalFrame.Place;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** The write-ahead log's own thread: one write and one sync for all that the loop has published. */
+final class WalWriter {
+  /** What one turn made durable, and the files that it moved on to. */
+  record Synced(Place next, List<Integer> enteredFiles) {}
+
+  private final Disk disk;
+  private final WalMemory memory;
+  private final WalFiles files;
+  private final long salt;
+  private final int frameBytes;
+  private final long rollOffset;
+  private final ByteBuffer buffer;
+  private final AtomicBoolean turnQueued = new AtomicBoolean();
+  private volatile long published;
+  private Disk.@Nullable File file;
+  private Place place;
+
+  WalWriter(
+      Disk disk, StoreSettings settings, WalMemory memory, WalFiles files, long salt, Place start) {
+    this.disk = disk;
+    this.memory = memory;
+    this.files = files;
+    this.salt = salt;
+    this.frameBytes = settings.chunkBytes();
+    this.rollOffset = settings.walFileBytes() - settings.walFileBytes() / 16;
+    this.buffer = disk.allocate(WalFrame.size(frameBytes));
+    this.published = start.position();
+    this.place = start;
+  }
+
+  /**
+   * Called on the loop. True if a turn must be queued; otherwise one that has yet to start will
+   * take this too, so a busy thread goes from sync to sync without waiting for the loop.
+   */
+  boolean publish(long position) {
+    published = position;
+    return !turnQueued.get() && turnQueued.compareAndSet(false, true);
+  }
+
+  Synced takeTurn() throws IOException {
+    turnQueued.set(false);
+    long end = published;
+    WalMemory.View view = memory.view();
+    List<Integer> entered = new ArrayList<>(0);
+    long durable = place.position();
+    while (place.position() < end) {
+      if (file == null) {
+        file = disk.openOrCreate(WalFiles.name(place.file()));
+      }
+      WalFrame frame = writeFrame(file, view, frameLength(view, end), durable);
+      place = frame.placeOfNext(place);
+      boolean leavesFile = frame.nextFile() != WalFrame.SAME_FILE;
+      if (leavesFile || place.position() == end) {
+        file.sync();
+        durable = place.position();
+      }
+      if (leavesFile) {
+        close();
+        entered.add(place.file());
+      }
+    }
+    return new Synced(place, entered);
+  }
+
+  /** As many whole records as the buffer holds, and one at least. */
+  private int frameLength(WalMemory.View view, long end) {
+    long start = place.position();
+    if (end - start <= frameBytes) {
+      return (int) (end - start);
+    }
+    int length = 0;
+    while (true) {
+      int next = view.slice(start + length, Integer.BYTES).getInt(0);
+      if (length + next > frameBytes) {
+        return length == 0 ? next : length;
+      }
+      length += next;
+    }
+  }
+
+  /** With no spare file ready the present one grows, which is slower but never waits. */
+  private WalFrame writeFrame(Disk.File into, WalMemory.View view, int length, long durable)
+      throws IOException {
+    int size = WalFrame.size(length);
+    ByteBuffer bytes = length <= frameBytes ? buffer.clear() : ByteBuffer.allocate(size);
+    view.copy(place.position(), length, bytes.position(WalFrame.HEADER_BYTES));
+    Integer spare = place.offset() + size >= rollOffset ? files.takeSpare() : null;
+    int nextFile = spare == null ? WalFrame.SAME_FILE : spare;
+    int checksum = Checksum.of(bytes, WalFrame.HEADER_BYTES, length);
+    WalFrame frame = new WalFrame(salt, place.position(), durable, length, nextFile, checksum);
+    frame.putAtStart(bytes);
+    into.write(bytes.position(0).limit(size), place.offset());
+    return frame;
+  }
+
+  void close() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+}
