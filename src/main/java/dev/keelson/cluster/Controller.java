@@ -39,7 +39,7 @@ final class Controller {
     this.tenure = tenure;
     this.copy = copy;
     log = new ControllerLog(loop, tenure, copy);
-    placer = new Placer(health);
+    placer = new Placer(health::canTakeReplicas);
     mover = new Mover(loop, health, placer, rebuildAfterNanos);
     step = new Paced(loop, DELTA_GAP_NANOS, this::step);
     tenure.watch(step::ask);

@@ -80,6 +80,11 @@ final class Health {
     return statusOf(node).fitness();
   }
 
+  /** A slow disk is no bar: it passes, and meanwhile the stream layer leads from elsewhere. */
+  boolean canTakeReplicas(int node) {
+    return isUp(node) && fitnessOf(node) != Fitness.FULL;
+  }
+
   /** Called a few times a second. It sends nothing unless something has changed. */
   void check(Fitness ownFitness) {
     Status own = statusOf(peers.self());

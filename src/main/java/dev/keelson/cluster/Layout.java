@@ -89,10 +89,6 @@ final class Layout {
     return shelvesByNodes.get(new HashSet<>(lineUp));
   }
 
-  boolean canTakeReplicas(int node) {
-    return canTakeReplicas.test(node);
-  }
-
   int leads(int node) {
     return leads.get(node);
   }
@@ -155,7 +151,7 @@ final class Layout {
     var chosen = new ArrayList<Node>();
     while (chosen.size() < replicas) {
       Comparator<Node> better =
-          Comparator.comparing((Node node) -> !canTakeReplicas(node.id()))
+          Comparator.comparing((Node node) -> !canTakeReplicas.test(node.id()))
               .thenComparing(node -> chosen.stream().anyMatch(c -> c.rack().equals(node.rack())))
               .thenComparingInt(node -> (chosen.isEmpty() ? leads : holds).get(node.id()));
       chosen.add(nodes.stream().filter(node -> !chosen.contains(node)).min(better).orElseThrow());

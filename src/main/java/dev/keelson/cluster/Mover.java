@@ -117,7 +117,7 @@ final class Mover {
     var chosen = new ArrayList<Node>();
     seated.stream().map(metadata::node).filter(active::contains).forEach(chosen::add);
     var spare = new ArrayList<>(active);
-    spare.removeIf(node -> chosen.contains(node) || !placer.canTakeReplicas(node.id()));
+    spare.removeIf(node -> chosen.contains(node) || !health.canTakeReplicas(node.id()));
     int wanted =
         chosen.size() + spare.size() >= CONTROLLER_SEATS
             ? Math.max(seated.size(), CONTROLLER_SEATS)

@@ -1,11 +1,11 @@
 package dev.keelson.cluster;
 
 import dev.keelson.cluster.Change.Copysets;
-import dev.keelson.peer.DiskReport.Fitness;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /** Gives the pure placement code what it needs from the metadata and from gossip. */
@@ -13,15 +13,15 @@ final class Placer {
   /** For comparison only: {@code -Dkeelson.placement=random}. */
   static final boolean RANDOM = "random".equals(System.getProperty("keelson.placement"));
 
-  private final Health health;
+  private final IntPredicate canTakeReplicas;
 
   /** By number of replicas. Kept from one draft to the next, as making one visits every stream. */
   private final Map<Integer, Layout> layouts = new HashMap<>();
 
   private long surveyedVersion = -1;
 
-  Placer(Health health) {
-    this.health = health;
+  Placer(IntPredicate canTakeReplicas) {
+    this.canTakeReplicas = canTakeReplicas;
   }
 
   static List<Node> inService(Metadata metadata) {
@@ -36,7 +36,7 @@ final class Placer {
   List<Integer> place(int replicas, Draft draft, RandomGenerator random) {
     if (surveyedVersion != draft.version()) {
       surveyedVersion = draft.version();
-      layouts.values().forEach(layout -> layout.survey(this::canTakeReplicas));
+      layouts.values().forEach(layout -> layout.survey(canTakeReplicas));
     }
     Layout layout = layouts.computeIfAbsent(replicas, _ -> layout(replicas, draft));
     return RANDOM ? layout.placeAtRandom(random) : layout.place();
@@ -57,13 +57,8 @@ final class Placer {
     }
     var layout =
         new Layout(replicas, inService(draft.committed()), copysets(replicas, draft), streams);
-    layout.survey(this::canTakeReplicas);
+    layout.survey(canTakeReplicas);
     return layout;
-  }
-
-  /** A slow disk is no bar: it passes, and meanwhile the stream layer leads from elsewhere. */
-  boolean canTakeReplicas(int node) {
-    return health.isUp(node) && health.fitnessOf(node) != Fitness.FULL;
   }
 
   private static List<List<Integer>> copysets(int replicas, Draft draft) {

@@ -1,0 +1,116 @@
+package dev.keelson.cluster;
+
+import dev.keelson.cluster.Rebalance.Move;
+import dev.keelson.peer.Address;
+import dev.keelson.stream.Assignment.Seat;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
+
+/** Nodes and streams on paper, placed by the pure functions, where every move is instant. */
+final class Fleet {
+  final Map<Integer, Node> nodes = new TreeMap<>();
+  final List<Placement> streams = new ArrayList<>();
+  final Set<Integer> down = new TreeSet<>();
+  private final int replicas;
+  private List<List<Integer>> copysets = List.of();
+
+  Fleet(int size, int replicas, IntFunction<String> rackOf) {
+    this.replicas = replicas;
+    for (int id = 1; id <= size; id++) {
+      nodes.put(id, node(id, rackOf.apply(id)));
+    }
+    revise();
+  }
+
+  static Fleet of(int size) {
+    return new Fleet(size, 3, _ -> "");
+  }
+
+  static Node node(int id, String rack) {
+    var address = new Address("n" + id, 1);
+    return new Node(id, rack, 0, address, address, address, Node.State.ACTIVE);
+  }
+
+  Fleet create(int count) {
+    return create(count, Layout::place);
+  }
+
+  Fleet create(int count, Function<Layout, List<Integer>> policy) {
+    Layout layout = layout();
+    for (int i = 0; i < count; i++) {
+      List<Seat> seats = policy.apply(layout).stream().map(node -> new Seat(node, 0)).toList();
+      streams.add(new Placement(streams.size(), 0, seats, List.of(), List.of()));
+    }
+    return this;
+  }
+
+  void add(int id, String rack) {
+    nodes.put(id, node(id, rack));
+    revise();
+  }
+
+  void retire(int id) {
+    nodes.remove(id);
+    revise();
+  }
+
+  List<Move> plan() {
+    return Rebalance.plan(layout(), node -> !down.contains(node));
+  }
+
+  /** Returns how many replicas had to be copied. */
+  int rebalance() {
+    int copied = 0;
+    for (Move move : plan()) {
+      Placement moved = move.from().movedTo(move.to(), 1);
+      copied += moved.leaving().size();
+      streams.set((int) moved.stream(), moved.settled());
+    }
+    return copied;
+  }
+
+  int leads(int node) {
+    return (int) streams.stream().filter(p -> p.preferredLeader() == node).count();
+  }
+
+  int holds(int node) {
+    return (int) streams.stream().filter(p -> p.seatOf(node) != null).count();
+  }
+
+  int peers(int node) {
+    var peers = new HashSet<Integer>();
+    streams.stream().filter(p -> p.seatOf(node) != null).forEach(p -> peers.addAll(p.replicas()));
+    peers.remove(node);
+    return peers.size();
+  }
+
+  IntSummaryStatistics each(ToIntFunction<Integer> measure) {
+    return nodes.keySet().stream().mapToInt(measure).summaryStatistics();
+  }
+
+  long streamsWithTwoInARack() {
+    return streams.stream()
+        .map(p -> nodes.values().stream().filter(node -> p.seatOf(node.id()) != null))
+        .filter(holders -> holders.map(Node::rack).distinct().count() < replicas)
+        .count();
+  }
+
+  private void revise() {
+    copysets = CopysetDesign.revise(copysets, List.copyOf(nodes.values()), replicas);
+  }
+
+  private Layout layout() {
+    var layout = new Layout(replicas, List.copyOf(nodes.values()), copysets, List.copyOf(streams));
+    layout.survey(node -> !down.contains(node));
+    return layout;
+  }
+}
