@@ -28,6 +28,12 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DevCommand.class,
       BenchCommand.class,
+      StatusCommand.class,
+      StreamCommand.class,
+      PublishCommand.class,
+      TailCommand.class,
+      NodeCommand.class,
+      FaultCommand.class,
       VersionCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

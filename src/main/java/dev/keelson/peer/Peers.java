@@ -20,7 +20,8 @@ public interface Peers {
     GOSSIP,
     CONTROLLER,
     GROUPS,
-    STATUS
+    STATUS,
+    FAULT
   }
 
   /** A seed, as it was when the cluster formed. */

@@ -1,0 +1,104 @@
+package dev.keelson.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** What the commands that call a node's HTTP port have in common. */
+final class ApiOptions {
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  @Spec(Spec.Target.MIXEE)
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  CommandSpec command;
+
+  @Option(
+      names = {"-s", "--server"},
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "The HTTP port of any node, or of several (default: 127.0.0.1:8080).")
+  List<String> servers = List.of("127.0.0.1:8080");
+
+  @Option(names = "--json", description = "Print JSON, for programs.")
+  boolean json;
+
+  private boolean reached;
+
+  ApiClient client() {
+    return new ApiClient(
+        servers.stream().map(this::address).toList(), HttpClient.newBuilder(), Map.of());
+  }
+
+  PrintWriter out() {
+    return command.commandLine().getOut();
+  }
+
+  /** For progress, which is no part of the result. */
+  PrintWriter err() {
+    return command.commandLine().getErr();
+  }
+
+  /** Prints {@code result} under --json, and otherwise {@code text}. */
+  void print(JsonNode result, String text) {
+    out().println(json ? result.toString() : text);
+  }
+
+  ParameterException misuse(String message) {
+    return new ParameterException(command.commandLine(), message);
+  }
+
+  /**
+   * Repeats a request that is safe to repeat, for as long as a failover could take and more. An
+   * address at which nothing has ever answered is more likely wrong, and fails at once.
+   */
+  JsonNode persist(Callable<JsonNode> request) throws Exception {
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    for (boolean first = true; ; first = false) {
+      try {
+        JsonNode answer = request.call();
+        reached = true;
+        return answer;
+      } catch (IOException e) {
+        reached |= !(e instanceof ConnectException);
+        boolean isFinal = e instanceof ApiException refusal && !refusal.isTransient();
+        if (isFinal || !reached || System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+        if (first) {
+          err().println("keelson: still trying: " + e.getMessage());
+        }
+      }
+      Thread.sleep(RETRY_PAUSE);
+    }
+  }
+
+  boolean hasReachedANode() {
+    return reached;
+  }
+
+  private URI address(String server) {
+    try {
+      URI uri = URI.create(server.contains("://") ? server : "http://" + server);
+      if (uri.getHost() != null && uri.getScheme().matches("https?")) {
+        return uri;
+      }
+    } catch (IllegalArgumentException e) {
+      // The advice below fits this too.
+    }
+    throw misuse("--server is '" + server + "', which is neither HOST:PORT nor an http(s) address");
+  }
+}

@@ -1,0 +1,150 @@
+package dev.keelson.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
+import dev.keelson.http.status.Words;
+import dev.keelson.stream.Streams;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "publish",
+    description = "Publish the messages given, or else each line of standard input, once each.")
+final class PublishCommand implements Callable<Integer> {
+  private static final int BATCH_MESSAGES = 2_000;
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+
+  @Mixin ApiOptions api = new ApiOptions();
+
+  @Parameters(index = "0", paramLabel = "STREAM")
+  String stream = "";
+
+  @Parameters(index = "1..*", paramLabel = "MESSAGE")
+  List<String> messages = List.of();
+
+  @Option(names = "--partition", paramLabel = "N", description = "Needed if there are several.")
+  @Nullable Integer partition;
+
+  @Option(
+      names = "--producer-id",
+      paramLabel = "ID",
+      description = "With the same ID and input, a second run stores only what the first did not.")
+  String producerId = "cli-" + UUID.randomUUID();
+
+  private final List<Map<String, byte[]>> batch = new ArrayList<>();
+  private int batchBytes;
+  private long saved;
+  private long duplicates;
+  private long progressNanos = System.nanoTime();
+
+  @Override
+  public Integer call() throws Exception {
+    ApiClient client = api.client();
+    if (messages.isEmpty()) {
+      publishLines(client, new BufferedInputStream(System.in));
+    }
+    for (String message : messages) {
+      add(client, message.getBytes(UTF_8));
+    }
+    flush(client);
+    api.print(
+        JsonNodeFactory.instance.objectNode().put("saved", saved).put("duplicates", duplicates),
+        "Saved "
+            + Words.count(saved, "message")
+            + (duplicates == 0 ? "." : ", of which " + duplicates + " had been saved before."));
+    return 0;
+  }
+
+  private void publishLines(ApiClient client, InputStream in) throws Exception {
+    var line = new ByteArrayOutputStream();
+    for (int next; (next = in.read()) >= 0; ) {
+      if (next != '\n') {
+        line.write(next);
+        if (line.size() > Streams.MAX_BATCH_BYTES) {
+          flush(client);
+          throw new CommandFailure("line " + (saved + 1) + " is too long to be a message.");
+        }
+        continue;
+      }
+      add(client, line.toByteArray());
+      line.reset();
+      if (in.available() == 0) {
+        flush(client);
+      }
+    }
+    if (line.size() > 0) {
+      add(client, line.toByteArray());
+    }
+  }
+
+  private void add(ApiClient client, byte[] message) throws Exception {
+    if (batch.size() == BATCH_MESSAGES || batchBytes + message.length > BATCH_BYTES) {
+      flush(client);
+    }
+    batch.add(Map.of("valueBase64", message));
+    batchBytes += message.length;
+  }
+
+  private void flush(ApiClient client) throws Exception {
+    for (int from = 0, most = batch.size(); from < batch.size(); ) {
+      var some = batch.subList(from, Math.min(batch.size(), from + most));
+      if (send(client, some)) {
+        from += some.size();
+      } else {
+        most = some.size() / 2;
+      }
+    }
+    batch.clear();
+    batchBytes = 0;
+    if (System.nanoTime() - progressNanos > PROGRESS_INTERVAL.toNanos()) {
+      progressNanos = System.nanoTime();
+      api.err().println(Words.count(saved, "message") + " saved so far");
+    }
+  }
+
+  /** False if the stream takes fewer at once. */
+  private boolean send(ApiClient client, List<Map<String, byte[]>> some) throws Exception {
+    String path =
+        ApiClient.streamPath(stream)
+            + "/batches"
+            + (partition == null ? "" : "?partition=" + partition);
+    var headers = Map.of("Producer-Id", producerId, "Sequence", Long.toString(saved));
+    try {
+      JsonNode answer =
+          api.persist(() -> client.send("POST", path, headers, Map.of("messages", some)));
+      saved += some.size();
+      duplicates += answer.path("duplicates").asLong();
+      return true;
+    } catch (IOException e) {
+      if (e instanceof ApiException refusal && refusal.isTooLarge() && some.size() > 1) {
+        return false;
+      }
+      boolean isFinal = e instanceof ApiException refusal && !refusal.isTransient();
+      if (saved == 0 && (isFinal || !api.hasReachedANode())) {
+        throw e;
+      }
+      throw new CommandFailure(
+          "%s The first %d are saved. To store the rest once, run this again with --producer-id %s."
+              .formatted(e.getMessage(), saved, producerId),
+          e);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.keelson.cli;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Numbers with units, for options. {@code unlimited} is -1. */
+final class Quantities {
+  private static final Pattern FORM = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?)([a-z]*)");
+
+  private Quantities() {}
+
+  static final class Millis implements ITypeConverter<Long> {
+    private static final Map<String, Long> UNITS =
+        Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
+
+    @Override
+    public Long convert(String text) {
+      return parse(text, UNITS, "500ms, 2s, 10m, 12h or 7d");
+    }
+  }
+
+  static final class Bytes implements ITypeConverter<Long> {
+    private static final Map<String, Long> UNITS =
+        Map.of("", 1L, "k", 1L << 10, "m", 1L << 20, "g", 1L << 30, "t", 1L << 40);
+
+    @Override
+    public Long convert(String text) {
+      return parse(text.replaceFirst("(?i)i?b$", ""), UNITS, "4096, 64K, 1M or 20G");
+    }
+  }
+
+  private static long parse(String text, Map<String, Long> units, String examples) {
+    if (text.equals("unlimited")) {
+      return -1;
+    }
+    Matcher parts = FORM.matcher(text.toLowerCase(Locale.ROOT));
+    Long unit = parts.matches() ? units.get(parts.group(2)) : null;
+    if (unit == null) {
+      throw new TypeConversionException("'" + text + "' is not like " + examples);
+    }
+    return Math.round(Double.parseDouble(parts.group(1)) * unit);
+  }
+}

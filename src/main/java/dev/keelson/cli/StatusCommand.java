@@ -1,0 +1,73 @@
+package dev.keelson.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.status.ClusterStatus;
+import dev.keelson.http.status.Traffic;
+import dev.keelson.http.status.Words;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "status",
+    description = "Say whether the cluster is well, and why.",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:healthy: every stream has all its replicas",
+      "1:no node answered, or the one that did cannot tell",
+      "3:degraded: every stream works, but something needs attention",
+      "4:unavailable: some streams cannot take messages"
+    })
+final class StatusCommand implements Callable<Integer> {
+  @Mixin ApiOptions api = new ApiOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    JsonNode answer = api.client().get("/v1/status");
+    ClusterStatus status = ApiClient.as(ClusterStatus.class, answer);
+    api.print(answer, describe(status));
+    return switch (status.health()) {
+      case HEALTHY -> 0;
+      case UNKNOWN -> 1;
+      case DEGRADED -> 3;
+      case UNAVAILABLE -> 4;
+    };
+  }
+
+  private static String describe(ClusterStatus status) {
+    String verdict = status.health().name().toLowerCase(Locale.ROOT) + ": " + status.reason();
+    if (status.health() == ClusterStatus.Health.UNKNOWN) {
+      return verdict;
+    }
+    Traffic traffic = status.traffic();
+    String publishes =
+        traffic.p99Millis() == 0
+            ? "none in the last second"
+            : "%s a second (%s/s), p50 %s, p99 %s, %d failed"
+                .formatted(
+                    Words.count(traffic.messagesPerSecond(), "message"),
+                    Words.size(traffic.bytesPerSecond()),
+                    Words.latency(traffic.p50Millis()),
+                    Words.latency(traffic.p99Millis()),
+                    traffic.failuresPerSecond());
+    return """
+    %s
+
+      nodes      %d of %d up; the controller is led by %s
+      streams    %d, %d with no leader, %d with too few replicas
+      publishes  %s\
+    """
+        .formatted(
+            verdict,
+            status.nodes().stream().filter(ClusterStatus.NodeView::up).count(),
+            status.nodes().size(),
+            status.controller() == null ? "none" : "node " + status.controller(),
+            status.streams().total(),
+            status.streams().leaderless(),
+            status.streams().underReplicated(),
+            publishes);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.keelson.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.status.StreamList;
+import dev.keelson.http.status.StreamView;
+import dev.keelson.http.status.StreamView.Log;
+import dev.keelson.http.status.StreamView.Partition;
+import dev.keelson.http.status.StreamView.Replica;
+import dev.keelson.http.status.StreamView.Role;
+import dev.keelson.http.status.Words;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "stream", description = "Create, list, describe and delete streams.")
+final class StreamCommand {
+  static final class Settings {
+    @Option(names = "--partitions", paramLabel = "N", description = "Default: 1.")
+    @Nullable Integer partitions;
+
+    @Option(
+        names = "--replicas",
+        paramLabel = "N",
+        description = "Default: 3, or as many as there are nodes.")
+    @Nullable Integer replicas;
+
+    @Option(
+        names = "--retention",
+        paramLabel = "TIME",
+        converter = Quantities.Millis.class,
+        description = "How long messages are kept, or 'unlimited' (default: 7d).")
+    @Nullable Long retentionMillis;
+
+    @Option(
+        names = "--retention-size",
+        paramLabel = "SIZE",
+        converter = Quantities.Bytes.class,
+        description = "How much each partition keeps (default: unlimited).")
+    @Nullable Long retentionBytes;
+
+    @Option(
+        names = "--max-message-size",
+        paramLabel = "SIZE",
+        converter = Quantities.Bytes.class,
+        description = "The longest message or batch (default: 1M).")
+    @Nullable Long maxMessageBytes;
+
+    ObjectNode asJson() {
+      return JsonNodeFactory.instance
+          .objectNode()
+          .put("partitions", partitions)
+          .put("replicas", replicas)
+          .put("retentionMillis", retentionMillis)
+          .put("retentionBytes", retentionBytes)
+          .put("maxMessageBytes", maxMessageBytes);
+    }
+  }
+
+  @Command(name = "create", description = "Create a stream, unless it exists as asked.")
+  void create(
+      @Mixin ApiOptions api, @Parameters(paramLabel = "NAME") String name, @Mixin Settings settings)
+      throws IOException {
+    JsonNode made = api.client().send("PUT", ApiClient.streamPath(name), settings.asJson());
+    api.print(
+        made,
+        (made.path("created").asBoolean() ? "Created " + name : name + " exists already")
+            + ", with "
+            + Words.count(made.path("partitions").asLong(), "partition")
+            + " and "
+            + Words.count(made.path("replicas").asLong(), "replica")
+            + ".");
+  }
+
+  @Command(name = "list", description = "List streams, with their size and state.")
+  void list(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "PREFIX", arity = "0..1", defaultValue = "") String prefix)
+      throws IOException {
+    ApiClient client = api.client();
+    ObjectNode all = JsonNodeFactory.instance.objectNode();
+    ArrayNode streams = all.putArray("streams");
+    var table = new Table("NAME", "PARTITIONS", "MESSAGES", "SIZE", "STATE");
+    String query = "/v1/streams?limit=500&prefix=" + ApiClient.escape(prefix) + "&after=";
+    for (String after = ""; after != null; ) {
+      JsonNode answer = client.get(query + ApiClient.escape(after));
+      answer.path("streams").forEach(streams::add);
+      StreamList page = ApiClient.as(StreamList.class, answer);
+      page.streams().forEach(stream -> addSummary(table, stream));
+      after = page.next();
+    }
+    api.print(all, table.toString());
+  }
+
+  @Command(name = "describe", description = "Show a stream's settings, leaders, offsets and lag.")
+  void describe(@Mixin ApiOptions api, @Parameters(paramLabel = "NAME") String name)
+      throws IOException {
+    JsonNode answer = api.client().get(ApiClient.streamPath(name));
+    StreamView stream = ApiClient.as(StreamView.class, answer);
+    var table = new Table("PARTITION", "LEADER", "EPOCH", "START", "END", "SIZE", "REPLICAS");
+    stream.partitions().forEach(partition -> addDetail(table, partition));
+    api.print(
+        answer,
+        "%s keeps messages %s, %s; each may have %d bytes.%n%n%s"
+            .formatted(
+                name,
+                stream.retentionMillis() < 0
+                    ? "for ever"
+                    : "for " + Words.span(stream.retentionMillis()),
+                stream.retentionBytes() < 0
+                    ? "however many"
+                    : "up to " + Words.size(stream.retentionBytes()) + " a partition",
+                stream.maxMessageBytes(),
+                table));
+  }
+
+  @Command(name = "delete", description = "Delete a stream and all its messages, for good.")
+  void delete(@Mixin ApiOptions api, @Parameters(paramLabel = "NAME") String name)
+      throws IOException {
+    api.client().send("DELETE", ApiClient.streamPath(name), null);
+    api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
+  }
+
+  private static void addSummary(Table table, StreamView stream) {
+    List<Log> logs =
+        stream.partitions().stream().map(Partition::log).filter(Objects::nonNull).toList();
+    if (logs.size() < stream.partitions().size()) {
+      table.add(stream.name(), stream.partitions().size(), "?", "?", "no leader");
+      return;
+    }
+    boolean whole =
+        stream.partitions().stream()
+            .flatMap(partition -> partition.replicas().stream())
+            .allMatch(replica -> replica.role() == Role.LEADER || replica.role() == Role.FOLLOWER);
+    table.add(
+        stream.name(),
+        logs.size(),
+        logs.stream().mapToLong(log -> log.endOffset() - log.startOffset()).sum(),
+        Words.size(logs.stream().mapToLong(Log::sizeBytes).sum()),
+        whole ? "ok" : "a replica is down or joining");
+  }
+
+  private static void addDetail(Table table, Partition partition) {
+    String replicas = partition.replicas().stream().map(StreamCommand::text).collect(joining(", "));
+    Log log = partition.log();
+    if (log == null) {
+      table.add(partition.partition(), "none", "?", "?", "?", "?", replicas);
+    } else {
+      table.add(
+          partition.partition(),
+          log.leader(),
+          log.epoch(),
+          log.startOffset(),
+          log.endOffset(),
+          Words.size(log.sizeBytes()),
+          replicas);
+    }
+  }
+
+  private static String text(Replica replica) {
+    String behind = replica.lagEntries() + " behind";
+    return replica.node()
+        + switch (replica.role()) {
+          case LEADER, UNKNOWN -> "";
+          case FOLLOWER -> replica.lagEntries() == 0 ? "" : " (" + behind + ")";
+          case JOINING, DOWN ->
+              " (" + replica.role().name().toLowerCase(Locale.ROOT) + ", " + behind + ")";
+        };
+  }
+}

@@ -1,0 +1,27 @@
+package dev.keelson.http;
+
+/** A share of memory for all connections together. The last taker may overdraw it. */
+final class Budget {
+  private final long capacityBytes;
+  private long usedBytes;
+
+  Budget(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  boolean isSpent() {
+    return usedBytes >= capacityBytes;
+  }
+
+  void take(long bytes) {
+    usedBytes += bytes;
+  }
+
+  void giveBack(long bytes) {
+    usedBytes -= bytes;
+  }
+
+  long usedBytes() {
+    return usedBytes;
+  }
+}

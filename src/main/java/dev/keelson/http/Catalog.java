@@ -1,0 +1,71 @@
+package dev.keelson.http;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Topic;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.function.Consumer;
+
+/** Turns the name in a path into a topic, and a {@code partition} parameter into its stream. */
+final class Catalog {
+  /** A stream that another node has just created takes a moment to be heard of. */
+  private static final long PATIENCE_NANOS = Nanos.seconds(1);
+
+  private static final long RECHECK_NANOS = Nanos.millis(20);
+
+  private final Loop loop;
+  private final Cluster cluster;
+
+  Catalog(Loop loop, Cluster cluster) {
+    this.loop = loop;
+    this.cluster = cluster;
+  }
+
+  /** Passes on the topic that the request names, or answers that there is none. */
+  void find(Exchange exchange, Consumer<Topic> found) {
+    find(exchange, found, loop.nanos() + PATIENCE_NANOS);
+  }
+
+  private void find(Exchange exchange, Consumer<Topic> found, long deadlineNanos) {
+    String name = exchange.request().name();
+    Topic topic = cluster.metadata().topic(name);
+    if (topic != null) {
+      exchange.attempt(() -> found.accept(topic));
+    } else if (loop.nanos() < deadlineNanos && !exchange.isAbandoned()) {
+      loop.schedule(RECHECK_NANOS, () -> find(exchange, found, deadlineNanos));
+    } else if (cluster.isReady()) {
+      exchange.fail(noSuchStream(name));
+    } else {
+      exchange.fail(Problem.unavailable("This node has not yet caught up with the cluster."));
+    }
+  }
+
+  boolean exists(long stream) {
+    return cluster.metadata().topicOf(stream) != null;
+  }
+
+  /**
+   * The door never picks a partition. Sequence numbers count within one, so a choice that changed
+   * when partitions were added would store a retry twice.
+   */
+  static long streamOf(Topic topic, Request request) {
+    int last = topic.partitions() - 1;
+    if (last > 0 && request.parameter("partition") == null) {
+      throw Problem.badRequest(
+          "%s has %d partitions. Say which partition, from 0 to %d."
+              .formatted(topic.name(), topic.partitions(), last));
+    }
+    return topic.stream((int) request.parameter("partition", 0, last, 0));
+  }
+
+  static void refuseInternal(Topic topic) {
+    if (topic.settings().internal()) {
+      throw new Problem(Problem.Kind.FORBIDDEN, "Keelson keeps " + topic.name() + " for itself.");
+    }
+  }
+
+  static Problem noSuchStream(String name) {
+    return new Problem(
+        Problem.Kind.NO_SUCH_STREAM, "There is no stream named '" + name + "'. Create it first.");
+  }
+}

@@ -1,0 +1,38 @@
+package dev.keelson.http;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Result;
+import dev.keelson.cluster.Verdict;
+import java.util.function.Consumer;
+
+/** Has the controller carry out a request's command, and says in HTTP's terms if it did not. */
+record Commands(Cluster cluster) {
+  void submit(Exchange exchange, Command command, Consumer<Verdict> decided) {
+    cluster.submit(command, result -> exchange.attempt(() -> decided.accept(verdictOf(result))));
+  }
+
+  private static Verdict verdictOf(Result result) {
+    return switch (result) {
+      case Result.Decided decided -> decided.verdict();
+      case Result.Unavailable() ->
+          throw Problem.unavailable("Nothing changed: the controller has no majority just now.");
+      case Result.Unknown() ->
+          throw new Problem(
+              Problem.Kind.OUTCOME_UNKNOWN,
+              "The controller did not answer in time. Look whether it was done, then ask again.");
+    };
+  }
+
+  /** {@code missing} is the problem if what the command names does not exist. */
+  static void expectDone(Verdict verdict, Problem missing) {
+    switch (verdict) {
+      case DONE -> {}
+      case NOT_FOUND -> throw missing;
+      case ALREADY_EXISTS, NOT_ENOUGH_NODES, NOT_DRAINED, TOO_LARGE ->
+          throw new Problem(Problem.Kind.CONFLICT, verdict.explanation());
+      case INVALID_NAME, INVALID_PARTITIONS, INVALID_REPLICAS, INVALID_SETTINGS ->
+          throw Problem.badRequest(verdict.explanation());
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.keelson.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An admitted request, and the means to answer it: once, or with a stream of events. Answers to a
+ * client that has gone are dropped.
+ */
+final class Exchange {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+  private final HttpConnection connection;
+  private final Workers workers;
+  private final Request request;
+  private final String user;
+  private final byte[] body;
+  private boolean streaming;
+  private boolean answered;
+
+  Exchange(HttpConnection connection, Workers workers, Request request, String user, byte[] body) {
+    this.connection = connection;
+    this.workers = workers;
+    this.request = request;
+    this.user = user;
+    this.body = body;
+  }
+
+  Request request() {
+    return request;
+  }
+
+  String user() {
+    return user;
+  }
+
+  byte[] body() {
+    return body;
+  }
+
+  void reply(Response response) {
+    if (!answered) {
+      answered = true;
+      connection.reply(response);
+    }
+  }
+
+  /** Makes the answer off the loop. {@code render} must use nothing that the loop changes. */
+  void replyFromWorker(Supplier<Response> render) {
+    offLoop(render, this::reply);
+  }
+
+  <T> void offLoop(Supplier<T> work, Consumer<T> then) {
+    offLoop(work, () -> {}, then);
+  }
+
+  /** {@code release} runs when the work is over, whether or not it succeeded. */
+  <T> void offLoop(Supplier<T> work, Runnable release, Consumer<T> then) {
+    workers.run(
+        work,
+        result -> {
+          release.run();
+          attempt(() -> then.accept(result));
+        },
+        failure -> {
+          release.run();
+          fail(failure);
+        });
+  }
+
+  /** Runs a step of the route, and answers with whatever it throws. */
+  void attempt(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  void fail(RuntimeException failure) {
+    Problem problem;
+    if (failure instanceof Problem expected) {
+      problem = expected;
+    } else {
+      LOG.error("A request for {} failed", String.join("/", request.route().path()), failure);
+      problem =
+          new Problem(
+              Problem.Kind.INTERNAL, "This is a bug; see the node's log. The outcome is unknown.");
+    }
+    if (!streaming) {
+      reply(problem.response());
+    } else if (!answered) {
+      answered = true;
+      String event = "event: problem\ndata: " + new String(problem.json(), UTF_8) + "\n\n";
+      connection.endEvents(event.getBytes(UTF_8));
+    }
+  }
+
+  /** True once the client has gone. The route should then end with any answer. */
+  boolean isAbandoned() {
+    return connection.isClosing();
+  }
+
+  /**
+   * Sends server-sent events. {@code next} runs once they have left, if the user still may read.
+   */
+  void sendEvents(byte[] events, Runnable next) {
+    if (!streaming) {
+      streaming = true;
+      connection.beginEvents();
+    }
+    connection.sendEvents(events, () -> connection.admit(request, _ -> attempt(next), this::fail));
+  }
+}

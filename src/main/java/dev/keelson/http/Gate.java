@@ -1,0 +1,32 @@
+package dev.keelson.http;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides who is asking and whether they may. Every request passes through it before its body is
+ * read, and a stream of events does so again for each read.
+ */
+public interface Gate {
+  /** Lets everyone do everything, under one name. */
+  Gate OPEN = (authorization, needed, done) -> done.accept(new Admitted("ANONYMOUS"));
+
+  /** The gate's answer. */
+  sealed interface Decision {}
+
+  record Admitted(String user) implements Decision {}
+
+  /** No credentials, or wrong ones. */
+  record Unidentified() implements Decision {}
+
+  record Forbidden(String user) implements Decision {}
+
+  /** The gate cannot tell now, as when too many are signing in. */
+  record Busy() implements Decision {}
+
+  /**
+   * @param authorization the request's Authorization header
+   * @param done called once, on the loop, at once or later
+   */
+  void admit(@Nullable String authorization, Permission needed, Consumer<Decision> done);
+}

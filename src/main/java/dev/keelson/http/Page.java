@@ -1,0 +1,182 @@
+package dev.keelson.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.keelson.stream.Streams;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive messages from stored batches, each as one line of JSON. Batches may be compressed by
+ * any ratio, so they are unpacked a message at a time, and only until the page is full.
+ */
+final class Page {
+  /** The message that passes this is the last. */
+  private static final int FULL_BYTES = 1 << 20;
+
+  /** Bounds the time spent on the messages that come before the one asked for. */
+  private static final long MAX_UNPACKED_BYTES = 256 << 20;
+
+  private final long fromOffset;
+  private final int limit;
+  private final List<byte[]> messages = new ArrayList<>();
+  private long bytes;
+  private long unpackedBytes;
+
+  private Page(long fromOffset, int limit) {
+    this.fromOffset = fromOffset;
+    this.limit = limit;
+  }
+
+  static Page of(ByteBuffer batches, long fromOffset, int limit) {
+    var page = new Page(fromOffset, limit);
+    for (RecordBatch batch : MemoryRecords.readableRecords(batches).batches()) {
+      if (page.isFull() || !page.add(batch)) {
+        break;
+      }
+    }
+    return page;
+  }
+
+  /** Offsets have no gaps. */
+  long nextOffset() {
+    return fromOffset + messages.size();
+  }
+
+  byte[] asJson(long startOffset, long endOffset) {
+    var out = new ByteArrayOutputStream((int) bytes + messages.size() + 128);
+    out.writeBytes("{\"messages\":[".getBytes(UTF_8));
+    for (int i = 0; i < messages.size(); i++) {
+      if (i > 0) {
+        out.write(',');
+      }
+      out.writeBytes(messages.get(i));
+    }
+    String end = "],\"next\":" + nextOffset() + ",\"startOffset\":" + startOffset;
+    out.writeBytes((end + ",\"endOffset\":" + endOffset + "}").getBytes(UTF_8));
+    return out.toByteArray();
+  }
+
+  /** With no message it still names a position, for a client that reconnects to resume from. */
+  byte[] asEvents() {
+    if (messages.isEmpty()) {
+      return ("id: " + (fromOffset - 1) + "\n\n").getBytes(UTF_8);
+    }
+    var out = new ByteArrayOutputStream((int) bytes + 32 * messages.size());
+    for (int i = 0; i < messages.size(); i++) {
+      out.writeBytes(("id: " + (fromOffset + i) + "\ndata: ").getBytes(UTF_8));
+      out.writeBytes(messages.get(i));
+      out.write('\n');
+      out.write('\n');
+    }
+    return out.toByteArray();
+  }
+
+  private boolean isFull() {
+    return messages.size() >= limit || bytes >= FULL_BYTES;
+  }
+
+  /** False if the batch cannot be read: the page ends there, and the next one reports it. */
+  private boolean add(RecordBatch batch) {
+    try (var records =
+        batch.streamingIterator(BufferSupplier.NO_CACHING, Streams.MAX_BATCH_BYTES)) {
+      while (!isFull() && records.hasNext()) {
+        add(records.next());
+      }
+      return true;
+    } catch (KafkaException e) {
+      if (!messages.isEmpty()) {
+        return false;
+      }
+      throw new Problem(
+              Problem.Kind.UNREADABLE_BATCH,
+              "The batch at offset %d unpacks to more than this door handles. Read it with a Kafka"
+                      .formatted(batch.baseOffset())
+                  + " client, or go on from the offset after it.")
+          .with("next", batch.nextOffset());
+    }
+  }
+
+  private void add(Record record) {
+    unpackedBytes += record.sizeInBytes();
+    if (unpackedBytes > MAX_UNPACKED_BYTES) {
+      throw new KafkaException("too much to skip");
+    }
+    if (record.offset() > nextOffset()) {
+      throw new IllegalStateException("Offset " + record.offset() + " came for " + nextOffset());
+    }
+    if (record.offset() == nextOffset()) {
+      byte[] json = render(record);
+      messages.add(json);
+      bytes += json.length;
+    }
+  }
+
+  private static byte[] render(Record record) {
+    var out = new ByteArrayOutputStream(record.sizeInBytes() + 64);
+    try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
+      json.writeStartObject();
+      json.writeNumberField("offset", record.offset());
+      json.writeNumberField("timestamp", record.timestamp());
+      if (record.hasKey()) {
+        writeBytes(json, "key", Utils.toArray(record.key()));
+      }
+      writeBytes(json, "value", Utils.toNullableArray(record.value()));
+      if (record.headers().length > 0) {
+        json.writeArrayFieldStart("headers");
+        for (Header header : record.headers()) {
+          json.writeStartObject();
+          json.writeStringField("name", header.key());
+          writeBytes(json, "value", header.value());
+          json.writeEndObject();
+        }
+        json.writeEndArray();
+      }
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.toByteArray();
+  }
+
+  private static void writeBytes(JsonGenerator json, String field, byte @Nullable [] bytes)
+      throws IOException {
+    if (bytes == null) {
+      json.writeNullField(field);
+    } else if (isText(bytes)) {
+      json.writeFieldName(field);
+      json.writeUTF8String(bytes, 0, bytes.length);
+    } else {
+      json.writeBinaryField(field + "Base64", bytes);
+    }
+  }
+
+  /** Control characters are valid UTF-8, but would each take six bytes to escape. */
+  private static boolean isText(byte[] bytes) {
+    for (byte b : bytes) {
+      if (b >= 0 && b < ' ' && b != '\t' && b != '\n' && b != '\r') {
+        return false;
+      }
+    }
+    try {
+      UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes));
+      return true;
+    } catch (CharacterCodingException e) {
+      return false;
+    }
+  }
+}

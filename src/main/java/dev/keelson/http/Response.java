@@ -1,0 +1,54 @@
+package dev.keelson.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+
+/** A whole answer. It holds only heap memory, so it can be made on any thread, and be dropped. */
+final class Response {
+  static final String JSON = "application/json";
+
+  private final FullHttpResponse message;
+
+  Response(HttpResponseStatus status, String contentType, byte[] body) {
+    message =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    message
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+  }
+
+  static Response json(Object value) {
+    return json(HttpResponseStatus.OK, value);
+  }
+
+  static Response json(HttpResponseStatus status, Object value) {
+    return new Response(status, JSON, Json.write(value));
+  }
+
+  static Response noContent() {
+    var response = new Response(HttpResponseStatus.NO_CONTENT, JSON, new byte[0]);
+    response.message.headers().clear();
+    return response;
+  }
+
+  static Response text(String text) {
+    return new Response(HttpResponseStatus.OK, "text/plain; charset=utf-8", text.getBytes(UTF_8));
+  }
+
+  Response withHeader(CharSequence name, String value) {
+    message.headers().set(name, value);
+    return this;
+  }
+
+  FullHttpResponse message() {
+    return message;
+  }
+}

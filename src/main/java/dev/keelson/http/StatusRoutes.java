@@ -1,0 +1,44 @@
+package dev.keelson.http;
+
+import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
+
+import dev.keelson.http.status.Metrics;
+import dev.keelson.http.status.Monitor;
+import dev.keelson.http.status.NodeStatus;
+import dev.keelson.http.status.Overview;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** How this node and the cluster are doing. Every answer comes from memory. */
+record StatusRoutes(Monitor monitor, Metrics metrics, Overview overview) {
+  List<Route> routes() {
+    return List.of(
+        Route.of("GET /healthz", Route.anyone(), exchange -> exchange.reply(Response.text("ok\n"))),
+        Route.of("GET /readyz", Route.anyone(), this::readiness),
+        Route.of("GET /metrics", Route.onCluster(DESCRIBE), this::scrape),
+        Route.of("GET /v1/node", Route.onCluster(DESCRIBE), this::node),
+        Route.of("GET /v1/status", Route.onCluster(DESCRIBE), this::cluster));
+  }
+
+  private void readiness(Exchange exchange) {
+    String obstacle = monitor.whyNotReady();
+    exchange.reply(
+        obstacle == null ? Response.text("ready\n") : Problem.unavailable(obstacle).response());
+  }
+
+  private void scrape(Exchange exchange) {
+    Supplier<byte[]> text = metrics.sample();
+    exchange.replyFromWorker(
+        () -> new Response(HttpResponseStatus.OK, Metrics.CONTENT_TYPE, text.get()));
+  }
+
+  private void node(Exchange exchange) {
+    NodeStatus status = monitor.status();
+    exchange.replyFromWorker(() -> Response.json(status));
+  }
+
+  private void cluster(Exchange exchange) {
+    overview.status(status -> exchange.replyFromWorker(() -> Response.json(status.get())));
+  }
+}

@@ -1,0 +1,173 @@
+package dev.keelson.http.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.keelson.http.status.ClusterStatus;
+import dev.keelson.http.status.NodeStatus;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the first of some nodes that can be reached. For one thread at a time. */
+public final class ApiClient {
+  /** Longer than any node takes to answer, be it only to say that it does not know. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(45);
+
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .build();
+
+  private final List<URI> nodes;
+  private final HttpClient http;
+  private final Map<String, String> headers;
+  private int current;
+
+  /** Plain HTTP, and no sign-in. */
+  public ApiClient(URI node) {
+    this(List.of(node), HttpClient.newBuilder(), Map.of());
+  }
+
+  /** {@code headers} go with every request. */
+  public ApiClient(List<URI> nodes, HttpClient.Builder http, Map<String, String> headers) {
+    this.nodes = List.copyOf(nodes);
+    this.http =
+        http.version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(3)).build();
+    this.headers = Map.copyOf(headers);
+  }
+
+  public ClusterStatus status() throws IOException {
+    return as(ClusterStatus.class, get("/v1/status"));
+  }
+
+  /** Of the node that answers. */
+  public NodeStatus nodeStatus() throws IOException {
+    return as(NodeStatus.class, get("/v1/node"));
+  }
+
+  public void slowDisk(int node, Duration syncDelay, double percent) throws IOException {
+    send("PUT", fault(node), Map.of("syncDelayMillis", syncDelay.toMillis(), "percent", percent));
+  }
+
+  public void stallDisk(int node) throws IOException {
+    send("PUT", fault(node), Map.of("stall", true));
+  }
+
+  public void healDisk(int node) throws IOException {
+    send("DELETE", fault(node), null);
+  }
+
+  private static String fault(int node) {
+    return "/v1/nodes/" + node + "/fault";
+  }
+
+  public static String streamPath(String name) {
+    return "/v1/streams/" + escape(name);
+  }
+
+  public static String escape(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  public static <T> T as(Class<T> type, JsonNode json) throws IOException {
+    return JSON.treeToValue(json, type);
+  }
+
+  public JsonNode get(String path) throws IOException {
+    return send("GET", path, null);
+  }
+
+  public JsonNode send(String method, String path, @Nullable Object body) throws IOException {
+    return send(method, path, Map.of(), body);
+  }
+
+  /**
+   * Sends {@code body} as JSON. A request goes on to another node only if it cannot have reached
+   * this one; but after any failure that may be the node's, the next request starts at another.
+   */
+  public JsonNode send(
+      String method, String path, Map<String, String> moreHeaders, @Nullable Object body)
+      throws IOException {
+    var request = HttpRequest.newBuilder().timeout(TIMEOUT);
+    headers.forEach(request::header);
+    moreHeaders.forEach(request::header);
+    if (body == null) {
+      request.method(method, BodyPublishers.noBody());
+    } else {
+      request.header("Content-Type", "application/json");
+      request.method(method, BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)));
+    }
+    for (int left = nodes.size(); left > 0; left--) {
+      URI node = nodes.get(current);
+      HttpResponse<byte[]> response = exchange(request.uri(node.resolve(path)).build());
+      if (response != null) {
+        return bodyOf(response, node);
+      }
+    }
+    throw new ConnectException(
+        "no node answers at %s. Start one with 'keelson dev', or name one with --server."
+            .formatted(nodes.stream().map(URI::getAuthority).collect(Collectors.joining(", "))));
+  }
+
+  /** Null if there was no connection. */
+  private @Nullable HttpResponse<byte[]> exchange(HttpRequest request) throws IOException {
+    try {
+      return http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+    } catch (ConnectException | HttpConnectTimeoutException e) {
+      moveOn();
+      return null;
+    } catch (IOException e) {
+      moveOn();
+      throw new IOException(
+          "%s gave no answer (%s), so the outcome is unknown."
+              .formatted(request.uri().getAuthority(), e.getMessage()),
+          e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    }
+  }
+
+  private JsonNode bodyOf(HttpResponse<byte[]> response, URI node) throws IOException {
+    int status = response.statusCode();
+    if (status == 204) {
+      return JSON.createObjectNode();
+    }
+    if (!response.headers().firstValue("Content-Type").orElse("").endsWith("json")) {
+      throw new ApiException(
+          status,
+          "%s answered %d, and not as Keelson would. --server wants a node's HTTP port."
+              .formatted(node.getAuthority(), status));
+    }
+    JsonNode body = JSON.readTree(response.body());
+    if (status < 300) {
+      return body;
+    }
+    var refusal = new ApiException(status, body.path("detail").asText());
+    if (refusal.isTransient()) {
+      moveOn();
+    }
+    throw refusal;
+  }
+
+  private void moveOn() {
+    current = (current + 1) % nodes.size();
+  }
+}

@@ -1,0 +1,145 @@
+package dev.keelson.http.status;
+
+import dev.keelson.cluster.Node;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole cluster at one moment.
+ *
+ * @param askedNode the node that gathered this
+ * @param faults whether that node has the fault endpoint
+ * @param controller the node that leads the controller, or null if none that answered does
+ * @param events the newest first
+ */
+public record ClusterStatus(
+    Health health,
+    String reason,
+    int askedNode,
+    boolean faults,
+    @Nullable Integer controller,
+    StreamCounts streams,
+    Traffic traffic,
+    List<NodeView> nodes,
+    List<Event> events) {
+
+  private static final int MAX_EVENTS = 300;
+
+  /** What clients can expect. */
+  public enum Health {
+    /** Every stream has all its replicas. A slow disk does not change that. */
+    HEALTHY,
+    /** Every stream works, but some would not outlive another failure. */
+    DEGRADED,
+    /** Some streams cannot take messages. */
+    UNAVAILABLE,
+    /** The node that was asked cannot tell. */
+    UNKNOWN
+  }
+
+  /** Each partition counts as a stream. */
+  public record StreamCounts(int total, int leaderless, int underReplicated) {}
+
+  /**
+   * @param up whether it answered, or is believed to be running all the same
+   * @param disk null if it did not answer, and so too {@code traffic}
+   * @param lagEntries the saved entries that it still lacks, by the word of its leaders
+   */
+  public record NodeView(
+      int id,
+      String rack,
+      String http,
+      Node.State state,
+      boolean up,
+      int replicas,
+      int leads,
+      int follows,
+      long lagEntries,
+      NodeStatus.@Nullable Disk disk,
+      @Nullable Traffic traffic) {}
+
+  /** {@code obstacle} is why it is not ready, if it is not. */
+  record Asker(int node, @Nullable String obstacle, boolean faults) {}
+
+  static ClusterStatus of(Asker asker, List<Member> members, int streams, List<Report> reports) {
+    var heard = new TreeMap<Integer, NodeStatus>();
+    var latencies = new Latencies();
+    var lag = new HashMap<Integer, Long>();
+    for (Report report : reports) {
+      if (heard.putIfAbsent(report.status().node(), report.status()) == null) {
+        latencies.add(report.latencies());
+        report.status().lagByFollower().forEach((node, more) -> lag.merge(node, more, Long::sum));
+      }
+    }
+    List<NodeView> nodes =
+        members.stream()
+            .map(member -> view(member, heard.get(member.id()), lag.getOrDefault(member.id(), 0L)))
+            .toList();
+    Integer controller =
+        heard.values().stream()
+            .filter(NodeStatus::leadsController)
+            .map(NodeStatus::node)
+            .findFirst()
+            .orElse(null);
+    var counts =
+        new StreamCounts(
+            streams,
+            leaderless(streams, nodes, heard),
+            (int) sum(heard, NodeStatus::underReplicated));
+    List<Event> events =
+        heard.values().stream()
+            .flatMap(status -> status.events().stream())
+            .sorted(Comparator.comparingLong(Event::ageMillis))
+            .toList();
+    var diagnosis = new Diagnosis(asker, nodes, counts, controller != null, events);
+    return new ClusterStatus(
+        diagnosis.health(),
+        diagnosis.reason(),
+        asker.node(),
+        asker.faults(),
+        controller,
+        counts,
+        Traffic.of(
+            sum(heard, status -> status.traffic().messagesPerSecond()),
+            sum(heard, status -> status.traffic().bytesPerSecond()),
+            sum(heard, status -> status.traffic().failuresPerSecond()),
+            latencies),
+        nodes,
+        events.subList(0, Math.min(events.size(), MAX_EVENTS)));
+  }
+
+  /**
+   * Nodes answer at slightly different moments, so a stream that is being handed off may be claimed
+   * by none. Unless a node is down, a stream counts only if some replica misses a leader too.
+   */
+  private static int leaderless(int streams, List<NodeView> nodes, Map<Integer, NodeStatus> heard) {
+    long unclaimed = Math.max(0, streams - sum(heard, NodeStatus::leads));
+    boolean replicasDown = nodes.stream().anyMatch(node -> !node.up() && node.replicas() > 0);
+    return (int)
+        (replicasDown ? unclaimed : Math.min(unclaimed, sum(heard, NodeStatus::leaderless)));
+  }
+
+  private static NodeView view(Member member, @Nullable NodeStatus status, long lagEntries) {
+    return new NodeView(
+        member.id(),
+        member.rack(),
+        member.http(),
+        member.state(),
+        status != null || member.up(),
+        member.replicas(),
+        status == null ? 0 : status.leads(),
+        status == null ? 0 : status.follows(),
+        lagEntries,
+        status == null ? null : status.disk(),
+        status == null ? null : status.traffic());
+  }
+
+  private static long sum(Map<Integer, NodeStatus> heard, ToLongFunction<NodeStatus> figure) {
+    return heard.values().stream().mapToLong(figure).sum();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.keelson.http.status;
+
+import static dev.keelson.http.status.Words.count;
+
+import dev.keelson.cluster.Node;
+import dev.keelson.http.status.ClusterStatus.Health;
+import dev.keelson.http.status.ClusterStatus.NodeView;
+import dev.keelson.http.status.ClusterStatus.StreamCounts;
+import dev.keelson.peer.DiskReport.Fitness;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The verdict on a cluster, and its reason in one sentence, the gravest finding first. */
+final class Diagnosis {
+  /** No disk is slower than its peers when all are slow, but clients are waiting all the same. */
+  private static final double SLOW_MILLIS = 250;
+
+  private final List<NodeView> nodes;
+  private final List<Event> events;
+  private final List<String> findings = new ArrayList<>();
+  private Health health = Health.HEALTHY;
+
+  Diagnosis(
+      ClusterStatus.Asker asker,
+      List<NodeView> nodes,
+      StreamCounts streams,
+      boolean hasController,
+      List<Event> events) {
+    this.nodes = nodes;
+    this.events = events;
+    if (asker.obstacle() != null) {
+      String why = asker.obstacle().replace("This node", "node " + asker.node());
+      find(Health.UNKNOWN, why.substring(0, why.length() - 1));
+      return;
+    }
+    if (streams.leaderless() > 0) {
+      find(Health.UNAVAILABLE, have(streams.leaderless(), "stream") + " no leader");
+    }
+    findNodes(Health.DEGRADED, node -> !node.up() && node.replicas() > 0, "is down", "are down");
+    findNodes(
+        Health.DEGRADED,
+        node -> node.up() && node.disk() == null,
+        "does not answer",
+        "do not answer");
+    if (!hasController) {
+      find(Health.DEGRADED, "the controller has no leader, so streams cannot be created");
+    }
+    if (streams.underReplicated() > 0) {
+      find(Health.DEGRADED, have(streams.underReplicated(), "stream") + " too few replicas");
+    }
+    findNodes(Health.DEGRADED, has(Fitness.FULL), "has a full disk", "have full disks");
+    findSlowDisks();
+    findNodes(
+        Health.HEALTHY,
+        node -> !node.up() && node.replicas() == 0,
+        "is down, but holds nothing",
+        "are down, but hold nothing");
+    findNodes(
+        Health.HEALTHY,
+        node -> node.state() == Node.State.DRAINING && node.replicas() > 0,
+        "is being drained",
+        "are being drained");
+    if (findings.isEmpty()) {
+      findings.add(
+          count(nodes.size(), "node") + ", " + count(streams.total(), "stream") + ", all is well");
+    }
+  }
+
+  Health health() {
+    return health;
+  }
+
+  String reason() {
+    return String.join("; ", findings);
+  }
+
+  private void findSlowDisks() {
+    List<NodeView> slow =
+        nodes.stream().filter(has(Fitness.SLOW).or(n -> latency(n) >= SLOW_MILLIS)).toList();
+    if (slow.isEmpty()) {
+      return;
+    }
+    String worst = Words.latency(slow.stream().mapToDouble(Diagnosis::latency).max().orElseThrow());
+    String who = Words.nodes(slow.stream().map(NodeView::id).toList());
+    if (slow.size() == 1) {
+      find(Health.HEALTHY, who + "'s disk is slow, " + worst + " a sync");
+      findHandOff(slow.getFirst());
+    } else {
+      // Whether that matters depends on whether they share a stream; half the nodes surely do.
+      Health effect = 2 * slow.size() >= nodes.size() ? Health.DEGRADED : Health.HEALTHY;
+      find(effect, who + " have slow disks, up to " + worst + " a sync");
+    }
+  }
+
+  private void findHandOff(NodeView node) {
+    if (node.leads() > 0) {
+      find(Health.HEALTHY, "it still leads " + count(node.leads(), "stream"));
+      return;
+    }
+    events.stream()
+        .filter(event -> event.node() == node.id() && event.kind() == Event.Kind.HANDED_OFF)
+        .findFirst()
+        .ifPresent(
+            moved ->
+                find(
+                    Health.HEALTHY,
+                    "its %s moved %s ago"
+                        .formatted(count(moved.count(), "stream"), Words.span(moved.ageMillis()))));
+  }
+
+  private void findNodes(Health effect, Predicate<NodeView> test, String one, String several) {
+    List<Integer> ids = nodes.stream().filter(test).map(NodeView::id).toList();
+    if (!ids.isEmpty()) {
+      find(effect, Words.nodes(ids) + " " + (ids.size() == 1 ? one : several));
+    }
+  }
+
+  private void find(Health effect, String finding) {
+    health = effect.compareTo(health) > 0 ? effect : health;
+    findings.add(finding);
+  }
+
+  private static Predicate<NodeView> has(Fitness fitness) {
+    return node -> node.disk() != null && node.disk().fitness() == fitness;
+  }
+
+  private static double latency(NodeView node) {
+    return node.disk() == null ? 0 : node.disk().latencyMillis();
+  }
+
+  private static String have(int count, String noun) {
+    return count(count, noun) + (count == 1 ? " has" : " have");
+  }
+}

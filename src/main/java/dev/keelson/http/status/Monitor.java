@@ -1,0 +1,166 @@
+package dev.keelson.http.status;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Placement;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.DiskReport;
+import dev.keelson.store.Store;
+import dev.keelson.stream.Hosting;
+import dev.keelson.stream.Outcome;
+import dev.keelson.stream.ReplicaStatus;
+import dev.keelson.stream.Streams;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Watches this node. While nobody asks, it only counts. */
+public final class Monitor {
+  /** However many ask, the replicas are walked no more often than this. */
+  private static final long FRESH_NANOS = Nanos.millis(200);
+
+  private final Loop loop;
+  private final Store store;
+  private final Streams streams;
+  private final Hosting hosting;
+  private final Cluster cluster;
+  private final Publishes publishes = new Publishes();
+  private final Latencies syncs = new Latencies();
+  private final Timeline timeline;
+  private Event.Kind diskState = Event.Kind.DISK_RECOVERED;
+  private long secondBeganNanos;
+
+  private List<ReplicaStatus> replicas = List.of();
+  private @Nullable Report report;
+  private long staleAtNanos;
+
+  public Monitor(Loop loop, Store store, Streams streams, Hosting hosting, Cluster cluster) {
+    this.loop = loop;
+    this.store = store;
+    this.streams = streams;
+    this.hosting = hosting;
+    this.cluster = cluster;
+    timeline = new Timeline(cluster.self());
+    timeline.add(Event.Kind.STARTED, -1, loop.nanos());
+    secondBeganNanos = loop.nanos();
+    store.onSync(syncs::record);
+    hosting.onEvent(
+        event -> {
+          noteDisk();
+          timeline.add(Event.Kind.of(event.kind()), event.node(), loop.nanos());
+        });
+    loop.every(Nanos.seconds(1), this::endSecond);
+  }
+
+  /** Each door reports here what became of each batch. */
+  public void published(Outcome outcome, int messages, int bytes, long latencyNanos) {
+    publishes.record(outcome, messages, bytes, latencyNanos);
+  }
+
+  public NodeStatus status() {
+    return report().status();
+  }
+
+  /** Null if clients may be sent here. A slow or full disk is no reason not to: it forwards. */
+  public @Nullable String whyNotReady() {
+    if (hosting.disk().fitness() == DiskReport.Fitness.LEAVING) {
+      return "This node is shutting down.";
+    }
+    if (streams.isCutOff()) {
+      return "This node can reach none of its peers.";
+    }
+    return cluster.isReady() ? null : "This node has not yet joined the cluster and caught up.";
+  }
+
+  Report report() {
+    if (report == null || loop.nanos() >= staleAtNanos) {
+      replicas = hosting.replicas();
+      report = new Report(summarize(), publishes.lastSecond());
+      staleAtNanos = loop.nanos() + FRESH_NANOS;
+    }
+    return report;
+  }
+
+  List<ReplicaStatus> replicas() {
+    report();
+    return replicas;
+  }
+
+  Publishes publishes() {
+    return publishes;
+  }
+
+  Latencies syncs() {
+    return syncs.copy();
+  }
+
+  Timeline timeline() {
+    return timeline;
+  }
+
+  private void endSecond() {
+    publishes.endSecond(Math.max(1, loop.nanos() - secondBeganNanos));
+    secondBeganNanos = loop.nanos();
+    noteDisk();
+  }
+
+  /** Also before each event, so that a cause is never shown after its effect. */
+  private void noteDisk() {
+    Event.Kind now = Event.Kind.ofDisk(hosting.disk().fitness());
+    if (now != diskState) {
+      diskState = now;
+      timeline.add(now, -1, loop.nanos());
+    }
+  }
+
+  private NodeStatus summarize() {
+    int leads = 0;
+    int follows = 0;
+    int leaderless = 0;
+    int underReplicated = 0;
+    boolean leadsController = false;
+    var lag = new TreeMap<Integer, Long>();
+    for (ReplicaStatus replica : replicas) {
+      boolean leading = replica.leader() == cluster.self();
+      if (replica.stream() == Cluster.CONTROLLER_STREAM) {
+        leadsController = leading;
+      } else if (leading) {
+        leads++;
+        underReplicated += isUnderReplicated(replica) ? 1 : 0;
+        replica.followers().forEach(peer -> lag.merge(peer.node(), peer.lagEntries(), Long::sum));
+      } else {
+        follows++;
+        leaderless += replica.leader() < 0 ? 1 : 0;
+      }
+    }
+    DiskReport disk = hosting.disk();
+    return new NodeStatus(
+        cluster.self(),
+        NodeStatus.Disk.of(
+            disk.fitness(),
+            millis(disk.typicalSyncNanos()),
+            millis(disk.pendingNanos()),
+            store.freeBytes()),
+        leads,
+        follows,
+        leaderless,
+        underReplicated,
+        leadsController,
+        lag,
+        publishes.traffic(),
+        timeline.events(loop.nanos()));
+  }
+
+  private boolean isUnderReplicated(ReplicaStatus led) {
+    int voters = 1;
+    for (ReplicaStatus.Follower follower : led.followers()) {
+      voters += follower.up() && follower.voter() ? 1 : 0;
+    }
+    Placement placement = cluster.metadata().placement(led.stream());
+    return placement != null && voters < placement.seats().size();
+  }
+
+  private static double millis(long nanos) {
+    return Math.round(nanos / 1e4) / 100.0;
+  }
+}

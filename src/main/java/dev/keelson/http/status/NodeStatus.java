@@ -1,0 +1,43 @@
+package dev.keelson.http.status;
+
+import dev.keelson.peer.DiskReport.Fitness;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * What a node says of itself. The controller's stream is in none of the counts.
+ *
+ * @param leaderless of the streams that it {@code follows}, those whose leader it does not know
+ * @param underReplicated of the streams that it {@code leads}, those with a voter down or missing
+ * @param lagByFollower for each node, the saved entries of streams led here that it still lacks
+ */
+public record NodeStatus(
+    int node,
+    Disk disk,
+    int leads,
+    int follows,
+    int leaderless,
+    int underReplicated,
+    boolean leadsController,
+    SortedMap<Integer, Long> lagByFollower,
+    Traffic traffic,
+    List<Event> events) {
+
+  /**
+   * @param syncMillis how long a write has lately waited to be durable
+   * @param pendingMillis the age of the oldest write that is still not durable
+   * @param latencyMillis the greater of those two: what a write would wait now
+   */
+  public record Disk(
+      Fitness fitness,
+      double syncMillis,
+      double pendingMillis,
+      double latencyMillis,
+      long freeBytes) {
+
+    static Disk of(Fitness fitness, double syncMillis, double pendingMillis, long freeBytes) {
+      return new Disk(
+          fitness, syncMillis, pendingMillis, Math.max(syncMillis, pendingMillis), freeBytes);
+    }
+  }
+}

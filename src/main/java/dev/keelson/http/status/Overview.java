@@ -1,0 +1,117 @@
+package dev.keelson.http.status;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Node;
+import dev.keelson.cluster.Placement;
+import dev.keelson.cluster.Topic;
+import dev.keelson.loop.Loop;
+import dev.keelson.peer.Peers;
+import dev.keelson.stream.ReplicaStatus;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.collections.LongHashSet;
+
+/** Views of the whole cluster, gathered when somebody asks. */
+public final class Overview {
+  // The first byte of a question. A node says nothing to one that it does not know.
+  private static final byte STATUS = 0;
+  private static final byte STREAMS = 1;
+
+  private final Cluster cluster;
+  private final Monitor monitor;
+  private final Survey survey;
+  private final boolean faults;
+  private List<Topic> topics = List.of();
+  private long topicsVersion = -1;
+
+  /** {@code faults} says whether this node has the fault endpoint, and nothing of its state. */
+  public Overview(Loop loop, Peers peers, Cluster cluster, Monitor monitor, boolean faults) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.faults = faults;
+    this.survey = new Survey(loop, peers, peers::up, this::answer);
+  }
+
+  public List<Topic> topics() {
+    if (topicsVersion != cluster.metadata().version()) {
+      topicsVersion = cluster.metadata().version();
+      topics = List.copyOf(cluster.metadata().topics());
+    }
+    return topics;
+  }
+
+  public List<Member> members() {
+    var members = new ArrayList<Member>();
+    for (Node node : cluster.metadata().nodes()) {
+      members.add(
+          new Member(
+              node.id(),
+              node.rack(),
+              node.state(),
+              cluster.isUp(node.id()),
+              cluster.metadata().streamsOn(node.id()),
+              node.kafka().toString(),
+              node.http().toString()));
+    }
+    return members;
+  }
+
+  public void status(Consumer<Supplier<ClusterStatus>> done) {
+    survey.ask(
+        ByteBuffer.wrap(new byte[] {STATUS}),
+        answers -> {
+          var asker = new ClusterStatus.Asker(cluster.self(), monitor.whyNotReady(), faults);
+          List<Member> members = members();
+          List<Topic> all = topics();
+          done.accept(
+              () ->
+                  ClusterStatus.of(
+                      asker,
+                      members,
+                      all.stream().mapToInt(Topic::partitions).sum(),
+                      Survey.split(answers).stream().map(Report::decode).toList()));
+        });
+  }
+
+  public void describe(List<Topic> wanted, Consumer<Supplier<List<StreamView>>> done) {
+    var placements = new HashMap<Long, Placement>();
+    var question = ByteBuffer.allocate(1 + 8 * wanted.stream().mapToInt(Topic::partitions).sum());
+    question.put(STREAMS);
+    for (Topic topic : wanted) {
+      for (long stream : topic.streams()) {
+        question.putLong(stream);
+        placements.put(stream, cluster.metadata().placement(stream));
+      }
+    }
+    survey.ask(
+        question.flip(),
+        answers ->
+            done.accept(
+                () -> {
+                  var led = LedStreams.decode(Survey.split(answers));
+                  return wanted.stream().map(each -> StreamView.of(each, placements, led)).toList();
+                }));
+  }
+
+  private ByteBuffer answer(ByteBuffer question) {
+    return switch (question.get()) {
+      case STATUS -> monitor.report().encode();
+      case STREAMS -> LedStreams.encode(ledAmong(question));
+      default -> ByteBuffer.allocate(0);
+    };
+  }
+
+  private List<ReplicaStatus> ledAmong(ByteBuffer ids) {
+    var wanted = new LongHashSet(ids.remaining() / 4);
+    while (ids.hasRemaining()) {
+      wanted.add(ids.getLong());
+    }
+    return monitor.replicas().stream()
+        .filter(replica -> replica.leader() == cluster.self() && wanted.contains(replica.stream()))
+        .toList();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.keelson.http.status;
+
+import dev.keelson.peer.DiskReport.Fitness;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.TreeMap;
+
+/**
+ * A node's answer to a survey of status.
+ *
+ * @param latencies those behind its {@link Traffic}: quantiles cannot be added up, but these can
+ */
+record Report(NodeStatus status, Latencies latencies) {
+  ByteBuffer encode() {
+    var out =
+        ByteBuffer.allocate(256 + 12 * status.lagByFollower().size() + 25 * status.events().size());
+    NodeStatus.Disk disk = status.disk();
+    out.putInt(status.node()).put((byte) disk.fitness().ordinal());
+    out.putDouble(disk.syncMillis()).putDouble(disk.pendingMillis()).putLong(disk.freeBytes());
+    out.putInt(status.leads()).putInt(status.follows());
+    out.putInt(status.leaderless()).putInt(status.underReplicated());
+    out.put((byte) (status.leadsController() ? 1 : 0));
+    out.putInt(status.lagByFollower().size());
+    status.lagByFollower().forEach((node, lag) -> out.putInt(node).putLong(lag));
+    latencies.writeTo(out);
+    Traffic traffic = status.traffic();
+    out.putLong(traffic.messagesPerSecond()).putLong(traffic.bytesPerSecond());
+    out.putLong(traffic.failuresPerSecond());
+    out.putInt(status.events().size());
+    for (Event event : status.events()) {
+      out.put((byte) event.kind().ordinal()).putInt(event.other()).putInt(event.count());
+      out.putLong(event.ageMillis()).putLong(event.durationMillis());
+    }
+    return out.flip();
+  }
+
+  static Report decode(ByteBuffer in) {
+    int node = in.getInt();
+    var disk =
+        NodeStatus.Disk.of(
+            Fitness.values()[in.get()], in.getDouble(), in.getDouble(), in.getLong());
+    int leads = in.getInt();
+    int follows = in.getInt();
+    int leaderless = in.getInt();
+    int underReplicated = in.getInt();
+    boolean leadsController = in.get() != 0;
+    var lag = new TreeMap<Integer, Long>();
+    for (int left = in.getInt(); left > 0; left--) {
+      lag.put(in.getInt(), in.getLong());
+    }
+    Latencies latencies = Latencies.readFrom(in);
+    Traffic traffic = Traffic.of(in.getLong(), in.getLong(), in.getLong(), latencies);
+    var events = new ArrayList<Event>();
+    for (int left = in.getInt(); left > 0; left--) {
+      Event.Kind kind = Event.Kind.values()[in.get()];
+      events.add(new Event(kind, node, in.getInt(), in.getInt(), in.getLong(), in.getLong()));
+    }
+    return new Report(
+        new NodeStatus(
+            node,
+            disk,
+            leads,
+            follows,
+            leaderless,
+            underReplicated,
+            leadsController,
+            lag,
+            traffic,
+            events),
+        latencies);
+  }
+}

@@ -1,0 +1,173 @@
+package dev.keelson.http.status;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Peers;
+import dev.keelson.peer.Peers.Service;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts one question to every node, over the links that there already are (Chang's echo algorithm).
+ * A node passes a question that is new to it on to its neighbours, and returns their answers with
+ * its own; to one that it has seen it returns nothing. So each node handles a few messages however
+ * large the cluster is, and only copies the answers that pass through it.
+ */
+final class Survey {
+  private static final byte VERSION = 1;
+  private static final int HEAD_BYTES = 17;
+  private static final long TIMEOUT_NANOS = Nanos.seconds(3);
+
+  /** Each node gives up this much before its asker, so that what it has is still in time. */
+  private static final long MARGIN_NANOS = Nanos.millis(20);
+
+  /** Just under the second at which a console asks, which would otherwise see some twice. */
+  private static final long REUSE_NANOS = Nanos.millis(900);
+
+  private static final int MAX_OWN = 32;
+  private static final int MAX_SEEN = 4096;
+
+  /** A survey that this node began. */
+  private static final class Own {
+    final long beganNanos;
+    final List<Consumer<ByteBuffer>> waiting = new ArrayList<>();
+    @Nullable ByteBuffer answers;
+
+    Own(long beganNanos) {
+      this.beganNanos = beganNanos;
+    }
+  }
+
+  private final Loop loop;
+  private final Peers peers;
+  private final Supplier<List<Integer>> neighbours;
+  private final UnaryOperator<ByteBuffer> answerer;
+  private final Map<ByteBuffer, Own> own = new HashMap<>();
+  private final LinkedHashMap<Long, Long> seenAtNanos = new LinkedHashMap<>();
+
+  Survey(
+      Loop loop,
+      Peers peers,
+      Supplier<List<Integer>> neighbours,
+      UnaryOperator<ByteBuffer> answerer) {
+    this.loop = loop;
+    this.peers = peers;
+    this.neighbours = neighbours;
+    this.answerer = answerer;
+    peers.respond(Service.STATUS, this::asked);
+  }
+
+  /** {@code done} gets the answers of all that could be reached, for {@link #split}. */
+  void ask(ByteBuffer question, Consumer<ByteBuffer> done) {
+    own.values()
+        .removeIf(old -> old.answers != null && loop.nanos() - old.beganNanos > REUSE_NANOS);
+    Own earlier = own.get(question);
+    if (earlier != null && earlier.answers != null) {
+      done.accept(earlier.answers.duplicate());
+    } else if (earlier != null) {
+      earlier.waiting.add(done);
+    } else if (own.size() >= MAX_OWN) {
+      loop.schedule(REUSE_NANOS, () -> ask(question, done));
+    } else {
+      begin(question, done);
+    }
+  }
+
+  static List<ByteBuffer> split(ByteBuffer answers) {
+    var each = new ArrayList<ByteBuffer>();
+    for (int at = answers.position(); at < answers.limit(); at += 4 + answers.getInt(at)) {
+      each.add(answers.slice(at + 4, answers.getInt(at)));
+    }
+    return each;
+  }
+
+  private void begin(ByteBuffer question, Consumer<ByteBuffer> done) {
+    var survey = new Own(loop.nanos());
+    survey.waiting.add(done);
+    // With nobody to ask, a survey is free, and one kept from before the links came up misleads.
+    if (!neighbours.get().isEmpty()) {
+      own.put(question, survey);
+    }
+    long id = loop.random().nextLong();
+    isNew(id);
+    spread(
+        id,
+        peers.self(),
+        TIMEOUT_NANOS,
+        question,
+        answers -> {
+          survey.answers = answers;
+          survey.waiting.forEach(waiter -> waiter.accept(answers.duplicate()));
+          survey.waiting.clear();
+        });
+  }
+
+  private void asked(int from, ByteBuffer request, Consumer<ByteBuffer> reply) {
+    if (request.get() == VERSION) {
+      long id = request.getLong();
+      long timeoutNanos = Math.min(request.getLong(), TIMEOUT_NANOS);
+      if (isNew(id)) {
+        spread(id, from, timeoutNanos - MARGIN_NANOS, request.slice(), reply);
+        return;
+      }
+    }
+    reply.accept(ByteBuffer.allocate(0));
+  }
+
+  /** With no room to remember a question it is not taken up, or it could circle for ever. */
+  private boolean isNew(long id) {
+    while (!seenAtNanos.isEmpty()
+        && loop.nanos() - seenAtNanos.firstEntry().getValue() > 2 * TIMEOUT_NANOS) {
+      seenAtNanos.pollFirstEntry();
+    }
+    return seenAtNanos.size() < MAX_SEEN && seenAtNanos.putIfAbsent(id, loop.nanos()) == null;
+  }
+
+  private void spread(
+      long id, int asker, long timeoutNanos, ByteBuffer question, Consumer<ByteBuffer> done) {
+    List<Integer> others =
+        neighbours.get().stream().filter(node -> node != asker && timeoutNanos > 0).toList();
+    var echo = new Echo(others.size() + 1, done);
+    ByteBuffer request = ByteBuffer.allocate(HEAD_BYTES + question.remaining());
+    request.put(VERSION).putLong(id).putLong(timeoutNanos).put(question.duplicate()).flip();
+    for (int node : others) {
+      peers.call(node, Service.STATUS, request.duplicate(), timeoutNanos, echo::add);
+    }
+    ByteBuffer mine = answerer.apply(question.duplicate());
+    int bytes = mine.remaining();
+    echo.add(bytes == 0 ? null : ByteBuffer.allocate(4 + bytes).putInt(bytes).put(mine).flip());
+  }
+
+  /** The answers on their way back through this node. */
+  private static final class Echo {
+    private final Consumer<ByteBuffer> done;
+    private ByteBuffer answers = ByteBuffer.allocate(0);
+    private int awaited;
+
+    Echo(int awaited, Consumer<ByteBuffer> done) {
+      this.awaited = awaited;
+      this.done = done;
+    }
+
+    void add(@Nullable ByteBuffer more) {
+      if (more != null) {
+        if (answers.remaining() < more.remaining()) {
+          answers =
+              ByteBuffer.allocate(2 * answers.position() + more.remaining()).put(answers.flip());
+        }
+        answers.put(more);
+      }
+      if (--awaited == 0) {
+        done.accept(answers.flip());
+      }
+    }
+  }
+}

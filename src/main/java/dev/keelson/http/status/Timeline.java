@@ -1,0 +1,73 @@
+package dev.keelson.http.status;
+
+import dev.keelson.loop.Nanos;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** A node's latest events. Fifty streams that move in one second are one event. */
+final class Timeline {
+  static final int MAX_EVENTS = 24;
+  private static final long BURST_GAP_NANOS = Nanos.seconds(3);
+
+  private static final class Burst {
+    final Event.Kind kind;
+    final long firstNanos;
+    long lastNanos;
+    int other;
+    int count;
+
+    Burst(Event.Kind kind, int other, long nowNanos) {
+      this.kind = kind;
+      this.other = other;
+      this.firstNanos = nowNanos;
+    }
+  }
+
+  private final int node;
+  private final ArrayDeque<Burst> newestFirst = new ArrayDeque<>();
+  private final long[] totals = new long[Event.Kind.values().length];
+
+  Timeline(int node) {
+    this.node = node;
+  }
+
+  void add(Event.Kind kind, int other, long nowNanos) {
+    totals[kind.ordinal()]++;
+    Burst burst = burstFor(kind, other, nowNanos);
+    burst.count++;
+    burst.lastNanos = nowNanos;
+    burst.other = burst.other == other ? other : -1;
+  }
+
+  private Burst burstFor(Event.Kind kind, int other, long nowNanos) {
+    for (Burst burst : newestFirst) {
+      if (burst.kind == kind && nowNanos - burst.lastNanos <= BURST_GAP_NANOS) {
+        return burst;
+      }
+    }
+    if (newestFirst.size() == MAX_EVENTS) {
+      newestFirst.removeLast();
+    }
+    newestFirst.addFirst(new Burst(kind, other, nowNanos));
+    return newestFirst.getFirst();
+  }
+
+  long total(Event.Kind kind) {
+    return totals[kind.ordinal()];
+  }
+
+  /** Newest first. */
+  List<Event> events(long nowNanos) {
+    return newestFirst.stream()
+        .map(
+            burst ->
+                new Event(
+                    burst.kind,
+                    node,
+                    burst.other,
+                    burst.count,
+                    Nanos.toMillis(nowNanos - burst.firstNanos),
+                    Nanos.toMillis(burst.lastNanos - burst.firstNanos)))
+        .toList();
+  }
+}

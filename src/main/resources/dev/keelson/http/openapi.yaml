@@ -1,0 +1,552 @@
+openapi: 3.1.0
+info:
+  title: Keelson
+  version: "1"
+  description: |
+    Served by every node, for every stream. What is published here can be read with a Kafka client,
+    in the same order, and the other way round. `x-needs` is the access rule that a call needs.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: /
+security:
+  - {}
+  - basic: []
+
+paths:
+  /v1/streams/{name}/messages:
+    parameters:
+      - $ref: "#/components/parameters/name"
+      - $ref: "#/components/parameters/partition"
+    post:
+      operationId: publish
+      summary: Save the body as one message
+      x-needs: WRITE on the stream
+      parameters:
+        - $ref: "#/components/parameters/producerId"
+        - $ref: "#/components/parameters/sequence"
+        - {name: key, in: query, description: The message's key., schema: {type: string}}
+      requestBody:
+        content:
+          "*/*": {}
+      responses:
+        "200":
+          description: The message is fsynced on a majority, by this request or an earlier one.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Saved"}
+        "409": {$ref: "#/components/responses/Gap"}
+        "503": {$ref: "#/components/responses/NotDone"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: read
+      summary: Read saved messages, by long poll or as server-sent events
+      description: |
+        With `Accept: text/event-stream` the answer has no end. Each event's `id` is an offset and its
+        `data` a Message; an event named `problem` ends the stream and holds a Problem.
+      x-needs: READ on the stream
+      parameters:
+        - name: from
+          in: query
+          description: An offset, `start`, `end`, or `-N` for N messages before the end.
+          schema: {type: string, default: start, pattern: "^(start|end|-?[0-9]+)$"}
+        - name: wait
+          in: query
+          description: Seconds to wait if there is no message yet.
+          schema: {type: integer, minimum: 0, maximum: 60, default: 20}
+        - name: limit
+          in: query
+          description: The most messages on a page. A page also ends at about a mebibyte.
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}
+        - name: Last-Event-ID
+          in: header
+          description: Events resume after this offset, whatever `from` says.
+          schema: {type: integer, minimum: -1}
+      responses:
+        "200":
+          description: Consecutive messages; none if the wait ran out.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Page"}
+            text/event-stream:
+              schema: {type: string}
+        "416":
+          description: The offset has expired or lies ahead. `startOffset` and `endOffset` say what there is.
+          content: &problem
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        "422":
+          description: A compressed batch holds a message of more than 8 MiB, or is more than 256 MiB in all. `next` follows it.
+          content: *problem
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/streams/{name}/batches:
+    parameters:
+      - $ref: "#/components/parameters/name"
+      - $ref: "#/components/parameters/partition"
+    post:
+      operationId: publishBatch
+      summary: Save several messages, which take consecutive sequence numbers
+      description: Those that are saved already are skipped. The rest are stored together or not at all.
+      x-needs: WRITE on the stream
+      parameters:
+        - $ref: "#/components/parameters/producerId"
+        - $ref: "#/components/parameters/sequence"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Batch"}
+      responses:
+        "200":
+          description: Every message is saved. `offset` is that of the first one stored now, if any was.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Saved"
+                  - required: [stored, duplicates]
+                    properties:
+                      stored: {type: integer}
+                      duplicates: {type: integer}
+        "409": {$ref: "#/components/responses/Gap"}
+        "503": {$ref: "#/components/responses/NotDone"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/streams/{name}:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    put:
+      operationId: createStream
+      summary: Create a stream
+      x-needs: CREATE on the stream
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Settings"}
+      responses:
+        "201": &created
+          description: The stream was created (201), or exists with the settings that were given (200).
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: {type: string}
+                  partitions: {type: integer}
+                  replicas: {type: integer}
+                  created: {type: boolean}
+        "200": *created
+        "409": {description: "It exists with other settings, or there are too few nodes.", content: *problem}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: describeStream
+      summary: A stream's settings, leaders, offsets and lag
+      x-needs: DESCRIBE on the stream
+      responses:
+        "200":
+          description: Up to about a second old.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Stream"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteStream
+      summary: Delete a stream and its messages
+      x-needs: DELETE on the stream
+      responses: &done
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/streams:
+    get:
+      operationId: listStreams
+      summary: A page of streams, in order of name
+      x-needs: DESCRIBE on the cluster
+      parameters:
+        - {name: prefix, in: query, description: Keelson's own streams are listed only under a prefix., schema: {type: string}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 100}}
+      responses:
+        "200":
+          description: Up to about a second old.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  streams: {type: array, items: {$ref: "#/components/schemas/Stream"}}
+                  total: {type: integer}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      operationId: clusterStatus
+      summary: The verdict on the cluster, with every node's figures and latest events
+      x-needs: DESCRIBE on the cluster
+      responses:
+        "200":
+          description: Gathered from all nodes, up to about a second ago.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ClusterStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/node:
+    get:
+      operationId: nodeStatus
+      summary: This node's own figures
+      x-needs: DESCRIBE on the cluster
+      responses:
+        "200":
+          description: No other node is asked.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/NodeStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: The cluster's members, as this node knows them
+      x-needs: DESCRIBE on the cluster
+      responses:
+        "200":
+          description: A drain is over when the node's `replicas` is 0.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  nodes: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/nodes/{id}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    delete:
+      operationId: removeNode
+      summary: Forget a node that has been drained
+      x-needs: ALTER on the cluster
+      responses: *done
+
+  /v1/nodes/{id}/drain:
+    parameters:
+      - $ref: "#/components/parameters/id"
+    put:
+      operationId: drainNode
+      summary: Start to move a node's replicas elsewhere
+      x-needs: ALTER on the cluster
+      responses: *done
+    delete:
+      operationId: resumeNode
+      summary: Undo a drain
+      x-needs: ALTER on the cluster
+      responses: *done
+
+  /v1/nodes/{id}/fault:
+    description: Both the node that is called and the one that is named must have been started with `--faults`.
+    parameters:
+      - $ref: "#/components/parameters/id"
+    put:
+      operationId: setFault
+      summary: Slow or stall a node's disk
+      x-needs: ALTER on the cluster
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - required: [syncDelayMillis]
+                  properties:
+                    syncDelayMillis: {type: integer, minimum: 1, maximum: 600000}
+                    percent: {type: number, exclusiveMinimum: 0, maximum: 100, default: 100}
+                - required: [stall]
+                  properties:
+                    stall: {const: true}
+      responses: *done
+    delete:
+      operationId: clearFault
+      summary: Heal a node's disk
+      x-needs: ALTER on the cluster
+      responses: *done
+
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether the node's event loop runs
+      x-needs: nothing
+      security: []
+      responses:
+        "200": {description: "It does, whatever the state of its disk."}
+
+  /readyz:
+    get:
+      operationId: readiness
+      summary: Whether clients should be sent here
+      x-needs: nothing
+      security: []
+      responses:
+        "200": {description: Yes. A node with a slow or full disk forwards what it gets.}
+        "503": {description: "It has not yet joined, is cut off, or is stopping.", content: *problem}
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics, for Prometheus
+      x-needs: DESCRIBE on the cluster
+      responses:
+        "200":
+          description: Prometheus's text format.
+          content:
+            text/plain: {}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /openapi.yaml:
+    get:
+      operationId: describeApi
+      summary: This file
+      x-needs: nothing
+      security: []
+      responses:
+        "200": {description: This file.}
+
+components:
+  securitySchemes:
+    basic: {type: http, scheme: basic}
+
+  parameters:
+    name: {name: name, in: path, required: true, schema: {type: string, pattern: "^[a-zA-Z0-9._-]{1,249}$"}}
+    id: {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+    partition:
+      name: partition
+      in: query
+      description: Required if the stream has more than one.
+      schema: {type: integer, minimum: 0}
+    producerId:
+      name: Producer-Id
+      in: header
+      description: The device's own name. Without it and Sequence, a retry may be stored twice.
+      schema: {type: string, minLength: 1, maxLength: 128}
+    sequence:
+      name: Sequence
+      in: header
+      description: That of the first message. Each producer counts from 0 in each partition, and skips none.
+      schema: {type: integer, minimum: 0, maximum: 2147483646}
+
+  responses:
+    Gap: {description: "Not stored. `expected` is the next sequence number; all before it are saved.", content: *problem}
+    NotDone: {description: This request stored nothing. Send it again., content: *problem}
+    Unknown: {description: It may or may not be stored. Send it again with the same Sequence., content: *problem}
+    Problem: {description: "An error. Only 500 and 504 leave the outcome open.", content: *problem}
+
+  schemas:
+    Problem:
+      type: object
+      required: [type, title, status, detail]
+      properties:
+        type:
+          enum:
+            - urn:keelson:bad-request
+            - urn:keelson:unidentified
+            - urn:keelson:forbidden
+            - urn:keelson:not-found
+            - urn:keelson:no-such-stream
+            - urn:keelson:no-such-node
+            - urn:keelson:method-not-allowed
+            - urn:keelson:sequence-gap
+            - urn:keelson:conflict
+            - urn:keelson:too-large
+            - urn:keelson:out-of-range
+            - urn:keelson:unreadable-batch
+            - urn:keelson:internal
+            - urn:keelson:unavailable
+            - urn:keelson:outcome-unknown
+            - urn:keelson:disk-full
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string, description: What happened and what to do.}
+        expected: {type: integer}
+        maxBytes: {type: integer}
+        startOffset: {type: integer}
+        endOffset: {type: integer}
+        next: {type: integer}
+    Saved:
+      type: object
+      required: [offset, duplicate]
+      properties:
+        offset: {type: [integer, "null"], description: Null for a duplicate whose offset is no longer known.}
+        duplicate: {type: boolean, description: True if this request stored nothing new.}
+    Batch:
+      type: object
+      required: [messages]
+      additionalProperties: false
+      properties:
+        messages:
+          type: array
+          minItems: 1
+          maxItems: 10000
+          items:
+            type: object
+            additionalProperties: false
+            oneOf: [{required: [value]}, {required: [valueBase64]}]
+            properties:
+              value: {type: string}
+              valueBase64: &base64 {type: string, contentEncoding: base64}
+              key: {type: string}
+              keyBase64: *base64
+              timestamp: {type: integer, minimum: 0, description: Milliseconds since 1970. The default is now.}
+    Message:
+      type: object
+      description: Bytes that are UTF-8 text come as `value` or `key`; any others in the Base64 field instead.
+      required: [offset, timestamp]
+      properties:
+        offset: {type: integer}
+        timestamp: {type: integer}
+        key: {type: string}
+        keyBase64: *base64
+        value: {type: [string, "null"]}
+        valueBase64: *base64
+        headers:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              value: {type: [string, "null"]}
+              valueBase64: *base64
+    Page:
+      type: object
+      required: [messages, next, startOffset, endOffset]
+      properties:
+        messages: {type: array, items: {$ref: "#/components/schemas/Message"}}
+        next: {type: integer, description: The `from` of the next read.}
+        startOffset: {type: integer}
+        endOffset: {type: integer}
+    Settings:
+      type: object
+      additionalProperties: false
+      properties:
+        partitions: {type: integer, minimum: 1, default: 1}
+        replicas: {type: integer, minimum: 1, maximum: 7, description: "The default is 3, or as many as there are nodes."}
+        retentionMillis: {type: integer, minimum: -1, default: 604800000, description: -1 is no limit.}
+        retentionBytes: {type: integer, minimum: -1, default: -1, description: For each partition.}
+        maxMessageBytes: {type: integer, minimum: 1, maximum: 8388608, default: 1048588, description: Of a batch as stored.}
+    Stream:
+      type: object
+      properties:
+        name: {type: string}
+        internal: {type: boolean}
+        retentionMillis: {type: integer}
+        retentionBytes: {type: integer}
+        maxMessageBytes: {type: integer}
+        partitions:
+          type: array
+          items:
+            type: object
+            properties:
+              partition: {type: integer}
+              log:
+                type: [object, "null"]
+                description: Null if no leader answered.
+                properties:
+                  leader: {type: integer}
+                  epoch: {type: integer}
+                  startOffset: {type: integer}
+                  endOffset: {type: integer}
+                  sizeBytes: {type: integer}
+              replicas:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    node: {type: integer}
+                    role: {enum: [leader, follower, joining, down, unknown]}
+                    lagEntries: {type: integer}
+    Member:
+      type: object
+      properties:
+        id: {type: integer}
+        rack: {type: string}
+        state: &state {enum: [active, away, draining]}
+        up: {type: boolean}
+        replicas: {type: integer}
+        kafka: {type: string}
+        http: {type: string}
+    Disk:
+      type: object
+      properties:
+        fitness: {enum: [fit, recovering, slow, full, leaving]}
+        syncMillis: {type: number, description: How long a write has lately waited to be durable.}
+        pendingMillis: {type: number, description: The age of the oldest write that still waits.}
+        latencyMillis: {type: number, description: The greater of those two.}
+        freeBytes: {type: integer}
+    Traffic:
+      type: object
+      description: The last whole second of publishing, through both doors.
+      properties:
+        messagesPerSecond: {type: integer}
+        bytesPerSecond: {type: integer}
+        failuresPerSecond: {type: integer}
+        p50Millis: {type: number}
+        p99Millis: {type: number}
+    Event:
+      type: object
+      description: A burst of like things on one node.
+      properties:
+        kind:
+          enum: [elected, handed_off, handed_back, handed_over, lost_quorum, catch_up_began, catch_up_ended,
+            damage_found, repaired, started, disk_slow, disk_full, disk_recovered]
+        node: {type: integer}
+        other: {type: integer, description: "The other node concerned, or -1 for several or none."}
+        count: {type: integer}
+        ageMillis: {type: integer}
+        durationMillis: {type: integer}
+    NodeStatus:
+      type: object
+      properties:
+        node: {type: integer}
+        disk: {$ref: "#/components/schemas/Disk"}
+        leads: {type: integer}
+        follows: {type: integer}
+        leaderless: {type: integer}
+        underReplicated: {type: integer}
+        leadsController: {type: boolean}
+        lagByFollower: {type: object, additionalProperties: {type: integer}}
+        traffic: {$ref: "#/components/schemas/Traffic"}
+        events: &events {type: array, items: {$ref: "#/components/schemas/Event"}}
+    ClusterStatus:
+      type: object
+      properties:
+        health: {enum: [healthy, degraded, unavailable, unknown]}
+        reason: {type: string}
+        askedNode: {type: integer}
+        faults: {type: boolean, description: Whether the asked node was started with `--faults`.}
+        controller: {type: [integer, "null"]}
+        streams:
+          type: object
+          properties:
+            total: {type: integer}
+            leaderless: {type: integer}
+            underReplicated: {type: integer}
+        traffic: {$ref: "#/components/schemas/Traffic"}
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: integer}
+              rack: {type: string}
+              http: {type: string}
+              state: *state
+              up: {type: boolean}
+              replicas: {type: integer}
+              leads: {type: integer}
+              follows: {type: integer}
+              lagEntries: {type: integer}
+              disk: {oneOf: [{$ref: "#/components/schemas/Disk"}, {type: "null"}]}
+              traffic: {oneOf: [{$ref: "#/components/schemas/Traffic"}, {type: "null"}]}
+        events: *events
