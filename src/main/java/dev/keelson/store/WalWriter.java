@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The write-ahead log's own thread: one write and one sync for all that the loop has published. */
@@ -20,7 +19,7 @@ final class WalWriter {
   private final int frameBytes;
   private final long rollOffset;
   private final ByteBuffer buffer;
-  private final AtomicBoolean turnQueued = new AtomicBoolean();
+  private volatile boolean turnQueued;
   private volatile long published;
   private Disk.@Nullable File file;
   private Place place;
@@ -44,11 +43,16 @@ final class WalWriter {
    */
   boolean publish(long position) {
     published = position;
-    return !turnQueued.get() && turnQueued.compareAndSet(false, true);
+    if (turnQueued) {
+      return false;
+    }
+    turnQueued = true;
+    return true;
   }
 
   Synced takeTurn() throws IOException {
-    turnQueued.set(false);
+    // In this order, the loop either finds the flag clear or has its position read here.
+    turnQueued = false;
     long end = published;
     WalMemory.View view = memory.view();
     List<Integer> entered = new ArrayList<>(0);
