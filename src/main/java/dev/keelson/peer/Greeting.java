@@ -1,0 +1,117 @@
+package dev.keelson.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.peer.Peers.Founder;
+import dev.keelson.peer.Peers.Founding;
+import dev.keelson.peer.Witness.Boot;
+import dev.keelson.peer.Witness.Mark;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The first frame on a connection. It starts with the version of the protocol between nodes. */
+sealed interface Greeting {
+  int MAGIC = 0x4b4c534e;
+  short VERSION = 1;
+
+  /** The session of a caller that wants only to know who is there. */
+  long NO_SESSION = 0;
+
+  /**
+   * Opens a link's control connection, and answers that.
+   *
+   * @param seedsHash so that seeds found a cluster only if they agree on who the seeds are
+   * @param marks what the sender remembers of the receiver's disk
+   */
+  record Hello(
+      long session,
+      int node,
+      int incarnation,
+      Boot boot,
+      Address address,
+      int seedsHash,
+      @Nullable Founding founding,
+      List<Mark> marks)
+      implements Greeting {}
+
+  /** Opens a link's data connection, and answers that. */
+  record Attach(long session, Heartbeat heartbeat) implements Greeting {}
+
+  default ByteBuffer encode() {
+    var out = ByteBuffer.allocate(8192).putInt(MAGIC).putShort(VERSION);
+    switch (this) {
+      case Hello hello -> {
+        out.put((byte) 0).putLong(hello.session).putInt(hello.node).putInt(hello.incarnation);
+        out.putLong(hello.boot.number()).putLong(hello.boot.id());
+        put(out, hello.address).putInt(hello.seedsHash);
+        put(out, hello.founding).put((byte) hello.marks.size());
+        hello.marks.forEach(mark -> mark.encode(out));
+      }
+      case Attach attach -> attach.heartbeat.encode(out.put((byte) 1).putLong(attach.session));
+    }
+    return out.flip();
+  }
+
+  static Greeting decode(ByteBuffer in) {
+    if (in.getInt() != MAGIC || in.getShort() != VERSION) {
+      throw new IllegalArgumentException("not a Keelson node of protocol version " + VERSION);
+    }
+    if (in.get() != 0) {
+      return new Attach(in.getLong(), Heartbeat.decode(in));
+    }
+    return new Hello(
+        in.getLong(),
+        in.getInt(),
+        in.getInt(),
+        new Boot(in.getLong(), in.getLong()),
+        address(in),
+        in.getInt(),
+        founding(in),
+        marks(in));
+  }
+
+  static ByteBuffer put(ByteBuffer out, @Nullable Founding founding) {
+    if (founding == null) {
+      return out.put((byte) 0);
+    }
+    out.put((byte) founding.founders().size()).putLong(founding.clusterId());
+    for (Founder founder : founding.founders()) {
+      put(out.putInt(founder.node()).putInt(founder.incarnation()), founder.address());
+    }
+    return out;
+  }
+
+  static @Nullable Founding founding(ByteBuffer in) {
+    int count = in.get();
+    if (count <= 0) {
+      return null;
+    }
+    long clusterId = in.getLong();
+    var founders = new ArrayList<Founder>();
+    while (founders.size() < count) {
+      founders.add(new Founder(in.getInt(), in.getInt(), address(in)));
+    }
+    return new Founding(clusterId, List.copyOf(founders));
+  }
+
+  private static List<Mark> marks(ByteBuffer in) {
+    var marks = new ArrayList<Mark>();
+    for (int count = in.get(); count > 0; count--) {
+      marks.add(Mark.decode(in));
+    }
+    return marks;
+  }
+
+  private static ByteBuffer put(ByteBuffer out, Address address) {
+    byte[] host = address.host().getBytes(UTF_8);
+    return out.put((byte) host.length).put(host).putChar((char) address.port());
+  }
+
+  private static Address address(ByteBuffer in) {
+    byte[] host = new byte[Byte.toUnsignedInt(in.get())];
+    in.get(host);
+    return new Address(new String(host, UTF_8), in.getChar());
+  }
+}

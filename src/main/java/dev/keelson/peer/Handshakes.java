@@ -1,0 +1,157 @@
+package dev.keelson.peer;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Greeting.Attach;
+import dev.keelson.peer.Greeting.Hello;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Links that are being opened. The caller and the called exchange a {@link Hello} on the control
+ * connection, and each checks the other's marks; then they exchange an {@link Attach} on the data
+ * connection. So no vote or acknowledgment comes from a disk that the other end knows to be old.
+ */
+final class Handshakes {
+  private static final long TIMEOUT_NANOS = Nanos.seconds(2);
+  private static final long RIGHT_OF_WAY_NANOS = Nanos.millis(500);
+  private static final int MAX_PENDING = 4096;
+  private static final int UNKNOWN = -1;
+
+  private final Loop loop;
+  private final Network network;
+  private final Links links;
+  private final List<Handshake> pending = new ArrayList<>();
+
+  private final class Handshake {
+    final long startedNanos = loop.nanos();
+    final boolean outgoing;
+    final Channel control;
+    int node;
+    @Nullable Hello theirs;
+    @Nullable Channel data;
+
+    Handshake(boolean outgoing, int node, Channel control) {
+      this.outgoing = outgoing;
+      this.node = node;
+      this.control = control;
+      pending.add(this);
+    }
+
+    void abandon() {
+      pending.remove(this);
+      control.close();
+      if (data != null) {
+        data.close();
+      }
+    }
+  }
+
+  Handshakes(Loop loop, Network network, Links links) {
+    this.loop = loop;
+    this.network = network;
+    this.links = links;
+  }
+
+  boolean isOpening(int node) {
+    return pending.stream().anyMatch(handshake -> handshake.node == node);
+  }
+
+  void dial(int node, Address address) {
+    var handshake = new Handshake(true, node, Channel.dial(network, address));
+    long session = loop.random().nextLong() | 1;
+    handshake.control.readWith(
+        frame -> onAnswer(handshake, address, (Hello) Greeting.decode(frame)), handshake::abandon);
+    handshake.control.send(links.hello(session, node).encode());
+  }
+
+  private void onAnswer(Handshake handshake, Address address, Hello hello) {
+    if (!links.admits(hello) || hello.node() != handshake.node) {
+      handshake.abandon();
+      return;
+    }
+    handshake.control.readWith(_ -> {}, handshake::abandon);
+    Channel data = Channel.dial(network, address);
+    handshake.data = data;
+    data.readWith(
+        frame -> complete(handshake, hello, data, (Attach) Greeting.decode(frame)),
+        handshake::abandon);
+    data.send(new Attach(hello.session(), links.heartbeat(0, true)).encode());
+  }
+
+  Network.Handler accept(Network.Connection connection) {
+    if (pending.size() >= MAX_PENDING) {
+      pending.getFirst().abandon();
+    }
+    var handshake = new Handshake(false, UNKNOWN, Channel.accepted(connection));
+    handshake.control.readWith(
+        frame -> {
+          switch (Greeting.decode(frame)) {
+            case Hello hello -> onHello(handshake, hello);
+            case Attach attach -> onAttach(handshake, attach);
+          }
+        },
+        handshake::abandon);
+    return handshake.control;
+  }
+
+  /** Even a caller that is turned down gets an answer, to learn of the cluster or of its marks. */
+  private void onHello(Handshake handshake, Hello hello) {
+    boolean admitted = links.admits(hello) && hello.session() != Greeting.NO_SESSION;
+    if (admitted && !yieldsTo(hello.node())) {
+      handshake.abandon();
+      return;
+    }
+    handshake.control.readWith(_ -> {}, handshake::abandon);
+    handshake.control.send(links.hello(hello.session(), hello.node()).encode());
+    if (admitted) {
+      handshake.node = hello.node();
+      handshake.theirs = hello;
+    }
+  }
+
+  /** When two nodes call each other at once, the call of the lower one stands, unless it is stuck. */
+  private boolean yieldsTo(int caller) {
+    Handshake own = find(handshake -> handshake.outgoing && handshake.node == caller);
+    if (own == null) {
+      return true;
+    }
+    if (links.self() < caller && loop.nanos() - own.startedNanos < RIGHT_OF_WAY_NANOS) {
+      return false;
+    }
+    own.abandon();
+    return true;
+  }
+
+  private void onAttach(Handshake second, Attach attach) {
+    Handshake first = find(other -> other.theirs != null && other.theirs.session() == attach.session());
+    if (first == null || first.theirs == null) {
+      second.abandon();
+      return;
+    }
+    pending.remove(second);
+    second.control.send(new Attach(attach.session(), links.heartbeat(0, true)).encode());
+    complete(first, first.theirs, second.control, attach);
+  }
+
+  private void complete(Handshake handshake, Hello hello, Channel data, Attach attach) {
+    pending.remove(handshake);
+    links.establish(hello, handshake.control, data, attach.heartbeat());
+  }
+
+  void expire() {
+    while (!pending.isEmpty() && loop.nanos() - pending.getFirst().startedNanos > TIMEOUT_NANOS) {
+      pending.getFirst().abandon();
+    }
+  }
+
+  void abandonAll() {
+    List.copyOf(pending).forEach(Handshake::abandon);
+  }
+
+  private @Nullable Handshake find(Predicate<Handshake> which) {
+    return pending.stream().filter(which).findFirst().orElse(null);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.keelson.peer;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Peers.Service;
+import java.nio.ByteBuffer;
+
+/**
+ * An open link: a data connection, and a control connection that carries only heartbeats, so that
+ * no bulk transfer can delay one. The two stand or fall together.
+ *
+ * <p>Credit is a limit on the bytes sent in all. The receiver keeps it a little ahead of what has
+ * arrived, by as much as it can hold without its disk. Only entries wait for credit.
+ */
+final class Link implements Batch.Reader {
+  private static final long SILENCE_NANOS = Nanos.millis(350);
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  final int incarnation;
+  private final Links links;
+  private final Peer peer;
+  private final Channel control;
+  private final Channel data;
+  private final Witness.Mark mark;
+  private Heartbeat latest;
+  private long heardAtNanos;
+  private long sentBytes;
+  private long sendLimit;
+  private long receivedBytes;
+  private long receivedWhenGranted;
+
+  Link(
+      Links links,
+      Peer peer,
+      Greeting.Hello hello,
+      Channel control,
+      Channel data,
+      Heartbeat first) {
+    this.links = links;
+    this.peer = peer;
+    this.control = control;
+    this.data = data;
+    this.incarnation = hello.incarnation();
+    this.mark = links.witness.open(hello.node(), hello.incarnation(), hello.boot());
+    this.latest = first;
+    onHeartbeat(first);
+    control.readWith(frame -> onHeartbeat(Heartbeat.decode(frame)), () -> links.drop(peer));
+    data.readWith(this::onData, () -> links.drop(peer));
+  }
+
+  Heartbeat latest() {
+    return latest;
+  }
+
+  long creditBytes() {
+    return sendLimit - sentBytes;
+  }
+
+  void beat(boolean wanted) {
+    Heartbeat heartbeat = links.heartbeat(receivedBytes, wanted);
+    control.send(heartbeat.encode(ByteBuffer.allocate(Heartbeat.BYTES)).flip());
+  }
+
+  /** The durable position goes in every frame, so no acknowledgment arrives ahead of its mark. */
+  void send(Batch batch, long durablePosition) {
+    sentBytes += batch.sizeBytes();
+    receivedWhenGranted = receivedBytes;
+    data.send(batch.seal(durablePosition, receivedBytes + links.creditShareBytes()));
+    batch.clear();
+  }
+
+  /** Whether the other end may run out of credit before anything else would renew it. */
+  boolean owesCredit() {
+    long shareBytes = links.creditShareBytes();
+    return shareBytes > 0 && receivedBytes - receivedWhenGranted > shareBytes / 2;
+  }
+
+  /** Whether the other end has gone silent, or has stopped reading. */
+  boolean hasFailed(long nowNanos) {
+    return nowNanos - heardAtNanos > SILENCE_NANOS || data.queuedBytes() > MAX_QUEUED_BYTES;
+  }
+
+  /** This node was not listening for a while, and that is not the other's fault. */
+  void excuse(long nanos) {
+    heardAtNanos += nanos;
+  }
+
+  void close() {
+    control.close();
+    data.close();
+  }
+
+  private void onHeartbeat(Heartbeat heartbeat) {
+    latest = heartbeat;
+    header(heartbeat.durablePosition(), heartbeat.creditLimit());
+    links.ceiling().sawTerm(heartbeat.highestTerm());
+  }
+
+  private void onData(ByteBuffer frame) {
+    receivedBytes += frame.remaining() - Batch.FRAME_HEADER_BYTES;
+    Batch.read(frame, this);
+    if (owesCredit()) {
+      links.flushSoon(peer);
+    }
+  }
+
+  @Override
+  public void header(long durablePosition, long creditLimit) {
+    heardAtNanos = links.loop.nanos();
+    sendLimit = creditLimit;
+    links.witness.heard(mark, durablePosition);
+  }
+
+  @Override
+  public boolean message(Batch.Kind kind, Service service, int call, ByteBuffer bytes) {
+    links.deliver(peer, kind, service, call, bytes);
+    return data.isOpen();
+  }
+}

@@ -1,0 +1,471 @@
+package dev.keelson.peer;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Batch.Kind;
+import dev.keelson.peer.Greeting.Hello;
+import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All of this node's links: it opens the ones that are wanted, watches them, and batches for them. */
+public final class Links implements Peers {
+  /** The period of every timer that a node runs while idle, so that they share one wake-up. */
+  public static final long TICK_NANOS = Nanos.millis(25);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Links.class);
+  private static final int TICKS_PER_HEARTBEAT = 3;
+  private static final int TICKS_PER_SAVE = 40;
+  private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
+  private static final long WAIT_FOR_WITNESSES_NANOS = Nanos.seconds(1);
+  private static final int FULL_BATCH_BYTES = 256 << 10;
+  private static final int MAX_WAITING_BYTES = 4 << 20;
+  private static final long MAX_CREDIT_BYTES = 8 << 20;
+
+  /**
+   * Who this node is.
+   *
+   * @param refusal told, in one line, if the node must not run
+   */
+  public record Settings(int node, Address address, List<Address> seeds, Consumer<String> refusal) {}
+
+  final Loop loop;
+  final Witness witness;
+  private final Network network;
+  private final Store store;
+  private final Settings settings;
+  private final TermCeiling ceiling;
+  private final DiskHealth health;
+  private final Formation formation;
+  private final Handshakes handshakes;
+  private final Calls calls = new Calls();
+  private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
+  private final Map<Integer, Address> addresses = new HashMap<>();
+  private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
+  private final Map<Service, Responder> responders = new EnumMap<>(Service.class);
+  private final List<Listener> listeners = new ArrayList<>();
+  private final List<Peer> dueForFlush = new ArrayList<>();
+  private final Runnable flush = this::flush;
+  private Runnable beforeFlush = () -> {};
+  private Runnable onNewIncarnation = () -> {};
+  private List<Integer> up = List.of();
+  private boolean flushScheduled;
+  private boolean renewing;
+  private boolean vouchedFor;
+  private long foundedAtNanos = Long.MAX_VALUE;
+  private long lastTickNanos;
+  private long ticks;
+
+  /** Must be the first thing to write to the store. Nothing happens until the loop next runs. */
+  public Links(Loop loop, Network network, Store store, Settings settings) {
+    this.loop = loop;
+    this.network = network;
+    this.store = store;
+    this.settings = settings;
+    witness = new Witness(settings.node(), loop, store);
+    ceiling = new TermCeiling(store, this::beat);
+    health = new DiskHealth(loop, store, witness.boot().number() == 1);
+    handshakes = new Handshakes(loop, network, this);
+    formation = new Formation(loop, network, store, settings, () -> hello(Greeting.NO_SESSION, -1));
+    formation.whenFounded(this::onFounded);
+    ceiling.sawTerm(ceiling.bootTerm());
+    witness.recordBoot(this::start);
+    lastTickNanos = loop.nanos();
+    loop.every(TICK_NANOS, this::tick);
+  }
+
+  private void start() {
+    network.listen(handshakes::accept);
+    formation.start();
+  }
+
+  private void onFounded(Founding founding) {
+    foundedAtNanos = loop.nanos();
+    vouchedFor = witness.boot().number() == 1;
+    founding.founders().forEach(founder -> addresses.putIfAbsent(founder.node(), founder.address()));
+  }
+
+  @Override
+  public int self() {
+    return settings.node();
+  }
+
+  @Override
+  public int incarnation() {
+    return store.incarnation();
+  }
+
+  public TermCeiling ceiling() {
+    return ceiling;
+  }
+
+  public DiskHealth health() {
+    return health;
+  }
+
+  @Override
+  public void whenFounded(Consumer<Founding> callback) {
+    formation.whenFounded(callback);
+  }
+
+  @Override
+  public void locate(int node, Address address) {
+    addresses.put(node, address);
+  }
+
+  @Override
+  public void keep(Service service, Set<Integer> nodes) {
+    all().forEach(peer -> peer.keptFor.remove(service));
+    for (int node : new TreeSet<>(nodes)) {
+      if (node != self()) {
+        peer(node).keptFor.add(service);
+        open(peer(node));
+      }
+    }
+  }
+
+  /** Whether the link is up. If it is not, it is opened for next time. */
+  public boolean reach(int node) {
+    Peer peer = peer(node);
+    peer.used(loop.nanos());
+    open(peer);
+    return peer.link != null;
+  }
+
+  @Override
+  public boolean isUp(int node) {
+    return link(node) != null;
+  }
+
+  @Override
+  public List<Integer> up() {
+    return up;
+  }
+
+  /** Whether this node, with those that it can reach, is no majority of its neighbourhood. */
+  public boolean isInMinority() {
+    int balance = 1;
+    for (Peer peer : peers.values()) {
+      balance += peer.link != null ? 1 : peer.keptFor.isEmpty() ? 0 : -1;
+    }
+    return balance <= 0;
+  }
+
+  @Override
+  public @Nullable DiskReport diskOf(int node) {
+    Link link = link(node);
+    return link == null ? null : link.latest().disk();
+  }
+
+  /** The incarnation of a node's disk, which may be this one's; null if its link is down. */
+  public @Nullable Integer incarnationOf(int node) {
+    Link link = link(node);
+    return node == self() ? (Integer) incarnation() : link == null ? null : link.incarnation;
+  }
+
+  /** The highest term in which a node, which may be this one, can vote; -1 if it cannot now. */
+  public long ceilingOf(int node) {
+    if (node == self()) {
+      return vouchedFor && !renewing ? ceiling.durable() : -1;
+    }
+    Link link = link(node);
+    return link == null ? -1 : link.latest().ceiling();
+  }
+
+  /** How many more bytes of entries a node will take. One entry may overdraw it. */
+  public long creditBytes(int node) {
+    Peer peer = peers.get(node);
+    return peer == null || peer.link == null ? 0 : peer.link.creditBytes() - peer.batch.sizeBytes();
+  }
+
+  @Override
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public void onNewIncarnation(Runnable listener) {
+    onNewIncarnation = listener;
+  }
+
+  /** Runs {@code task} before each flush, so that what it sends shares the frames. */
+  public void beforeFlush(Runnable task) {
+    beforeFlush = task;
+  }
+
+  @Override
+  public void receive(Service service, Receiver receiver) {
+    receivers.put(service, receiver);
+  }
+
+  @Override
+  public void respond(Service service, Responder responder) {
+    responders.put(service, responder);
+  }
+
+  @Override
+  public void send(int node, Service service, ByteBuffer message) {
+    if (admitsMessage(node, message.remaining())) {
+      add(peer(node), Kind.MESSAGE, service, 0, message.remaining()).put(message.duplicate());
+    }
+  }
+
+  /** As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up. */
+  public ByteBuffer compose(int node, Service service, int length) {
+    return add(peer(node), Kind.MESSAGE, service, 0, length);
+  }
+
+  @Override
+  public void call(
+      int node,
+      Service service,
+      ByteBuffer request,
+      long timeoutNanos,
+      Consumer<@Nullable ByteBuffer> done) {
+    int id = calls.add(node, loop.nanos() + timeoutNanos, done);
+    if (node == self()) {
+      ByteBuffer copy = copyOf(request);
+      Consumer<ByteBuffer> reply = bytes -> answerLater(id, copyOf(bytes));
+      loop.atCycleEnd(() -> respondTo(node, service, copy, reply));
+    } else if (admitsMessage(node, request.remaining())) {
+      add(peer(node), Kind.CALL, service, id, request.remaining()).put(request.duplicate());
+    } else {
+      answerLater(id, null);
+    }
+  }
+
+  private void answerLater(int call, @Nullable ByteBuffer reply) {
+    loop.atCycleEnd(() -> calls.answer(call, reply));
+  }
+
+  private boolean admitsMessage(int node, int length) {
+    return node != self()
+        && (reach(node) || peer(node).batch.sizeBytes() + length <= MAX_WAITING_BYTES);
+  }
+
+  private ByteBuffer add(Peer peer, Kind kind, Service service, int call, int length) {
+    if (peer.link != null && peer.batch.sizeBytes() >= FULL_BATCH_BYTES) {
+      peer.link.send(peer.batch, store.durablePosition());
+    }
+    if (peer.batch.sizeBytes() == 0) {
+      peer.waitingSinceNanos = loop.nanos();
+    }
+    flushSoon(peer);
+    return peer.batch.add(kind, service, call, length);
+  }
+
+  void flushSoon(Peer peer) {
+    if (!peer.flushDue) {
+      peer.flushDue = true;
+      dueForFlush.add(peer);
+      flushSoon();
+    }
+  }
+
+  public void flushSoon() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.atCycleEnd(flush);
+    }
+  }
+
+  private void flush() {
+    beforeFlush.run();
+    flushScheduled = false;
+    for (Peer peer : dueForFlush) {
+      peer.flushDue = false;
+      if (peer.link != null) {
+        peer.link.send(peer.batch, store.durablePosition());
+      }
+    }
+    dueForFlush.clear();
+  }
+
+  void deliver(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {
+    switch (kind) {
+      case MESSAGE -> receivers.getOrDefault(service, (_, _) -> {}).received(peer.node, bytes);
+      case REPLY -> calls.answer(call, bytes);
+      case CALL -> {
+        Link link = peer.link;
+        Consumer<ByteBuffer> reply =
+            answer -> {
+              if (peer.link == link) {
+                add(peer, Kind.REPLY, service, call, answer.remaining()).put(answer.duplicate());
+              }
+            };
+        respondTo(peer.node, service, bytes, reply);
+      }
+    }
+  }
+
+  private void respondTo(int from, Service service, ByteBuffer request, Consumer<ByteBuffer> reply) {
+    responders.getOrDefault(service, (_, _, _) -> {}).called(from, request, reply);
+  }
+
+  Hello hello(long session, int to) {
+    return new Hello(
+        session,
+        self(),
+        incarnation(),
+        witness.boot(),
+        settings.address(),
+        formation.seedsHash(),
+        formation.founding(),
+        witness.marksOf(to));
+  }
+
+  Heartbeat heartbeat(long receivedBytes, boolean wanted) {
+    return new Heartbeat(
+        store.durablePosition(),
+        receivedBytes + creditShareBytes(),
+        ceilingOf(self()),
+        ceiling.highestTerm(),
+        health.report(),
+        wanted);
+  }
+
+  /**
+   * What each link may have on its way here. A quarter of the store is held back, so that a node
+   * whose disk has stopped can go on leading until it has handed off.
+   */
+  long creditShareBytes() {
+    long spareBytes = store.roomBytes() - store.capacityBytes() / 4;
+    return Math.clamp(spareBytes / Math.clamp(up.size(), 4, 16), 0, MAX_CREDIT_BYTES);
+  }
+
+  /** Whether a link to the sender may go ahead. Finds out here if this node's disk has lied. */
+  boolean admits(Hello hello) {
+    if (!formation.admits(hello) || hello.node() == self() || renewing) {
+      return false;
+    }
+    if (hello.marks().stream().noneMatch(witness::provesLoss)) {
+      return true;
+    }
+    LOG.warn(
+        "node {} remembers writes that this disk no longer has: rejoining every stream as a learner",
+        hello.node());
+    renewing = true;
+    handshakes.abandonAll();
+    all().forEach(this::drop);
+    store.renewIncarnation(
+        () -> {
+          renewing = false;
+          onNewIncarnation.run();
+        });
+    return false;
+  }
+
+  void establish(Hello hello, Channel control, Channel data, Heartbeat first) {
+    Peer peer = peer(hello.node());
+    drop(peer);
+    addresses.put(peer.node, hello.address());
+    peer.linked(new Link(this, peer, hello, control, data, first));
+    listUp();
+    flushSoon(peer);
+    listeners.forEach(listener -> listener.up(peer.node));
+  }
+
+  void drop(Peer peer) {
+    if (peer.link != null) {
+      peer.link.close();
+      peer.link = null;
+      listUp();
+      abandonMessages(peer);
+      listeners.forEach(listener -> listener.down(peer.node));
+    }
+  }
+
+  private void abandonMessages(Peer peer) {
+    peer.batch.clear();
+    calls.failTo(peer.node);
+  }
+
+  private void open(Peer peer) {
+    if (peer.link == null && formation.isFounded() && !renewing) {
+      Address address = addresses.get(peer.node);
+      if (address != null && !handshakes.isOpening(peer.node) && peer.takeTurnToDial(loop)) {
+        handshakes.dial(peer.node, address);
+      }
+    }
+  }
+
+  private void tick() {
+    long nowNanos = loop.nanos();
+    long lateNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
+    lastTickNanos = nowNanos;
+    all().forEach(peer -> watch(peer, nowNanos, lateNanos));
+    handshakes.expire();
+    calls.expire(nowNanos);
+    boolean fitnessChanged = health.assess(up.stream().map(this::diskOf).toList());
+    if (++ticks % TICKS_PER_HEARTBEAT == 0 || lateNanos > TICK_NANOS || fitnessChanged) {
+      beat();
+    }
+    if (ticks % TICKS_PER_SAVE == 0) {
+      witness.save();
+    }
+    // After a restart, any peer may be the only one that knows this disk to be old.
+    vouchedFor |=
+        nowNanos - WAIT_FOR_WITNESSES_NANOS > foundedAtNanos
+            || (!up.isEmpty() && up.size() == peers.size());
+  }
+
+  private void watch(Peer peer, long nowNanos, long lateNanos) {
+    Link link = peer.link;
+    boolean wanted = peer.isWanted(nowNanos);
+    if (link != null) {
+      link.excuse(lateNanos);
+      if (link.hasFailed(nowNanos)) {
+        LOG.info("node {} has gone silent", peer.node);
+        drop(peer);
+      } else if (!wanted && !link.latest().wanted()) {
+        drop(peer);
+      }
+    } else if (peer.batch.sizeBytes() > 0
+        && nowNanos - peer.waitingSinceNanos > WAIT_FOR_LINK_NANOS) {
+      abandonMessages(peer);
+    } else if (wanted) {
+      open(peer);
+    } else {
+      peers.remove(peer.node);
+    }
+  }
+
+  private void beat() {
+    for (Peer peer : all()) {
+      if (peer.link != null) {
+        peer.link.beat(peer.isWanted(loop.nanos()));
+      }
+    }
+  }
+
+  private void listUp() {
+    up = all().stream().filter(peer -> peer.link != null).map(peer -> peer.node).sorted().toList();
+  }
+
+  private List<Peer> all() {
+    return List.copyOf(peers.values());
+  }
+
+  private Peer peer(int node) {
+    return peers.computeIfAbsent(node, Peer::new);
+  }
+
+  private @Nullable Link link(int node) {
+    Peer peer = peers.get(node);
+    return peer == null ? null : peer.link;
+  }
+
+  private static ByteBuffer copyOf(ByteBuffer bytes) {
+    return ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
+  }
+}

@@ -1,0 +1,151 @@
+package dev.keelson.raft;
+
+import static dev.keelson.raft.Raft.NOBODY;
+
+import dev.keelson.raft.Message.AskPreVote;
+import dev.keelson.raft.Message.AskVote;
+import dev.keelson.raft.Message.PreVote;
+import dev.keelson.raft.Message.Vote;
+
+/** A replica's part in elections: whom it votes for, and when it stands. None of it uses a disk. */
+final class Election {
+  /** How long an election that is under way is left to finish. */
+  static final long PATIENCE_NANOS = 150_000_000;
+
+  private static final long FIRST_RETRY_NANOS = 10_000_000;
+  private static final int MAX_DOUBLINGS = 6;
+  private static final int ATTEMPTS_WITH_TIE_BREAK = 3;
+
+  private final Raft raft;
+  private long votedFor = NOBODY;
+  private long loyalUntilNanos;
+  private long highestTermSeen;
+  private int attempts;
+
+  Election(Raft raft) {
+    this.raft = raft;
+  }
+
+  void enterTerm(long term, long vote) {
+    votedFor = vote;
+    sawTerm(term);
+  }
+
+  /** Remembers a term without adopting it, which would turn this replica against its leader. */
+  void sawTerm(long term) {
+    if (term > highestTermSeen) {
+      highestTermSeen = term;
+      raft.host.sawTerm(term);
+    }
+  }
+
+  long nextTerm() {
+    return highestTermSeen + 1;
+  }
+
+  void succeeded() {
+    attempts = 0;
+  }
+
+  /** Whether the member and a majority are reachable, and have ceilings that allow the next term. */
+  boolean couldWin(long member) {
+    long term = nextTerm();
+    return raft.membership().voters().contains(member)
+        && raft.host.canVote(member, term)
+        && raft.membership().isMajority(voter -> raft.host.canVote(voter, term));
+  }
+
+  /** A replica whose state is ahead of its log is still being filled, and could not win. */
+  boolean canStand() {
+    return couldWin(raft.self()) && raft.log.lastIndex() >= raft.host.stateIndex();
+  }
+
+  /** Starts a pre-vote, if there is any point. */
+  void canvass() {
+    if (canStand()) {
+      var role = new PreCandidate(raft, nextTerm(), retryAtNanos());
+      raft.become(role);
+      askVoters(new AskPreVote(nextTerm(), raft.log.lastIndex(), raft.lastTerm()));
+      role.count(raft.self());
+    } else if (!(raft.role() instanceof Follower)) {
+      raft.stepDown();
+    }
+  }
+
+  /** Starts a real election, if there is any point. */
+  void stand() {
+    if (canStand()) {
+      var role = new Candidate(raft, retryAtNanos() + PATIENCE_NANOS);
+      raft.become(role);
+      raft.enterTerm(nextTerm(), raft.self());
+      askVoters(new AskVote(raft.term(), raft.log.lastIndex(), raft.lastTerm()));
+      role.count(raft.self());
+    }
+  }
+
+  /** The request is of the current term. */
+  void answer(long from, AskVote ask) {
+    if ((votedFor == NOBODY || votedFor == from)
+        && raft.host.canVote(raft.self(), ask.term())
+        && compareWithOwnLog(ask.lastTerm(), ask.lastIndex()) >= 0) {
+      votedFor = from;
+      loyalUntilNanos = raft.host.nanos() + PATIENCE_NANOS;
+      raft.host.send(from, new Vote(ask.term()));
+    }
+  }
+
+  void answer(long from, AskPreVote ask) {
+    if (raft.leader() == from) {
+      raft.stepDown();
+    }
+    raft.host.sawTerm(ask.term());
+    int theirLog = compareWithOwnLog(ask.lastTerm(), ask.lastIndex());
+    boolean free = isFree();
+    boolean granted =
+        free
+            && ask.term() > raft.term()
+            && raft.host.canVote(raft.self(), ask.term())
+            && (theirLog > 0 || (theirLog == 0 && !winsTieWith(from)));
+    raft.host.send(from, new PreVote(ask.term(), granted, raft.term()));
+    if (granted) {
+      raft.stepDown();
+    } else if (raft.role() instanceof Leader leader) {
+      leader.onLinkChanged(from);
+    } else if (free && theirLog < 0 && raft.role() instanceof Follower) {
+      canvass(); // The preferred successor cannot win, so there is nobody to wait for.
+    }
+  }
+
+  /** A replica that has a leader, or is about to, does not help to depose it (thesis 4.2.3). */
+  private boolean isFree() {
+    return raft.leader() == NOBODY
+        && !raft.isCandidate()
+        && raft.host.nanos() >= loyalUntilNanos;
+  }
+
+  /** Two replicas that canvass at once would grant each other, and then split the real vote. */
+  private boolean winsTieWith(long rival) {
+    return raft.role() instanceof PreCandidate
+        && attempts <= ATTEMPTS_WITH_TIE_BREAK
+        && raft.self() < rival;
+  }
+
+  private int compareWithOwnLog(long lastTerm, long lastIndex) {
+    return lastTerm != raft.lastTerm()
+        ? Long.compare(lastTerm, raft.lastTerm())
+        : Long.compare(lastIndex, raft.log.lastIndex());
+  }
+
+  private long retryAtNanos() {
+    long backOffNanos = FIRST_RETRY_NANOS << Math.min(attempts++, MAX_DOUBLINGS);
+    return raft.host.nanos() + backOffNanos + raft.host.jitterNanos(backOffNanos);
+  }
+
+  private void askVoters(Message request) {
+    for (long voter : raft.membership().voters()) {
+      if (voter != raft.self()) {
+        raft.host.send(voter, request);
+      }
+    }
+  }
+}

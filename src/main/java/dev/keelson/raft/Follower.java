@@ -1,0 +1,144 @@
+package dev.keelson.raft;
+
+import static dev.keelson.raft.Raft.NOBODY;
+
+import dev.keelson.raft.Message.Append;
+import dev.keelson.raft.Message.Appended;
+import dev.keelson.raft.Message.Confirm;
+import dev.keelson.raft.Message.Confirmed;
+import dev.keelson.raft.Message.FromLeader;
+import dev.keelson.raft.Message.Install;
+import dev.keelson.raft.Message.Rejected;
+import dev.keelson.raft.Message.Resigned;
+import dev.keelson.raft.Message.TakeOver;
+import java.util.List;
+
+/** Copies one leader's log for one term, or waits for a leader. Learners are followers too. */
+final class Follower implements Role {
+  private final Raft raft;
+  private final Log log;
+  private final long leader;
+  private final long leaderlessFromNanos;
+
+  /**
+   * How far the log is known to match this leader's. It starts at 0 with each new leader, because
+   * what is durable may be another leader's entries (safety rule 1).
+   */
+  private long verified;
+
+  private long acknowledged;
+
+  Follower(Raft raft, long leader, long leaderlessFromNanos) {
+    this.raft = raft;
+    this.log = raft.log;
+    this.leader = leader;
+    this.leaderlessFromNanos = leaderlessFromNanos;
+  }
+
+  @Override
+  public long leader() {
+    return leader;
+  }
+
+  @Override
+  public void on(long from, Message message) {
+    if (message instanceof FromLeader order) {
+      switch (order) {
+        case Append append -> append(append);
+        case Install install -> install(install);
+        case TakeOver takeOver -> takeOver(takeOver);
+        case Confirm confirm -> raft.host.send(leader, new Confirmed(raft.term(), confirm.round()));
+      }
+    } else if (message instanceof Resigned && from == leader) {
+      raft.stepDown();
+    }
+  }
+
+  private void append(Append append) {
+    long prevIndex = append.prevIndex();
+    if (!holds(prevIndex, append.prevTerm())) {
+      reject(prevIndex, append.prevTerm());
+      return;
+    }
+    for (Entry entry : append.entries()) {
+      if (!holds(entry.index(), entry.term())) {
+        if (contradictsCommitted(entry.index())) {
+          return;
+        }
+        if (entry.index() <= log.lastIndex()) {
+          raft.truncateAfter(entry.index() - 1);
+        }
+        raft.append(entry);
+      }
+    }
+    verified = Math.max(verified, prevIndex + append.entries().size());
+    // Beyond the verified index, this log may hold other entries than the leader's (safety rule 7).
+    raft.commit(Math.min(append.commit(), verified));
+    acknowledge(append.probe());
+  }
+
+  private void reject(long prevIndex, long prevTerm) {
+    if (prevIndex >= log.baseIndex() && contradictsCommitted(prevIndex)) {
+      return;
+    }
+    long hint = Math.max(log.baseIndex(), raft.lastIndexWithTermAtMost(prevTerm, prevIndex));
+    raft.host.send(leader, new Rejected(raft.term(), prevIndex, hint, log.termAt(hint)));
+  }
+
+  private void install(Install install) {
+    if (install.baseIndex() > log.commitIndex()
+        && !holds(install.baseIndex(), install.baseTerm())) {
+      raft.memberships.reset(install.membership());
+      raft.host.install(install);
+      raft.host.changed();
+    }
+    append(new Append(install.term(), install.baseIndex(), install.baseTerm(), 0, true, List.of()));
+  }
+
+  private void takeOver(TakeOver order) {
+    if (verified >= order.lastIndex()) {
+      raft.election.sawTerm(order.aboveTerm());
+      raft.election.stand();
+    }
+  }
+
+  private boolean holds(long index, long term) {
+    return index >= log.baseIndex() && index <= log.lastIndex() && log.termAt(index) == term;
+  }
+
+  /**
+   * A replica follows at any term but remembers only its ceiling, so after a restart it can meet a
+   * leader that was deposed long ago. One that differs on a committed entry must be such a leader.
+   */
+  private boolean contradictsCommitted(long differingIndex) {
+    return differingIndex <= log.commitIndex();
+  }
+
+  private void acknowledge(boolean evenIfNothingNew) {
+    long durable = Math.min(log.durableIndex(), verified);
+    if (durable > acknowledged || evenIfNothingNew) {
+      acknowledged = durable;
+      raft.host.send(leader, new Appended(raft.term(), durable, verified));
+    }
+  }
+
+  @Override
+  public void onDurable() {
+    acknowledge(false);
+  }
+
+  @Override
+  public void onLinkChanged(long member) {
+    if (member == leader) {
+      raft.become(new Follower(raft, NOBODY, raft.host.nanos()));
+      raft.tick();
+    }
+  }
+
+  @Override
+  public void tick(long nowNanos) {
+    if (leader == NOBODY && nowNanos >= leaderlessFromNanos + raft.host.electionDelayNanos()) {
+      raft.election.canvass();
+    }
+  }
+}

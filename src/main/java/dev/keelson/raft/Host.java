@@ -1,0 +1,59 @@
+package dev.keelson.raft;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The node on which a replica runs: what it knows of time and of other nodes, and where the
+ * replica's effects go. No method calls back into the replica to change it.
+ */
+public interface Host {
+  long nanos();
+
+  /** Whether the link to the member's node is up. It stands in for the group's own heartbeats. */
+  boolean isReachable(long member);
+
+  /**
+   * Whether the member, which may be this one, is reachable and has a durable term ceiling of
+   * {@code term} or more. A node restarts at its ceiling, as having voted, so below the ceiling a
+   * vote needs no write of its own.
+   */
+  boolean canVote(long member, long term);
+
+  /** The ceiling must be kept well above this term. */
+  void sawTerm(long term);
+
+  /** How long to let better placed replicas campaign first. */
+  long electionDelayNanos();
+
+  /** A random duration below {@code boundNanos}. */
+  long jitterNanos(long boundNanos);
+
+  void send(long to, Message message);
+
+  /** The follower has entries to come. The host passes them to {@link Raft#send} when it can. */
+  void feed(Progress follower);
+
+  /** The payload of the entry with which this replica opens its term. */
+  ByteBuffer openingPayload();
+
+  /** The index that the state in {@link #state()} covers. Never below the commit index. */
+  long stateIndex();
+
+  /** The host's state, for a follower that is behind the start of the log. */
+  ByteBuffer state();
+
+  /** Replaces the log and the host's state with the leader's. */
+  void install(Message.Install install);
+
+  void appended(Entry entry);
+
+  void truncatedAfter(long index);
+
+  void committed(long index);
+
+  /** A majority has answered {@link Raft#confirm()} for this round and all before it. */
+  void confirmed(long round);
+
+  /** The role, the known leader, the membership or the readiness to take entries has changed. */
+  void changed();
+}

@@ -1,0 +1,329 @@
+package dev.keelson.raft;
+
+import dev.keelson.raft.Message.Append;
+import dev.keelson.raft.Message.Appended;
+import dev.keelson.raft.Message.Confirm;
+import dev.keelson.raft.Message.Confirmed;
+import dev.keelson.raft.Message.Install;
+import dev.keelson.raft.Message.Outdated;
+import dev.keelson.raft.Message.Rejected;
+import dev.keelson.raft.Message.Resigned;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Replicates the log for one term, and decides what is committed. */
+final class Leader implements Role {
+  private static final long SURVEY_NANOS = 100_000_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  final List<Progress> followers = new ArrayList<>();
+  private final Raft raft;
+  private final Log log;
+  private final Host host;
+  private final long term;
+  private final long openingIndex;
+  private @Nullable Transfer transfer;
+  private long renewAtNanos = NEVER;
+  private long surveyAtNanos;
+  private long commitAtSurvey;
+  private long lastIndexAtTick;
+  private long commitAtTick;
+  private boolean stalled;
+
+  Leader(Raft raft) {
+    this.raft = raft;
+    this.log = raft.log;
+    this.host = raft.host;
+    this.term = raft.term();
+    this.openingIndex = log.lastIndex() + 1;
+    this.commitAtSurvey = log.commitIndex();
+  }
+
+  /** Earlier terms' entries commit only behind one of this term, so write one at once. */
+  void openTerm() {
+    followMembership();
+    append(Entry.Kind.LEADER, 0, 0, host.openingPayload());
+    askForConfirmation();
+  }
+
+  @Override
+  public long leader() {
+    return raft.self();
+  }
+
+  long append(Entry.Kind kind, int records, long timeMillis, ByteBuffer payload) {
+    long index = log.lastIndex() + 1;
+    raft.append(new Entry(index, term, kind, records, timeMillis, payload));
+    if (kind == Entry.Kind.MEMBERSHIP) {
+      followMembership();
+    }
+    for (Progress follower : followers) {
+      if (follower.isStreaming()) {
+        host.feed(follower);
+      }
+    }
+    return index;
+  }
+
+  void send(Progress follower, List<Entry> entries) {
+    Raft.check(follower.isStreaming(), "entries go only where the logs are known to agree");
+    sendAppend(follower, false, entries);
+    follower.next += entries.size();
+    follower.commitSent = Math.min(log.commitIndex(), follower.next - 1);
+    if (transfer != null) {
+      transfer.proceed();
+    }
+  }
+
+  /** Asks whether the follower has the entry before its next index. */
+  void probe(Progress follower) {
+    follower.probed(host.nanos());
+    if (follower.next > log.baseIndex()) {
+      sendAppend(follower, true, List.of());
+    } else {
+      long base = log.baseIndex();
+      follower.next = base + 1;
+      host.send(
+          follower.member,
+          new Install(
+              term,
+              base,
+              log.termAt(base),
+              host.stateIndex(),
+              raft.committedMembership(),
+              host.state()));
+    }
+  }
+
+  private void probeFromEnd(Progress follower) {
+    follower.next = log.lastIndex() + 1;
+    probe(follower);
+  }
+
+  private void sendAppend(Progress follower, boolean probe, List<Entry> entries) {
+    long prev = follower.next - 1;
+    host.send(
+        follower.member,
+        new Append(term, prev, log.termAt(prev), log.commitIndex(), probe, entries));
+  }
+
+  @Override
+  public void on(long from, Message message) {
+    Progress follower = progressOf(from);
+    if (follower == null) {
+      return;
+    }
+    follower.heard(host.nanos());
+    if (message instanceof Appended appended) {
+      onAppended(follower, appended);
+    } else if (message instanceof Rejected rejected) {
+      onRejected(follower, rejected);
+    } else if (message instanceof Confirmed confirmed) {
+      follower.confirmedRound = Math.max(follower.confirmedRound, confirmed.round());
+      countConfirmations();
+    } else if (message instanceof Outdated outdated && outdated.term() > term) {
+      onOutdated(follower, outdated);
+    }
+  }
+
+  private void onAppended(Progress follower, Appended appended) {
+    Raft.check(appended.verified() <= log.lastIndex(), "a follower verifies only what was sent");
+    follower.durable = Math.max(follower.durable, appended.durable());
+    if (!follower.isStreaming()) {
+      follower.startStreaming(appended.verified());
+      host.feed(follower);
+      askForConfirmation(follower);
+    }
+    advanceCommit();
+  }
+
+  private void onRejected(Progress follower, Rejected rejected) {
+    if (follower.isStreaming() || rejected.prevIndex() == follower.next - 1) {
+      follower.next = raft.lastIndexWithTermAtMost(rejected.hintTerm(), rejected.hintIndex()) + 1;
+      probe(follower);
+    }
+  }
+
+  /**
+   * A follower that has restarted is at its term ceiling, and can follow only above it. That is no
+   * reason to stop serving: this leader carries on with the others, and re-elects itself once the
+   * ceilings allow. The wait lets a real election, if that is what this is, finish first.
+   */
+  private void onOutdated(Progress follower, Outdated outdated) {
+    if (outdated.hasLeader()) {
+      raft.stepDown();
+    } else {
+      follower.stopStreaming(host.nanos());
+      renewAtNanos = Math.min(renewAtNanos, host.nanos() + Election.PATIENCE_NANOS);
+    }
+  }
+
+  @Override
+  public void onDurable() {
+    advanceCommit();
+  }
+
+  /**
+   * Commits what a majority has fsynced. The leader's own disk is just one of the votes (thesis
+   * 10.2.1), and only entries of this term commit by counting (safety rule 3).
+   */
+  private void advanceCommit() {
+    long durableOnMajority = reachedByMajority(log.durableIndex(), follower -> follower.durable);
+    if (durableOnMajority >= openingIndex && durableOnMajority > log.commitIndex()) {
+      boolean first = log.commitIndex() < openingIndex;
+      raft.commit(durableOnMajority);
+      if (first) {
+        // The previous leader may be holding answers for entries that have just committed.
+        followers.forEach(this::announceCommit);
+        host.changed();
+      }
+    }
+  }
+
+  /** The highest value that a majority of the voters have reached. The leader is always a voter. */
+  private long reachedByMajority(long own, ToLongFunction<Progress> value) {
+    long best = isReachedByMajority(own, own, value) ? own : 0;
+    for (Progress follower : followers) {
+      long theirs = value.applyAsLong(follower);
+      if (theirs > best && isReachedByMajority(theirs, own, value)) {
+        best = theirs;
+      }
+    }
+    return best;
+  }
+
+  private boolean isReachedByMajority(long target, long own, ToLongFunction<Progress> value) {
+    int count = own >= target ? 1 : 0;
+    for (Progress follower : followers) {
+      count += follower.voter && value.applyAsLong(follower) >= target ? 1 : 0;
+    }
+    return count > raft.membership().voters().size() / 2;
+  }
+
+  private void announceCommit(Progress follower) {
+    if (follower.isStreaming()
+        && follower.next > log.baseIndex()
+        && follower.commitSent < Math.min(log.commitIndex(), follower.next - 1)) {
+      send(follower, List.of());
+    }
+  }
+
+  void askForConfirmation() {
+    followers.forEach(this::askForConfirmation);
+    countConfirmations();
+  }
+
+  private void askForConfirmation(Progress follower) {
+    if (follower.voter && follower.isStreaming() && follower.confirmedRound < raft.confirmRound()) {
+      host.send(follower.member, new Confirm(term, raft.confirmRound()));
+    }
+  }
+
+  private void countConfirmations() {
+    host.confirmed(reachedByMajority(raft.confirmRound(), follower -> follower.confirmedRound));
+  }
+
+  void transferTo(Progress follower) {
+    transfer = new Transfer(raft, follower);
+    transfer.proceed();
+  }
+
+  boolean isTransferring() {
+    return transfer != null;
+  }
+
+  boolean isStalled() {
+    return stalled;
+  }
+
+  @Override
+  public void onLinkChanged(long member) {
+    Progress follower = progressOf(member);
+    if (follower != null) {
+      follower.heard(host.nanos());
+      probeFromEnd(follower);
+      checkQuorum(host.nanos());
+    }
+  }
+
+  @Override
+  public void tick(long nowNanos) {
+    stalled = log.commitIndex() == commitAtTick && commitAtTick < lastIndexAtTick;
+    commitAtTick = log.commitIndex();
+    lastIndexAtTick = log.lastIndex();
+    if (transfer != null && transfer.hasFailed(nowNanos)) {
+      transfer = null;
+      host.changed();
+    }
+    if (nowNanos >= surveyAtNanos) {
+      survey(nowNanos);
+    } else if (nowNanos >= renewAtNanos && transfer == null) {
+      raft.election.stand();
+    }
+  }
+
+  /** Does what need not be prompt. Once a group is level and idle, this sends nothing. */
+  private void survey(long nowNanos) {
+    for (Progress follower : followers) {
+      follower.measureAgainst(commitAtSurvey);
+      if (follower.isProbeOverdue(nowNanos)) {
+        probeFromEnd(follower);
+      } else {
+        announceCommit(follower);
+      }
+    }
+    commitAtSurvey = log.commitIndex();
+    surveyAtNanos = nowNanos + SURVEY_NANOS;
+    checkQuorum(nowNanos);
+  }
+
+  /** A leader that cannot reach a majority steps down, so that its clients move on (thesis 6.2). */
+  private void checkQuorum(long nowNanos) {
+    ToLongFunction<Progress> inTouch =
+        follower -> follower.isInTouch(nowNanos) && host.isReachable(follower.member) ? 1 : 0;
+    if (!isReachedByMajority(1, 1, inTouch)) {
+      raft.stepDown();
+    }
+  }
+
+  void retire() {
+    followers.forEach(this::release);
+  }
+
+  private void release(Progress follower) {
+    follower.stopStreaming(host.nanos());
+    host.send(follower.member, new Resigned(term));
+  }
+
+  private void followMembership() {
+    Membership membership = raft.membership();
+    for (Progress follower : List.copyOf(followers)) {
+      if (!membership.contains(follower.member)) {
+        release(follower);
+        followers.remove(follower);
+      }
+    }
+    for (long member : membership.members()) {
+      if (member != raft.self() && progressOf(member) == null) {
+        followers.add(new Progress(member, host.nanos()));
+        probeFromEnd(followers.getLast());
+      }
+    }
+    for (Progress follower : followers) {
+      follower.voter = membership.voters().contains(follower.member);
+      askForConfirmation(follower);
+    }
+  }
+
+  private @Nullable Progress progressOf(long member) {
+    for (Progress follower : followers) {
+      if (follower.member == member) {
+        return follower;
+      }
+    }
+    return null;
+  }
+}

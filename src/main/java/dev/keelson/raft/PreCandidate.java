@@ -1,0 +1,40 @@
+package dev.keelson.raft;
+
+import dev.keelson.raft.Message.PreVote;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Finds out whether an election could be won, before disturbing anyone with it (thesis 9.6). */
+final class PreCandidate implements Role {
+  private final Raft raft;
+  private final long proposedTerm;
+  private final Set<Long> granted = new HashSet<>();
+  private final long retryAtNanos;
+
+  PreCandidate(Raft raft, long proposedTerm, long retryAtNanos) {
+    this.raft = raft;
+    this.proposedTerm = proposedTerm;
+    this.retryAtNanos = retryAtNanos;
+  }
+
+  @Override
+  public void on(long from, Message message) {
+    if (message instanceof PreVote vote && vote.granted() && vote.term() == proposedTerm) {
+      count(from);
+    }
+  }
+
+  void count(long voter) {
+    granted.add(voter);
+    if (raft.membership().isMajority(granted::contains)) {
+      raft.election.stand();
+    }
+  }
+
+  @Override
+  public void tick(long nowNanos) {
+    if (nowNanos >= retryAtNanos) {
+      raft.election.canvass();
+    }
+  }
+}

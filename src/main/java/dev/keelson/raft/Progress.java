@@ -1,0 +1,95 @@
+package dev.keelson.raft;
+
+/**
+ * What a leader knows of one follower. However far behind the follower is, its backlog is only
+ * {@link #nextIndex()}: a position in the log.
+ */
+public final class Progress {
+  private static final long FIRST_RETRY_NANOS = 50_000_000;
+  private static final long LAST_RETRY_NANOS = 400_000_000;
+  private static final long OUT_OF_TOUCH_NANOS = 1_500_000_000;
+
+  final long member;
+  boolean voter;
+  long next;
+
+  /** The end of what it has fsynced of this leader's log. */
+  long durable;
+
+  long commitSent;
+  long confirmedRound;
+  private boolean streaming;
+  private boolean level;
+  private long heardAtNanos;
+  private long probeAgainAtNanos;
+  private long retryNanos = FIRST_RETRY_NANOS;
+
+  Progress(long member, long nowNanos) {
+    this.member = member;
+    this.heardAtNanos = nowNanos;
+  }
+
+  public long member() {
+    return member;
+  }
+
+  public boolean isVoter() {
+    return voter;
+  }
+
+  public long nextIndex() {
+    return next;
+  }
+
+  public long durableIndex() {
+    return durable;
+  }
+
+  /** Whether the point where the logs agree is known, so that entries are sent without waiting. */
+  public boolean isStreaming() {
+    return streaming;
+  }
+
+  /** Whether it has fsynced all that was committed a moment ago. */
+  public boolean isLevel() {
+    return streaming && level;
+  }
+
+  void measureAgainst(long earlierCommitIndex) {
+    level = durable >= earlierCommitIndex;
+  }
+
+  /** The follower's own word replaces what was believed: a crash can shorten its log (rule 7). */
+  void startStreaming(long verified) {
+    streaming = true;
+    next = verified + 1;
+    commitSent = 0;
+    retryNanos = FIRST_RETRY_NANOS;
+  }
+
+  void stopStreaming(long nowNanos) {
+    if (streaming) {
+      heardAtNanos = nowNanos;
+    }
+    streaming = false;
+  }
+
+  void probed(long nowNanos) {
+    stopStreaming(nowNanos);
+    probeAgainAtNanos = nowNanos + retryNanos;
+    retryNanos = Math.min(2 * retryNanos, LAST_RETRY_NANOS);
+  }
+
+  boolean isProbeOverdue(long nowNanos) {
+    return !streaming && nowNanos >= probeAgainAtNanos;
+  }
+
+  void heard(long nowNanos) {
+    heardAtNanos = nowNanos;
+  }
+
+  /** A live node that never answers probes no longer holds this member. */
+  boolean isInTouch(long nowNanos) {
+    return streaming || nowNanos - heardAtNanos < OUT_OF_TOUCH_NANOS;
+  }
+}

@@ -1,0 +1,304 @@
+package dev.keelson.raft;
+
+import dev.keelson.raft.Message.AskPreVote;
+import dev.keelson.raft.Message.AskVote;
+import dev.keelson.raft.Message.FromLeader;
+import dev.keelson.raft.Message.InTerm;
+import dev.keelson.raft.Message.Outdated;
+import dev.keelson.raft.Message.PreVote;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One replica of one group. This class keeps what outlives a role (the term, the vote, the log and
+ * the membership) and applies the rules about terms; the roles do the rest.
+ *
+ * <p>There are no heartbeats here. The host says which members it can reach, and promises that
+ * messages are lost only when it reports a change of link. So a group with nothing to do is silent.
+ */
+public final class Raft {
+  /** No member has this name. */
+  public static final long NOBODY = -1;
+
+  final Log log;
+  final Host host;
+  final Memberships memberships;
+  final Election election = new Election(this);
+  private long self;
+  private long term;
+  private long confirmRound;
+  private Role role;
+
+  /**
+   * Starts as a follower that has already voted in its term (safety rule 6).
+   *
+   * @param bootTerm the durable term ceiling with which the node started
+   * @param membership as of the host's state; later entries are then passed to {@link #recovered}
+   */
+  public Raft(long self, long bootTerm, Membership membership, Log log, Host host) {
+    this.self = self;
+    this.log = log;
+    this.host = host;
+    this.memberships = new Memberships(membership);
+    this.term = Math.max(bootTerm, lastTerm());
+    election.enterTerm(term, self);
+    this.role = new Follower(this, NOBODY, host.nanos());
+  }
+
+  /** Takes note of an entry that was found in the log at start-up. */
+  public void recovered(Entry entry) {
+    if (entry.kind() == Entry.Kind.MEMBERSHIP) {
+      memberships.appended(entry);
+      memberships.commit(log.commitIndex());
+    }
+  }
+
+  /** Names the first voters of a group of which nothing is yet known. */
+  public void found(List<Long> founders) {
+    if (memberships.committed().voters().isEmpty()) {
+      memberships.founded(new Membership(0, 0, founders, List.of()));
+      host.changed();
+    }
+  }
+
+  /** The node has lost some of its memory, and goes on as a member that has promised nothing. */
+  public void rename(long newSelf) {
+    stepDown();
+    self = newSelf;
+  }
+
+  public void receive(long from, Message message) {
+    switch (message) {
+      case AskPreVote ask -> election.answer(from, ask);
+      case PreVote vote -> {
+        election.sawTerm(vote.voterTerm());
+        role.on(from, vote);
+      }
+      case Outdated outdated -> {
+        election.sawTerm(outdated.term());
+        role.on(from, outdated);
+      }
+      case InTerm inTerm -> receiveInTerm(from, inTerm);
+    }
+  }
+
+  private void receiveInTerm(long from, InTerm message) {
+    if (message.term() < term) {
+      if (message instanceof FromLeader) {
+        host.send(from, new Outdated(term, leader() != NOBODY));
+      }
+      return;
+    }
+    if (message.term() > term) {
+      stepDown();
+      enterTerm(message.term(), NOBODY);
+    }
+    if (message instanceof FromLeader && leader() != from) {
+      check(leader() == NOBODY, "a term has one leader");
+      election.succeeded();
+      become(new Follower(this, from, 0));
+    }
+    if (message instanceof AskVote ask) {
+      election.answer(from, ask);
+    } else {
+      role.on(from, message);
+    }
+  }
+
+  /** Drives the timers of elections and probes. Called every few tens of milliseconds. */
+  public void tick() {
+    role.tick(host.nanos());
+  }
+
+  public void onDurable() {
+    role.onDurable();
+  }
+
+  public void onLinkChanged(long member) {
+    role.onLinkChanged(member);
+  }
+
+  /** Gives up any role and any leader, and lets others campaign first. */
+  public void stepDown() {
+    become(new Follower(this, NOBODY, host.nanos() + Election.PATIENCE_NANOS));
+  }
+
+  /** Whether this replica leads and is not handing over. */
+  public boolean isAccepting() {
+    return role instanceof Leader leader && !leader.isTransferring();
+  }
+
+  /** Appends an entry and returns its index. Only while {@link #isAccepting()}. */
+  public long propose(Entry.Kind kind, int records, long timeMillis, ByteBuffer payload) {
+    check(isAccepting(), "only a leader proposes");
+    return leading().append(kind, records, timeMillis, payload);
+  }
+
+  /**
+   * One change at a time, and only after this leader has committed in its own term: otherwise two
+   * changes by different leaders could leave majorities that do not overlap (safety rule 9).
+   */
+  public boolean canChangeMembership() {
+    return isAccepting() && isEstablished() && membership().index() <= log.commitIndex();
+  }
+
+  /** Proposes a membership whose voters differ from the present ones by one at most. */
+  public void changeMembership(Membership next, long version) {
+    check(canChangeMembership(), "one membership change at a time");
+    check(next.voters().contains(self), "a leader hands over before it is removed");
+    var payload = ByteBuffer.allocate(next.encodedBytes());
+    next.at(log.lastIndex() + 1, version).encode(payload);
+    leading().append(Entry.Kind.MEMBERSHIP, 0, 0, payload.flip());
+  }
+
+  /** Sends a streaming follower the entries from its next index on. */
+  public void send(Progress follower, List<Entry> entries) {
+    leading().send(follower, entries);
+  }
+
+  /** Starts again with a follower whose next entry the log no longer has. */
+  public void resynchronize(Progress follower) {
+    leading().probe(follower);
+  }
+
+  /** Whether the follower could win an election now, were it sent the rest of the log. */
+  public boolean canTransferTo(Progress follower) {
+    return isAccepting()
+        && follower.isVoter()
+        && follower.isLevel()
+        && election.couldWin(follower.member());
+  }
+
+  /** Stops taking entries and hands over (thesis 3.10). If that fails, it soon resumes. */
+  public void transferTo(Progress follower) {
+    leading().transferTo(follower);
+  }
+
+  /** Asks a majority whether this replica still leads. The host hears when the round is answered. */
+  public long confirm() {
+    confirmRound++;
+    if (role instanceof Leader leader) {
+      leader.askForConfirmation();
+    }
+    return confirmRound;
+  }
+
+  public long self() {
+    return self;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public long leader() {
+    return role.leader();
+  }
+
+  public boolean isLeader() {
+    return role instanceof Leader;
+  }
+
+  public boolean isCandidate() {
+    return role instanceof Candidate;
+  }
+
+  /** Whether this replica leads and has committed an entry of its own term. */
+  public boolean isEstablished() {
+    return isLeader() && log.termAt(log.commitIndex()) == term;
+  }
+
+  /** Whether this replica leads and an entry has waited a tick or more with no commit at all. */
+  public boolean isStalled() {
+    return role instanceof Leader leader && leader.isStalled();
+  }
+
+  public Membership membership() {
+    return memberships.current();
+  }
+
+  public Membership committedMembership() {
+    return memberships.committed();
+  }
+
+  /** Empty unless this replica leads. */
+  public List<Progress> followers() {
+    return role instanceof Leader leader ? leader.followers : List.of();
+  }
+
+  Role role() {
+    return role;
+  }
+
+  long confirmRound() {
+    return confirmRound;
+  }
+
+  long lastTerm() {
+    return log.termAt(log.lastIndex());
+  }
+
+  void enterTerm(long newTerm, long votedFor) {
+    term = newTerm;
+    election.enterTerm(newTerm, votedFor);
+  }
+
+  void become(Role next) {
+    if (role instanceof Leader leader) {
+      leader.retire();
+    }
+    role = next;
+    host.changed();
+  }
+
+  void append(Entry entry) {
+    log.append(entry);
+    host.appended(entry);
+    if (entry.kind() == Entry.Kind.MEMBERSHIP) {
+      memberships.appended(entry);
+      host.changed();
+    }
+  }
+
+  void truncateAfter(long index) {
+    check(index >= log.commitIndex(), "committed entries stay");
+    log.truncateAfter(index);
+    memberships.truncateAfter(index);
+    host.truncatedAfter(index);
+    host.changed();
+  }
+
+  void commit(long index) {
+    if (index > log.commitIndex()) {
+      log.commit(index);
+      memberships.commit(index);
+      host.committed(index);
+    }
+  }
+
+  /** The last index up to {@code index} whose term is at most {@code maxTerm}; or below the base. */
+  long lastIndexWithTermAtMost(long maxTerm, long index) {
+    long low = log.baseIndex() - 1;
+    long high = Math.min(index, log.lastIndex());
+    while (low < high) {
+      long middle = high - (high - low) / 2;
+      if (log.termAt(middle) <= maxTerm) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return high;
+  }
+
+  private Leader leading() {
+    return (Leader) role;
+  }
+
+  /** Invariants are checked in production too: stopping is better than a wrong answer. */
+  static void check(boolean holds, String invariant) {
+    if (!holds) {
+      throw new AssertionError("broken invariant: " + invariant);
+    }
+  }
+}

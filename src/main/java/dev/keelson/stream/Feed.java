@@ -1,0 +1,40 @@
+package dev.keelson.stream;
+
+import dev.keelson.raft.Progress;
+
+/** One follower of one stream, as its node's {@link Feeder} sees it. */
+final class Feed {
+  /** The queue that it is in. */
+  enum Lane {
+    NONE,
+    LIVE,
+    CATCH_UP
+  }
+
+  final Replica replica;
+  final Progress follower;
+  Lane lane = Lane.NONE;
+  boolean fromDisk;
+
+  /** Set while a read is under way, and for a while after one that found damage. */
+  long busyUntilNanos;
+
+  Feed(Replica replica, Progress follower) {
+    this.replica = replica;
+    this.follower = follower;
+  }
+
+  boolean hasEntriesToSend() {
+    return follower.isStreaming() && follower.nextIndex() <= replica.log.lastIndex();
+  }
+
+  /** Whether the stream has committed without it. */
+  boolean isBehind() {
+    return follower.nextIndex() <= replica.log.commitIndex();
+  }
+
+  /** Whether a commit is waiting for it. */
+  boolean isUrgent() {
+    return follower.isVoter() && replica.raft.isStalled();
+  }
+}

@@ -1,0 +1,167 @@
+package dev.keelson.stream;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.DiskReport;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Read;
+import dev.keelson.stream.Feed.Lane;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Sends entries to one other node, for all the streams that this one leads and that one follows, as
+ * far as its credit allows. Entries that have yet to commit go first. Streams that have gone on
+ * without the follower then take turns, at a {@link Pace}, unless a commit is waiting.
+ */
+final class Feeder {
+  private static final int CHUNK_BYTES = 128 << 10;
+  private static final int MAX_READS = 2;
+  private static final long WAIT_FOR_REPAIR_NANOS = Nanos.millis(200);
+
+  private final Replicas node;
+  private final int peer;
+  private final Pace pace;
+  private final ArrayDeque<Feed> live = new ArrayDeque<>();
+  private final ArrayDeque<Feed> behind = new ArrayDeque<>();
+  private int reads;
+  private boolean peerIsFull;
+
+  Feeder(Replicas node, int peer) {
+    this.node = node;
+    this.peer = peer;
+    pace = new Pace(node.loop);
+  }
+
+  /** The stream's log has grown by {@code bytes}, or the follower has begun to stream. */
+  void add(Feed feed, int bytes) {
+    switch (feed.lane) {
+      case NONE -> {
+        feed.lane = Lane.LIVE;
+        live.addLast(feed);
+        node.links.flushSoon();
+      }
+      case LIVE -> {}
+      case CATCH_UP -> pace.fellBehindBy(bytes);
+    }
+  }
+
+  boolean hasBacklog() {
+    return !live.isEmpty() || !behind.isEmpty();
+  }
+
+  void tick() {
+    DiskReport disk = node.links.diskOf(peer);
+    peerIsFull = disk != null && disk.fitness() == DiskReport.Fitness.FULL;
+    if (disk != null && !behind.isEmpty()) {
+      long pendingNanos = Math.max(disk.pendingNanos(), node.store.oldestPendingWriteNanos());
+      pace.adjust(pendingNanos, node.links.health().peersNanos());
+    }
+    if (hasBacklog()) {
+      node.links.flushSoon();
+    }
+  }
+
+  void drain() {
+    for (int turns = live.size(); turns > 0; turns--) {
+      Feed feed = live.removeFirst();
+      while (feed.hasEntriesToSend() && !feed.isBehind() && mayBeSent(feed)) {
+        send(feed, cached(feed));
+      }
+      requeue(feed);
+    }
+    for (int idle = 0; idle < behind.size() && node.links.creditBytes(peer) > 0; ) {
+      Feed feed = behind.removeFirst();
+      idle = !feed.hasEntriesToSend() || catchUp(feed) ? 0 : idle + 1;
+      requeue(feed);
+    }
+  }
+
+  private void requeue(Feed feed) {
+    if (!feed.hasEntriesToSend()) {
+      feed.lane = Lane.NONE;
+      if (feed.fromDisk) {
+        feed.fromDisk = false;
+        node.emit(StreamEvent.Kind.CATCH_UP_ENDED, feed.replica.stream, peer);
+      }
+    } else if (feed.isBehind()) {
+      feed.lane = Lane.CATCH_UP;
+      behind.addLast(feed);
+    } else {
+      feed.lane = Lane.LIVE;
+      live.addLast(feed);
+    }
+  }
+
+  /** A full disk keeps some space in reserve, for what cannot commit without it. */
+  private boolean mayBeSent(Feed feed) {
+    return node.links.creditBytes(peer) > 0 && (!peerIsFull || feed.isUrgent());
+  }
+
+  /** Returns whether anything was done. */
+  private boolean catchUp(Feed feed) {
+    Replica replica = feed.replica;
+    if (!mayBeSent(feed)
+        || node.loop.nanos() < feed.busyUntilNanos
+        || !(feed.isUrgent() || pace.allows())) {
+      return false;
+    }
+    if (feed.follower.nextIndex() <= replica.log.baseIndex()) {
+      replica.raft.resynchronize(feed.follower);
+      return true;
+    }
+    List<Entry> entries = cached(feed);
+    if (!entries.isEmpty()) {
+      pace.spend(RaftCodec.encodedBytes(entries));
+      send(feed, entries);
+      return true;
+    }
+    return reads < (feed.isUrgent() ? 2 * MAX_READS : MAX_READS) && read(feed);
+  }
+
+  private boolean read(Feed feed) {
+    if (!feed.fromDisk) {
+      feed.fromDisk = true;
+      node.emit(StreamEvent.Kind.CATCH_UP_BEGAN, feed.replica.stream, peer);
+    }
+    long index = feed.follower.nextIndex();
+    reads++;
+    feed.busyUntilNanos = Long.MAX_VALUE;
+    feed.replica.log.readFromIndex(
+        index,
+        chunkBytes(),
+        feed.isUrgent() ? Priority.URGENT : Priority.BACKGROUND,
+        read -> onRead(feed, index, read));
+    return true;
+  }
+
+  private void onRead(Feed feed, long index, Read read) {
+    reads--;
+    feed.busyUntilNanos = 0;
+    if (!(read instanceof Read.Entries found)) {
+      feed.busyUntilNanos = node.loop.nanos() + WAIT_FOR_REPAIR_NANOS;
+    } else if (feed.hasEntriesToSend()
+        && feed.follower.nextIndex() == index
+        && index > feed.replica.log.baseIndex()
+        && mayBeSent(feed)) {
+      pace.spend(RaftCodec.encodedBytes(found.entries()));
+      send(feed, found.entries());
+    }
+    node.links.flushSoon();
+  }
+
+  private List<Entry> cached(Feed feed) {
+    return feed.replica.cached(feed.follower.nextIndex(), feed.replica.log.lastIndex(), chunkBytes());
+  }
+
+  private int chunkBytes() {
+    return Math.clamp(node.links.creditBytes(peer), 1, CHUNK_BYTES);
+  }
+
+  private static void send(Feed feed, List<Entry> entries) {
+    if (entries.isEmpty()) {
+      throw new AssertionError("broken invariant: uncommitted entries are in memory");
+    }
+    feed.replica.raft.send(feed.follower, entries);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.keelson.stream;
+
+import dev.keelson.peer.Peers.Service;
+import dev.keelson.raft.Entry;
+import dev.keelson.stream.Outcome.Duplicate;
+import dev.keelson.stream.Outcome.OutOfSequence;
+import dev.keelson.stream.Outcome.Reason;
+import dev.keelson.stream.Outcome.Refused;
+import dev.keelson.stream.Outcome.Saved;
+import dev.keelson.stream.Outcome.Unknown;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a publish to the leader's node, and its outcome back. A node that does not lead after all
+ * sends it back instead of on, so that the node that took it stays in charge of the order.
+ */
+final class Forwarding {
+  private static final int SAVED = 0;
+  private static final int DUPLICATE = 1;
+  private static final int OUT_OF_SEQUENCE = 2;
+  private static final int REFUSED = 3;
+  private static final int UNKNOWN = 4;
+  private static final int SENT_BACK = 5;
+  private static final int MAX_ATTEMPTS = 20;
+  private static final List<Reason> REASONS = List.of(Reason.values());
+
+  private final Replicas node;
+  private final Gateway gateway;
+
+  Forwarding(Replicas node, Gateway gateway) {
+    this.node = node;
+    this.gateway = gateway;
+    node.links.respond(Service.FORWARD, (_, request, reply) -> receive(request, reply));
+  }
+
+  void send(int leader, long stream, Publish publish, Intake intake) {
+    var request = ByteBuffer.allocate(8 + publish.payload.remaining());
+    request.putLong(stream).put(publish.payload.duplicate()).flip();
+    publish.attempts++;
+    node.links.call(
+        leader,
+        Service.FORWARD,
+        request,
+        Intake.ANSWER_WITHIN_NANOS,
+        reply -> {
+          try {
+            onReply(publish, reply);
+          } finally {
+            intake.forwardEnded();
+          }
+        });
+  }
+
+  private static void onReply(Publish publish, @Nullable ByteBuffer reply) {
+    if (publish.isAnswered()) {
+      return;
+    }
+    int type = reply == null ? UNKNOWN : reply.get();
+    long value = reply == null ? -1 : reply.getLong();
+    // Only a batch that the leader can recognize may be sent again when its fate is unknown.
+    boolean repeatable = Payload.producerKey(publish.payload) != Streams.NO_PRODUCER;
+    publish.perhapsStored |= type == UNKNOWN;
+    if (type != SENT_BACK && !(type == UNKNOWN && repeatable)) {
+      publish.answer(decode(type, value));
+    } else if (publish.attempts < MAX_ATTEMPTS) {
+      publish.redirect((int) value);
+    } else {
+      publish.refuse(Reason.NO_LEADER);
+    }
+  }
+
+  private void receive(ByteBuffer request, Consumer<ByteBuffer> reply) {
+    long stream = request.getLong();
+    Payload.requireValid(request);
+    Replica replica = node.replica(stream);
+    if (replica == null) {
+      reply.accept(encode(SENT_BACK, node.directory.leaderOf(stream)));
+      return;
+    }
+    var payload = ByteBuffer.allocate(request.remaining()).put(request).flip();
+    Publish publish =
+        gateway.intake(stream).admit(Entry.Kind.DATA, payload, done -> reply.accept(encode(done)));
+    if (publish != null) {
+      publish.sendBack = leader -> reply.accept(encode(SENT_BACK, leader));
+      replica.writer.offer(publish);
+    }
+  }
+
+  private static ByteBuffer encode(Outcome outcome) {
+    return switch (outcome) {
+      case Saved saved -> encode(SAVED, saved.offset());
+      case Duplicate duplicate -> encode(DUPLICATE, duplicate.offset());
+      case OutOfSequence gap -> encode(OUT_OF_SEQUENCE, gap.expected());
+      case Refused refused -> encode(REFUSED, REASONS.indexOf(refused.reason()));
+      case Unknown _ -> encode(UNKNOWN, -1);
+    };
+  }
+
+  private static ByteBuffer encode(int type, long value) {
+    return ByteBuffer.allocate(9).put((byte) type).putLong(value).flip();
+  }
+
+  private static Outcome decode(int type, long value) {
+    return switch (type) {
+      case SAVED -> new Saved(value);
+      case DUPLICATE -> new Duplicate(value);
+      case OUT_OF_SEQUENCE -> new OutOfSequence((int) value);
+      case REFUSED -> new Refused(REASONS.get((int) value));
+      default -> new Unknown();
+    };
+  }
+}

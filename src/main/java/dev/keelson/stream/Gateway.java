@@ -1,0 +1,110 @@
+package dev.keelson.stream;
+
+import dev.keelson.raft.Entry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Where the front doors meet the streams. It keeps the budget for publishes not yet answered. */
+final class Gateway implements Streams {
+  final Forwarding forwarding;
+  private final Replicas node;
+  private final Reading reading;
+  private final long budgetBytes;
+  private final Long2ObjectHashMap<Intake> intakes = new Long2ObjectHashMap<>();
+  private final List<Consumer<Tenure>> listeners = new ArrayList<>();
+  private long unansweredBytes;
+  private boolean cutOff;
+
+  Gateway(Replicas node, long budgetBytes) {
+    this.node = node;
+    this.budgetBytes = budgetBytes;
+    forwarding = new Forwarding(node, this);
+    reading = new Reading(node, this);
+  }
+
+  @Override
+  public void publish(long stream, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
+    Intake intake = intake(stream);
+    Publish publish = intake.admit(Entry.Kind.DATA, Payload.of(producerKey, batch), done);
+    if (publish != null) {
+      intake.route(publish);
+    }
+  }
+
+  @Override
+  public @Nullable Tenure tenure(long stream) {
+    Replica replica = node.replica(stream);
+    return replica == null ? null : replica.tenure;
+  }
+
+  @Override
+  public void read(
+      long stream, long offset, int maxBytes, long waitNanos, Consumer<ReadResult> done) {
+    reading.atLeader(new Reading.Request(stream, offset, maxBytes, waitNanos), done);
+  }
+
+  @Override
+  public boolean isCongested() {
+    return unansweredBytes >= budgetBytes;
+  }
+
+  boolean isHalfFull() {
+    return unansweredBytes >= budgetBytes / 2;
+  }
+
+  /** Doors stop reading at the budget, but other nodes cannot be made to stop forwarding. */
+  boolean isOverfull() {
+    return unansweredBytes >= budgetBytes + budgetBytes / 2;
+  }
+
+  long unansweredBytes() {
+    return unansweredBytes;
+  }
+
+  void charge(long bytes) {
+    unansweredBytes += bytes;
+  }
+
+  @Override
+  public boolean isCutOff() {
+    return cutOff;
+  }
+
+  @Override
+  public void onTenure(Consumer<Tenure> listener) {
+    listeners.add(listener);
+  }
+
+  void began(Tenure tenure) {
+    listeners.forEach(listener -> listener.accept(tenure));
+  }
+
+  Intake intake(long stream) {
+    Intake intake = intakes.get(stream);
+    if (intake == null) {
+      intake = new Intake(node, this, stream);
+      intakes.put(stream, intake);
+    }
+    return intake;
+  }
+
+  void drain(long stream) {
+    Intake intake = intakes.get(stream);
+    if (intake != null) {
+      intake.drain();
+    }
+  }
+
+  void tick(long nowNanos, boolean leadsAny) {
+    cutOff = !leadsAny && node.links.isInMinority();
+    for (Intake intake : List.copyOf(intakes.values())) {
+      if (!intake.tick(nowNanos) && node.replica(intake.stream) == null) {
+        intakes.remove(intake.stream);
+      }
+    }
+  }
+}

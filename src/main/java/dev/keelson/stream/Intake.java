@@ -1,0 +1,169 @@
+package dev.keelson.stream;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.raft.Entry;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one stream's publishes on this node, and gets its clients' to the leader in order, wherever
+ * that is. A stock client that is told to try elsewhere backs off for 100 ms, so it is not told.
+ *
+ * <p>Order survives a change of leader because nothing is sent to the new one until everything sent
+ * to the old one has been answered or sent back.
+ */
+final class Intake {
+  static final long PATIENCE_FOR_LEADER_NANOS = Nanos.millis(500);
+  static final long ANSWER_WITHIN_NANOS = Nanos.seconds(25);
+
+  private static final long STUCK_AFTER_NANOS = Nanos.seconds(1);
+  private static final int PROMPT_ATTEMPTS = 3;
+
+  final long stream;
+  private final Replicas node;
+  private final Gateway gateway;
+
+  private final ArrayDeque<Publish> unanswered = new ArrayDeque<>();
+  private final ArrayDeque<Publish> queue = new ArrayDeque<>();
+  private final List<Publish> sentBack = new ArrayList<>(0);
+  private long arrivals;
+  private long progressAtNanos;
+  private long routableAtNanos;
+  private int forwarded;
+  private int forwardedTo = -1;
+  private int hint = -1;
+  private boolean resting;
+  private boolean draining;
+
+  Intake(Replicas node, Gateway gateway, long stream) {
+    this.node = node;
+    this.gateway = gateway;
+    this.stream = stream;
+  }
+
+  /**
+   * Charges a publish to the node's budget, or refuses it. Streams that are getting nowhere may
+   * fill only half of the budget, so that they never stop the node from reading for the others.
+   */
+  @Nullable Publish admit(Entry.Kind kind, ByteBuffer payload, Consumer<Outcome> done) {
+    long nowNanos = node.loop.nanos();
+    if (unanswered.isEmpty()) {
+      progressAtNanos = nowNanos;
+    }
+    if (gateway.isOverfull()
+        || (gateway.isHalfFull() && nowNanos - progressAtNanos > STUCK_AFTER_NANOS)) {
+      done.accept(new Outcome.Refused(Outcome.Reason.OVERLOADED));
+      return null;
+    }
+    var publish = new Publish(this, arrivals++, nowNanos, kind, payload, done);
+    unanswered.addLast(publish);
+    gateway.charge(publish.sizeBytes);
+    return publish;
+  }
+
+  void answered(Publish publish) {
+    gateway.charge(-publish.sizeBytes);
+    progressAtNanos = node.loop.nanos();
+    while (!unanswered.isEmpty() && unanswered.getFirst().isAnswered()) {
+      unanswered.removeFirst();
+    }
+  }
+
+  void route(Publish publish) {
+    if (queue.isEmpty()) {
+      routableAtNanos = node.loop.nanos();
+    }
+    queue.addLast(publish);
+    drain();
+  }
+
+  /** Takes back a publish that was not appended. It keeps its place in the order. */
+  void reroute(Publish publish, int leader) {
+    sentBack.add(publish);
+    hint = leader;
+    resting |= publish.attempts >= PROMPT_ATTEMPTS;
+    routableAtNanos = node.loop.nanos();
+  }
+
+  /** A forwarded publish has been answered, sent back or lost. */
+  void forwardEnded() {
+    forwarded--;
+    drain();
+  }
+
+  void drain() {
+    if (draining || resting) {
+      return;
+    }
+    draining = true;
+    if (forwarded == 0 && !sentBack.isEmpty()) {
+      sentBack.sort(Comparator.comparingLong(publish -> -publish.arrival));
+      sentBack.forEach(queue::addFirst);
+      sentBack.clear();
+    }
+    while (!queue.isEmpty() && sentBack.isEmpty() && dispatchFirst()) {
+      routableAtNanos = node.loop.nanos();
+    }
+    draining = false;
+  }
+
+  private boolean dispatchFirst() {
+    if (queue.getFirst().isAnswered()) {
+      queue.removeFirst();
+      return true;
+    }
+    Replica replica = node.replica(stream);
+    int leader = leader(replica);
+    if (leader < 0 || (forwarded > 0 && leader != forwardedTo)) {
+      return false;
+    }
+    if (replica != null && leader == node.links.self()) {
+      if (!replica.writer.canTake()) {
+        return false;
+      }
+      replica.writer.take(queue.removeFirst());
+    } else {
+      forwarded++;
+      forwardedTo = leader;
+      gateway.forwarding.send(leader, stream, queue.removeFirst(), this);
+    }
+    return true;
+  }
+
+  /** A reachable node that seems to lead, or -1. The local replica knows best, if it knows. */
+  int leader(@Nullable Replica replica) {
+    if (replica != null && replica.leaderNode() >= 0) {
+      return replica.leaderNode();
+    }
+    int guess = hint >= 0 ? hint : node.directory.leaderOf(stream);
+    return guess >= 0 && guess != node.links.self() && node.links.reach(guess) ? guess : -1;
+  }
+
+  /** Returns whether anything is still going on. */
+  boolean tick(long nowNanos) {
+    if (unanswered.isEmpty() && queue.isEmpty() && sentBack.isEmpty()) {
+      hint = -1;
+      return forwarded > 0;
+    }
+    while (!unanswered.isEmpty()
+        && nowNanos - unanswered.getFirst().arrivedNanos > ANSWER_WITHIN_NANOS) {
+      unanswered.getFirst().answer(new Outcome.Unknown());
+    }
+    resting = false;
+    drain();
+    hint = -1;
+    if (!queue.isEmpty() && leader(node.replica(stream)) >= 0) {
+      routableAtNanos = nowNanos;
+    } else if (nowNanos - routableAtNanos > PATIENCE_FOR_LEADER_NANOS || gateway.isCutOff()) {
+      List<Publish> stranded = List.copyOf(queue);
+      queue.clear();
+      stranded.forEach(publish -> publish.refuse(Outcome.Reason.NO_LEADER));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,197 @@
+package dev.keelson.stream;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Read;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** A replica's {@link Tenure}: reads, and writes that must not outlive it. */
+final class Leadership implements Tenure {
+  private record Confirmation(long round, Consumer<Boolean> done) {}
+
+  private final Gateway gateway;
+  private final Replica replica;
+  private final int epoch;
+  private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(0);
+  private long confirmedRound;
+  private long watchedOffset;
+  private boolean over;
+
+  Leadership(Gateway gateway, Replica replica, int epoch) {
+    this.gateway = gateway;
+    this.replica = replica;
+    this.epoch = epoch;
+    watchedOffset = replica.ledger.endOffset();
+  }
+
+  /** A leader that re-elects itself, with no other in between, has had one unbroken tenure. */
+  boolean continues() {
+    return (replica.raft.isLeader() || replica.raft.isCandidate())
+        && replica.ledger.logEpoch().number() == epoch;
+  }
+
+  @Override
+  public long stream() {
+    return replica.stream;
+  }
+
+  @Override
+  public int epoch() {
+    return epoch;
+  }
+
+  @Override
+  public boolean isOver() {
+    return over;
+  }
+
+  @Override
+  public long startOffset() {
+    return replica.startOffset();
+  }
+
+  @Override
+  public long endOffset() {
+    return replica.ledger.endOffset();
+  }
+
+  @Override
+  public void read(long offset, int maxBytes, Consumer<ReadResult> done) {
+    if (over) {
+      done.accept(new ReadResult.Unavailable());
+    } else if (offset < startOffset()) {
+      done.accept(new ReadResult.OutOfRange(startOffset(), endOffset()));
+    } else if (offset > endOffset()) {
+      confirm(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, done));
+    } else if (offset == endOffset()) {
+      done.accept(batches(List.of()));
+    } else {
+      long index = replica.log.cachedIndexOf(offset);
+      if (index >= 0) {
+        done.accept(batches(replica.cached(index, replica.log.commitIndex(), maxBytes)));
+      } else {
+        replica.log.readFromOffset(
+            offset, maxBytes, Priority.BACKGROUND, read -> done.accept(resultOf(read)));
+      }
+    }
+  }
+
+  /** The reader may have had the offset from a newer leader, and must not be told that it is wrong. */
+  private void readBeyondEnd(
+      boolean confirmed, long offset, int maxBytes, Consumer<ReadResult> done) {
+    if (!confirmed) {
+      done.accept(new ReadResult.Unavailable());
+    } else if (offset > endOffset()) {
+      done.accept(new ReadResult.OutOfRange(startOffset(), endOffset()));
+    } else {
+      read(offset, maxBytes, done);
+    }
+  }
+
+  @Override
+  public void findByTime(long timeMillis, Consumer<ReadResult> done) {
+    if (over) {
+      done.accept(new ReadResult.Unavailable());
+    } else {
+      replica.log.findByTime(timeMillis, startOffset(), read -> done.accept(resultOf(read)));
+    }
+  }
+
+  private ReadResult resultOf(Read read) {
+    return switch (read) {
+      case Read.Entries found -> batches(found.entries());
+      case Read.Gone _, Read.Damaged _ -> new ReadResult.Unavailable();
+    };
+  }
+
+  private ReadResult batches(List<Entry> entries) {
+    var batches = new ArrayList<ByteBuffer>(entries.size());
+    for (Entry entry : entries) {
+      if (entry.kind() == Entry.Kind.DATA) {
+        batches.add(Payload.batch(entry.payload()));
+      }
+    }
+    return new ReadResult.Batches(batches, startOffset(), endOffset());
+  }
+
+  @Override
+  public EpochEnd endOfEpoch(int asked) {
+    return replica.ledger.epochs.endOf(asked, endOffset());
+  }
+
+  @Override
+  public void confirm(Consumer<Boolean> done) {
+    if (over) {
+      done.accept(false);
+    } else {
+      confirmations.addLast(new Confirmation(replica.raft.confirm(), done));
+    }
+  }
+
+  /** Returns whether the round is a new one. */
+  boolean noteConfirmed(long round) {
+    boolean advanced = round > confirmedRound && continues();
+    if (advanced) {
+      confirmedRound = round;
+    }
+    return advanced;
+  }
+
+  @Override
+  public void append(ByteBuffer batch, Consumer<Outcome> done) {
+    write(Entry.Kind.DATA, Payload.of(Streams.NO_PRODUCER, batch), done);
+  }
+
+  @Override
+  public void trimBefore(long offset, Consumer<Outcome> done) {
+    write(Entry.Kind.TRIM, ByteBuffer.allocate(8).putLong(0, offset), done);
+  }
+
+  private void write(Entry.Kind kind, ByteBuffer payload, Consumer<Outcome> done) {
+    if (over) {
+      done.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));
+      return;
+    }
+    Publish publish = gateway.intake(replica.stream).admit(kind, payload, done);
+    if (publish != null) {
+      publish.epoch = epoch;
+      replica.writer.offer(publish);
+    }
+  }
+
+  @Override
+  public void watch(Runnable watcher) {
+    watchers.add(watcher);
+  }
+
+  @Override
+  public void unwatch(Runnable watcher) {
+    watchers.remove(watcher);
+  }
+
+  void notifyWaiting() {
+    while (!confirmations.isEmpty() && confirmations.getFirst().round <= confirmedRound) {
+      confirmations.removeFirst().done.accept(true);
+    }
+    if (endOffset() > watchedOffset) {
+      watchedOffset = endOffset();
+      watchers.forEach(Runnable::run);
+    }
+  }
+
+  void end() {
+    over = true;
+    replica.writer.refuseWithin(epoch);
+    while (!confirmations.isEmpty()) {
+      confirmations.removeFirst().done.accept(false);
+    }
+    watchers.forEach(Runnable::run);
+    watchers.clear();
+  }
+}

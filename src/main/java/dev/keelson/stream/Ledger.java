@@ -1,0 +1,252 @@
+package dev.keelson.stream;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.stream.Epochs.Epoch;
+import dev.keelson.stream.Producers.Producer;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream's replicated state: its offsets, epochs and producers. Each entry is summarized as it is
+ * appended, and the summary is applied when it commits. So applying never reads the log, and a new
+ * leader can judge a retry against entries that have not committed yet.
+ */
+final class Ledger {
+  private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
+  private static final long OLDEST_RECOGNIZED = 1 << 30;
+
+  /** Where a batch stands in its producer's sequence. */
+  sealed interface Standing {
+    Standing NEXT = new Next();
+
+    record Next() implements Standing {}
+
+    /** It is in the log already, and all of it has committed if it is {@code saved}. */
+    record Repeat(long offset, boolean saved) implements Standing {}
+
+    /** Some of its predecessors are missing, and may be on their way. */
+    record Early(int expected) implements Standing {}
+
+    /** It begins with messages that are in the log, and goes on past them. */
+    record Overlap(int expected) implements Standing {}
+
+    record Fenced() implements Standing {}
+  }
+
+  private sealed interface Summary {
+    long index();
+  }
+
+  private record Opened(long index, Epoch epoch) implements Summary {}
+
+  private record Trimmed(long index, long offset) implements Summary {}
+
+  private record Published(
+      long index, long offset, int records, int bytes, long key, short epoch, long sequence)
+      implements Summary {
+    long nextSequence() {
+      return sequence + records;
+    }
+  }
+
+  final Epochs epochs = new Epochs();
+  private final Producers producers = new Producers();
+  private final ArrayDeque<Summary> uncommitted = new ArrayDeque<>();
+  private final Long2ObjectHashMap<Published> newestByProducer = new Long2ObjectHashMap<>();
+  private long appliedIndex;
+  private long startOffset;
+  private long endOffset;
+  private long logEndOffset;
+  private long uncommittedBytes;
+  private Epoch logEpoch = epochs.last();
+
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
+  /** The offset below which messages were trimmed. Retention may have dropped more. */
+  long startOffset() {
+    return startOffset;
+  }
+
+  /** The offset after the last committed message. */
+  long endOffset() {
+    return endOffset;
+  }
+
+  long logEndOffset() {
+    return logEndOffset;
+  }
+
+  /** The newest epoch in the log, committed or not. */
+  Epoch logEpoch() {
+    return logEpoch;
+  }
+
+  long uncommittedBytes() {
+    return uncommittedBytes;
+  }
+
+  /** After an install, the log is refilled with entries that the state already includes. */
+  void appended(Entry entry) {
+    if (entry.index() > appliedIndex) {
+      ByteBuffer payload = entry.payload();
+      switch (entry.kind()) {
+        case DATA -> add(summarize(entry));
+        case LEADER -> add(new Opened(entry.index(), Epoch.decode(payload.duplicate())));
+        case TRIM -> add(new Trimmed(entry.index(), payload.getLong(payload.position())));
+        case MEMBERSHIP -> {}
+      }
+    }
+  }
+
+  private Published summarize(Entry entry) {
+    ByteBuffer payload = entry.payload();
+    long key = Payload.producerKey(payload);
+    short epoch = Payload.producerEpoch(payload);
+    long next = nextSequence(key, epoch);
+    int sequence = Payload.sequence(payload);
+    return new Published(
+        entry.index(),
+        logEndOffset,
+        entry.records(),
+        payload.remaining(),
+        key,
+        epoch,
+        (next & SEQUENCE_MASK) == sequence ? next : sequence);
+  }
+
+  private void add(Summary summary) {
+    uncommitted.addLast(summary);
+    switch (summary) {
+      case Published batch -> {
+        logEndOffset += batch.records;
+        uncommittedBytes += batch.bytes;
+        if (batch.key != Streams.NO_PRODUCER) {
+          newestByProducer.put(batch.key, batch);
+        }
+      }
+      case Opened opened -> logEpoch = opened.epoch;
+      case Trimmed _ -> {}
+    }
+  }
+
+  /** Truncation is rare, so what was derived from the summaries is simply derived again. */
+  void truncateAfter(long index) {
+    var kept = uncommitted.stream().filter(summary -> summary.index() <= index).toList();
+    uncommitted.clear();
+    newestByProducer.clear();
+    logEndOffset = endOffset;
+    uncommittedBytes = 0;
+    logEpoch = epochs.last();
+    kept.forEach(this::add);
+  }
+
+  void commit(long index) {
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().index() <= index) {
+      switch (uncommitted.removeFirst()) {
+        case Published batch -> apply(batch);
+        case Opened opened -> epochs.add(opened.epoch);
+        case Trimmed trim -> startOffset = Math.clamp(trim.offset, startOffset, endOffset);
+      }
+    }
+    appliedIndex = Math.max(appliedIndex, index);
+  }
+
+  private void apply(Published batch) {
+    endOffset += batch.records;
+    uncommittedBytes -= batch.bytes;
+    if (batch.key != Streams.NO_PRODUCER) {
+      producers.record(batch.key, batch.epoch, batch.sequence, batch.records, batch.offset);
+      Published newest = newestByProducer.get(batch.key);
+      if (newest != null && newest.index == batch.index) {
+        newestByProducer.remove(batch.key);
+      }
+    }
+  }
+
+  /**
+   * A producer, and each of its epochs, must start at 0 and leave no gap. That is what makes every
+   * lower sequence number a known duplicate, however old.
+   */
+  Standing standingOf(ByteBuffer payload) {
+    long key = Payload.producerKey(payload);
+    if (key == Streams.NO_PRODUCER) {
+      return Standing.NEXT;
+    }
+    short epoch = Payload.producerEpoch(payload);
+    long next = nextSequence(key, epoch);
+    if (next < 0) {
+      return new Standing.Fenced();
+    }
+    int expected = (int) (next & SEQUENCE_MASK);
+    int behind = (expected - Payload.sequence(payload)) & SEQUENCE_MASK;
+    if (behind == 0) {
+      return Standing.NEXT;
+    } else if (behind > Math.min(next, OLDEST_RECOGNIZED)) {
+      return new Standing.Early(expected);
+    } else if (behind < Payload.records(payload)) {
+      return new Standing.Overlap(expected);
+    }
+    return repeat(key, epoch, next - behind, Payload.records(payload));
+  }
+
+  /** Where the producer has got to in that epoch, or -1 if it has gone on to a later one. */
+  private long nextSequence(long key, short epoch) {
+    Published newest = newestByProducer.get(key);
+    if (newest != null) {
+      return epoch == newest.epoch ? newest.nextSequence() : epoch > newest.epoch ? 0 : -1;
+    }
+    Producer known = producers.get(key);
+    return known == null || epoch > known.epoch ? 0 : epoch == known.epoch ? known.nextSequence : -1;
+  }
+
+  private Standing repeat(long key, short epoch, long sequence, int records) {
+    Producer known = producers.get(key);
+    boolean begunSaved = known != null && known.epoch == epoch && sequence < known.nextSequence;
+    long offset = known != null && begunSaved ? known.offsetOf(sequence) : -1;
+    if (known != null && begunSaved && sequence + records <= known.nextSequence) {
+      return new Standing.Repeat(offset, true);
+    }
+    Published first = uncommittedHolding(key, epoch, sequence);
+    return new Standing.Repeat(
+        first == null ? offset : first.offset + sequence - first.sequence, false);
+  }
+
+  private @Nullable Published uncommittedHolding(long key, short epoch, long sequence) {
+    for (Summary summary : uncommitted.reversed()) {
+      if (summary instanceof Published batch
+          && batch.key == key
+          && batch.epoch == epoch
+          && batch.sequence <= sequence) {
+        return batch;
+      }
+    }
+    return null;
+  }
+
+  int encodedBytes() {
+    return 16 + epochs.encodedBytes() + producers.encodedBytes();
+  }
+
+  /** Writes the state as of the applied index. */
+  ByteBuffer encode(ByteBuffer out) {
+    out.putLong(startOffset).putLong(endOffset);
+    epochs.encode(out);
+    producers.encode(out);
+    return out;
+  }
+
+  static Ledger decode(long index, ByteBuffer in) {
+    var ledger = new Ledger();
+    ledger.appliedIndex = index;
+    ledger.startOffset = in.getLong();
+    ledger.endOffset = in.getLong();
+    ledger.epochs.decode(in);
+    ledger.producers.decode(in);
+    ledger.truncateAfter(index);
+    return ledger;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.keelson.stream;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+
+/**
+ * How fast one node is caught up. It may always be sent as much as its streams grow by, so whatever
+ * rate comes on top of that is gained, and the catch-up converges. That rate rises while writes on
+ * both nodes stay quick, and falls when they do not.
+ */
+final class Pace {
+  private static final double SLOWEST_BYTES_PER_NANO = 2e6 / 1e9;
+  private static final double FASTEST_BYTES_PER_NANO = 48e6 / 1e9;
+  private static final double SPEED_UP = 1.06;
+  private static final double SLOW_DOWN = 0.85;
+  private static final long BURST_BYTES = 256 << 10;
+  private static final long TOLERANCE_NANOS = Nanos.millis(3);
+
+  private final Loop loop;
+  private double bytesPerNano = 4 * SLOWEST_BYTES_PER_NANO;
+  private double allowanceBytes = BURST_BYTES;
+  private long refilledAtNanos;
+
+  Pace(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Called each tick, with the age of the oldest unsynced write on either node. */
+  void adjust(long pendingNanos, long usualNanos) {
+    bytesPerNano *= pendingNanos > 2 * usualNanos + TOLERANCE_NANOS ? SLOW_DOWN : SPEED_UP;
+    bytesPerNano = Math.clamp(bytesPerNano, SLOWEST_BYTES_PER_NANO, FASTEST_BYTES_PER_NANO);
+  }
+
+  void fellBehindBy(int bytes) {
+    allowanceBytes += bytes;
+  }
+
+  boolean allows() {
+    allowanceBytes += bytesPerNano * (double) (loop.nanos() - refilledAtNanos);
+    allowanceBytes = Math.min(allowanceBytes, (double) BURST_BYTES);
+    refilledAtNanos = loop.nanos();
+    return allowanceBytes > 0;
+  }
+
+  /** An urgent catch-up may overspend, and that is not held against the others for long. */
+  void spend(int bytes) {
+    allowanceBytes = Math.max(allowanceBytes - bytes, -4.0 * BURST_BYTES);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.keelson.stream;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a stream remembers of each producer, as of its committed entries. It travels in snapshots,
+ * so it outlives failover, restart and retention.
+ */
+final class Producers {
+  /** A producer is forgotten once this many others have written to the stream since it last did. */
+  static final int REMEMBERED = 50_000;
+
+  /** A client has five batches in flight, and a few more while it changes from one node to another. */
+  private static final int BATCHES_REMEMBERED = 8;
+
+  /**
+   * One producer. Its sequence numbers are counted in 64 bits here; on the wire they wrap at 2^31.
+   */
+  static final class Producer {
+    short epoch;
+    long nextSequence;
+
+    /** The first sequence number and the offset of each recent batch, the newest first. */
+    private long[] batches = new long[0];
+
+    /** The offset of a sequence number below the next, or -1 if it is no longer known. */
+    long offsetOf(long sequence) {
+      for (int i = 0; i < batches.length; i += 2) {
+        if (sequence >= batches[i]) {
+          return batches[i + 1] + sequence - batches[i];
+        }
+      }
+      return -1;
+    }
+
+    private void add(long sequence, long offset) {
+      if (batches.length < 2 * BATCHES_REMEMBERED) {
+        batches = Arrays.copyOf(batches, batches.length + 2);
+      }
+      System.arraycopy(batches, 0, batches, 2, batches.length - 2);
+      batches[0] = sequence;
+      batches[1] = offset;
+    }
+  }
+
+  private final LinkedHashMap<Long, Producer> byLastWrite = new LinkedHashMap<>();
+
+  @Nullable Producer get(long key) {
+    return byLastWrite.get(key);
+  }
+
+  void record(long key, short epoch, long sequence, int records, long offset) {
+    Long boxed = key;
+    Producer producer = byLastWrite.get(boxed);
+    if (producer == null || producer.epoch != epoch || producer.nextSequence != sequence) {
+      producer = new Producer();
+      producer.epoch = epoch;
+    }
+    producer.nextSequence = sequence + records;
+    producer.add(sequence, offset);
+    byLastWrite.putLast(boxed, producer);
+    if (byLastWrite.size() > REMEMBERED) {
+      byLastWrite.pollFirstEntry();
+    }
+  }
+
+  int encodedBytes() {
+    return 4 + byLastWrite.values().stream().mapToInt(p -> 19 + 8 * p.batches.length).sum();
+  }
+
+  void encode(ByteBuffer out) {
+    out.putInt(byLastWrite.size());
+    byLastWrite.forEach(
+        (key, producer) -> {
+          out.putLong(key).putShort(producer.epoch).putLong(producer.nextSequence);
+          out.put((byte) (producer.batches.length / 2));
+          for (long value : producer.batches) {
+            out.putLong(value);
+          }
+        });
+  }
+
+  void decode(ByteBuffer in) {
+    for (int count = in.getInt(); count > 0; count--) {
+      var producer = new Producer();
+      byLastWrite.put(in.getLong(), producer);
+      producer.epoch = in.getShort();
+      producer.nextSequence = in.getLong();
+      producer.batches = new long[2 * in.get()];
+      Arrays.setAll(producer.batches, _ -> in.getLong());
+    }
+  }
+}

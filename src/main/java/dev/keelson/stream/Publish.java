@@ -1,0 +1,91 @@
+package dev.keelson.stream;
+
+import dev.keelson.raft.Entry;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A batch on its way into a stream, from when this node takes it until it is answered. */
+final class Publish {
+  private static final ByteBuffer RELEASED = ByteBuffer.allocate(0);
+  private static final int OVERHEAD_BYTES = 256;
+
+  final long arrival;
+  final long arrivedNanos;
+  final Entry.Kind kind;
+  final int sizeBytes;
+  ByteBuffer payload;
+
+  /** The epoch that it may only be appended in, or 0 for any. */
+  int epoch;
+
+  /** What to do instead if another node leads; null to route it again from here. */
+  @Nullable IntConsumer sendBack;
+
+  /** Whether an earlier attempt was lost on its way, and so may have been stored. */
+  boolean perhapsStored;
+
+  int attempts;
+  private final Intake intake;
+  private @Nullable Consumer<Outcome> done;
+
+  Publish(
+      Intake intake,
+      long arrival,
+      long nowNanos,
+      Entry.Kind kind,
+      ByteBuffer payload,
+      Consumer<Outcome> done) {
+    this.intake = intake;
+    this.arrival = arrival;
+    this.arrivedNanos = nowNanos;
+    this.kind = kind;
+    this.payload = payload;
+    this.sizeBytes = payload.remaining() + OVERHEAD_BYTES;
+    this.done = done;
+  }
+
+  boolean isAnswered() {
+    return done == null;
+  }
+
+  /** The log has its own copy now. */
+  void releasePayload() {
+    payload = RELEASED;
+  }
+
+  /** Only the first answer counts. */
+  void answer(Outcome outcome) {
+    Consumer<Outcome> waiting = finish();
+    if (waiting != null) {
+      boolean uncertain = perhapsStored && outcome instanceof Outcome.Refused;
+      waiting.accept(uncertain ? new Outcome.Unknown() : outcome);
+    }
+  }
+
+  void refuse(Outcome.Reason reason) {
+    answer(new Outcome.Refused(reason));
+  }
+
+  /** This node will not append it. {@code leader} is the node to try next, or -1. */
+  void redirect(int leader) {
+    if (epoch != 0) {
+      refuse(Outcome.Reason.NO_LEADER);
+    } else if (sendBack == null) {
+      intake.reroute(this, leader);
+    } else if (finish() != null) {
+      sendBack.accept(leader);
+    }
+  }
+
+  private @Nullable Consumer<Outcome> finish() {
+    Consumer<Outcome> waiting = done;
+    if (waiting != null) {
+      done = null;
+      releasePayload();
+      intake.answered(this);
+    }
+    return waiting;
+  }
+}

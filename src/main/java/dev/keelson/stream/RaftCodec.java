@@ -1,0 +1,149 @@
+package dev.keelson.stream;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.raft.Membership;
+import dev.keelson.raft.Message;
+import dev.keelson.raft.Message.Append;
+import dev.keelson.raft.Message.Appended;
+import dev.keelson.raft.Message.AskPreVote;
+import dev.keelson.raft.Message.AskVote;
+import dev.keelson.raft.Message.Confirm;
+import dev.keelson.raft.Message.Confirmed;
+import dev.keelson.raft.Message.Install;
+import dev.keelson.raft.Message.Outdated;
+import dev.keelson.raft.Message.PreVote;
+import dev.keelson.raft.Message.Rejected;
+import dev.keelson.raft.Message.Resigned;
+import dev.keelson.raft.Message.TakeOver;
+import dev.keelson.raft.Message.Vote;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Raft messages as bytes. Decoded payloads share the buffer that they came in. */
+final class RaftCodec {
+  private static final int ENTRY_HEADER_BYTES = 25;
+  private static final List<Entry.Kind> KINDS = List.of(Entry.Kind.values());
+
+  private RaftCodec() {}
+
+  static int encodedBytes(Message message) {
+    return 9
+        + switch (message) {
+          case Append m -> 25 + encodedBytes(m.entries());
+          case Install m -> 24 + m.membership().encodedBytes() + m.state().remaining();
+          case Rejected _ -> 24;
+          case Appended _, TakeOver _, AskVote _, AskPreVote _ -> 16;
+          case PreVote _ -> 9;
+          case Confirm _, Confirmed _ -> 8;
+          case Outdated _ -> 1;
+          case Resigned _, Vote _ -> 0;
+        };
+  }
+
+  static void encode(Message message, ByteBuffer out) {
+    out.putLong(message.term());
+    switch (message) {
+      case Append m -> {
+        type(out, 0).putLong(m.prevIndex()).putLong(m.prevTerm()).putLong(m.commit());
+        encode(m.entries(), out.put(flag(m.probe())));
+      }
+      case Appended m -> type(out, 1).putLong(m.durable()).putLong(m.verified());
+      case Rejected m ->
+          type(out, 2).putLong(m.prevIndex()).putLong(m.hintIndex()).putLong(m.hintTerm());
+      case Install m -> {
+        type(out, 3).putLong(m.baseIndex()).putLong(m.baseTerm()).putLong(m.stateIndex());
+        m.membership().encode(out).put(m.state().duplicate());
+      }
+      case TakeOver m -> type(out, 4).putLong(m.lastIndex()).putLong(m.aboveTerm());
+      case Confirm m -> type(out, 5).putLong(m.round());
+      case Confirmed m -> type(out, 6).putLong(m.round());
+      case Resigned _ -> type(out, 7);
+      case AskVote m -> type(out, 8).putLong(m.lastIndex()).putLong(m.lastTerm());
+      case Vote _ -> type(out, 9);
+      case AskPreVote m -> type(out, 10).putLong(m.lastIndex()).putLong(m.lastTerm());
+      case PreVote m -> type(out, 11).put(flag(m.granted())).putLong(m.voterTerm());
+      case Outdated m -> type(out, 12).put(flag(m.hasLeader()));
+    }
+  }
+
+  static Message decode(ByteBuffer in) {
+    long term = in.getLong();
+    byte type = in.get();
+    return switch (type) {
+      case 0 -> {
+        long prev = in.getLong();
+        yield new Append(term, prev, in.getLong(), in.getLong(), flag(in), entries(prev + 1, in));
+      }
+      case 1 -> new Appended(term, in.getLong(), in.getLong());
+      case 2 -> new Rejected(term, in.getLong(), in.getLong(), in.getLong());
+      case 3 ->
+          new Install(
+              term, in.getLong(), in.getLong(), in.getLong(), Membership.decode(in), in.slice());
+      case 4 -> new TakeOver(term, in.getLong(), in.getLong());
+      case 5 -> new Confirm(term, in.getLong());
+      case 6 -> new Confirmed(term, in.getLong());
+      case 7 -> new Resigned(term);
+      case 8 -> new AskVote(term, in.getLong(), in.getLong());
+      case 9 -> new Vote(term);
+      case 10 -> new AskPreVote(term, in.getLong(), in.getLong());
+      case 11 -> new PreVote(term, flag(in), in.getLong());
+      case 12 -> new Outdated(term, flag(in));
+      default -> throw new IllegalArgumentException("unknown Raft message " + type);
+    };
+  }
+
+  static int encodedBytes(List<Entry> entries) {
+    int bytes = 0;
+    for (Entry entry : entries) {
+      bytes += encodedBytes(entry);
+    }
+    return bytes;
+  }
+
+  static int encodedBytes(Entry entry) {
+    return ENTRY_HEADER_BYTES + entry.payload().remaining();
+  }
+
+  static ByteBuffer encode(List<Entry> entries, ByteBuffer out) {
+    for (Entry entry : entries) {
+      ByteBuffer payload = entry.payload();
+      int length = payload.remaining();
+      out.putLong(entry.term()).put((byte) KINDS.indexOf(entry.kind())).putInt(entry.records());
+      out.putLong(entry.timeMillis()).putInt(length);
+      out.put(out.position(), payload, payload.position(), length).position(out.position() + length);
+    }
+    return out;
+  }
+
+  /** Reads entries up to the buffer's limit. */
+  static List<Entry> entries(long firstIndex, ByteBuffer in) {
+    var entries = new ArrayList<Entry>(2);
+    while (in.hasRemaining()) {
+      long index = firstIndex + entries.size();
+      entries.add(
+          new Entry(index, in.getLong(), KINDS.get(in.get()), in.getInt(), in.getLong(), sized(in)));
+    }
+    return entries;
+  }
+
+  /** Reads a length, and that many bytes. */
+  static ByteBuffer sized(ByteBuffer in) {
+    int length = in.getInt();
+    ByteBuffer bytes = in.slice(in.position(), length);
+    in.position(in.position() + length);
+    return bytes;
+  }
+
+  private static ByteBuffer type(ByteBuffer out, int type) {
+    return out.put((byte) type);
+  }
+
+  private static byte flag(boolean value) {
+    return (byte) (value ? 1 : 0);
+  }
+
+  private static boolean flag(ByteBuffer in) {
+    return in.get() != 0;
+  }
+}

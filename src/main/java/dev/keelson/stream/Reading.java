@@ -1,0 +1,117 @@
+package dev.keelson.stream;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Peers.Service;
+import dev.keelson.stream.ReadResult.Batches;
+import dev.keelson.stream.ReadResult.OutOfRange;
+import dev.keelson.stream.ReadResult.Unavailable;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads for clients that cannot be sent to the leader: long polls, carried there if need be. */
+final class Reading {
+  private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
+  private static final long LONGEST_WAIT_NANOS = Nanos.seconds(120);
+  private static final int MAX_REMOTE_BYTES = 1 << 20;
+
+  record Request(long stream, long offset, int maxBytes, long waitNanos) {}
+
+  private final Replicas node;
+  private final Gateway gateway;
+
+  Reading(Replicas node, Gateway gateway) {
+    this.node = node;
+    this.gateway = gateway;
+    node.links.respond(
+        Service.READ,
+        (_, in, reply) -> {
+          var request = new Request(in.getLong(), in.getLong(), in.getInt(), in.getLong());
+          here(request, result -> reply.accept(encode(result)));
+        });
+  }
+
+  void atLeader(Request request, Consumer<ReadResult> done) {
+    Replica replica = node.replica(request.stream);
+    int leader = replica == null ? -1 : replica.leaderNode();
+    leader = leader >= 0 ? leader : node.directory.leaderOf(request.stream);
+    if (leader < 0 || leader == node.links.self()) {
+      here(request, done);
+      return;
+    }
+    var out = ByteBuffer.allocate(28).putLong(request.stream).putLong(request.offset);
+    out.putInt(Math.min(request.maxBytes, MAX_REMOTE_BYTES)).putLong(request.waitNanos).flip();
+    long timeoutNanos = request.waitNanos + REPLY_WITHIN_NANOS;
+    node.links.call(leader, Service.READ, out, timeoutNanos, reply -> done.accept(decode(reply)));
+  }
+
+  private void here(Request request, Consumer<ReadResult> done) {
+    Tenure tenure = gateway.tenure(request.stream);
+    if (tenure == null) {
+      done.accept(new Unavailable());
+    } else if (request.offset == tenure.endOffset() && request.waitNanos > 0) {
+      new Poll(tenure, request, done).start();
+    } else {
+      tenure.read(request.offset, request.maxBytes, done);
+    }
+  }
+
+  /** Reads when the stream grows, the tenure ends or the wait is over, whichever is first. */
+  private final class Poll implements Runnable {
+    private final Tenure tenure;
+    private final Request request;
+    private final Consumer<ReadResult> done;
+    private Loop.@Nullable Timer timer;
+
+    Poll(Tenure tenure, Request request, Consumer<ReadResult> done) {
+      this.tenure = tenure;
+      this.request = request;
+      this.done = done;
+    }
+
+    void start() {
+      timer = node.loop.schedule(Math.min(request.waitNanos, LONGEST_WAIT_NANOS), this);
+      tenure.watch(this);
+    }
+
+    @Override
+    public void run() {
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+        tenure.unwatch(this);
+        tenure.read(request.offset, request.maxBytes, done);
+      }
+    }
+  }
+
+  private static ByteBuffer encode(ReadResult result) {
+    return switch (result) {
+      case Batches(var batches, long start, long end) -> {
+        int bytes = batches.stream().mapToInt(batch -> 4 + batch.remaining()).sum();
+        var out = ByteBuffer.allocate(17 + bytes).put((byte) 0).putLong(start).putLong(end);
+        batches.forEach(batch -> out.putInt(batch.remaining()).put(batch.duplicate()));
+        yield out.flip();
+      }
+      case OutOfRange(long start, long end) ->
+          ByteBuffer.allocate(17).put((byte) 1).putLong(start).putLong(end).flip();
+      case Unavailable _ -> ByteBuffer.allocate(0);
+    };
+  }
+
+  private static ReadResult decode(@Nullable ByteBuffer in) {
+    if (in == null || !in.hasRemaining()) {
+      return new Unavailable();
+    }
+    if (in.get() != 0) {
+      return new OutOfRange(in.getLong(), in.getLong());
+    }
+    var result = new Batches(new ArrayList<>(), in.getLong(), in.getLong());
+    while (in.hasRemaining()) {
+      result.batches().add(RaftCodec.sized(in));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.keelson.stream;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Peers.Service;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Read;
+import dev.keelson.stream.Assignment.Seat;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces entries that have rotted on this disk. They are committed, so any replica's copy is the
+ * right one, and two replicas that are damaged in different places can mend each other.
+ */
+final class Repairs {
+  private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final long REPLY_WITHIN_NANOS = Nanos.seconds(3);
+  private static final long RETRY_NANOS = Nanos.seconds(1);
+
+  private final Replicas node;
+  private final Set<Long> underWay = new HashSet<>();
+
+  Repairs(Replicas node) {
+    this.node = node;
+    node.links.respond(Service.REPAIR, (_, in, reply) -> lend(in.getLong(), in.getLong(), reply));
+  }
+
+  void begin(Replica replica, long index) {
+    if (underWay.add(replica.stream)) {
+      LOG.warn("stream {} is damaged on this disk at entry {}; asking peers", replica.stream, index);
+      node.emit(StreamEvent.Kind.DAMAGE_FOUND, replica.stream, -1);
+      List<Integer> peers =
+          replica.raft.membership().members().stream()
+              .map(Seat::nodeOf)
+              .filter(node.links::isUp)
+              .toList();
+      ask(replica, index, peers);
+    }
+  }
+
+  private void ask(Replica replica, long index, List<Integer> peers) {
+    if (peers.isEmpty()) {
+      node.loop.schedule(RETRY_NANOS, () -> checkFrom(replica, index));
+      return;
+    }
+    var request = ByteBuffer.allocate(16).putLong(replica.stream).putLong(index).flip();
+    node.links.call(
+        peers.getFirst(),
+        Service.REPAIR,
+        request,
+        REPLY_WITHIN_NANOS,
+        reply -> {
+          if (reply == null || !reply.hasRemaining() || replica.isDeleted()) {
+            ask(replica, index, peers.subList(1, peers.size()));
+            return;
+          }
+          var copy = ByteBuffer.allocate(reply.remaining()).put(reply).flip();
+          List<Entry> entries = RaftCodec.entries(index, copy);
+          replica.log.repair(entries);
+          node.emit(StreamEvent.Kind.REPAIRED, replica.stream, peers.getFirst());
+          checkFrom(replica, index + entries.size());
+        });
+  }
+
+  /** If the damage goes on, the read reports it, and the next repair begins. */
+  private void checkFrom(Replica replica, long index) {
+    underWay.remove(replica.stream);
+    if (holdsCommitted(replica, index) && replica.log.cached(index) == null) {
+      replica.log.readFromIndex(index, 1, Priority.BACKGROUND, _ -> {});
+    }
+  }
+
+  private void lend(long stream, long index, Consumer<ByteBuffer> reply) {
+    Replica replica = node.replica(stream);
+    if (replica == null || !holdsCommitted(replica, index)) {
+      reply.accept(encode(List.of()));
+    } else if (replica.log.cached(index) != null) {
+      reply.accept(encode(replica.cached(index, replica.log.commitIndex(), CHUNK_BYTES)));
+    } else {
+      replica.log.readFromIndex(
+          index,
+          CHUNK_BYTES,
+          Priority.BACKGROUND,
+          read -> reply.accept(encode(read instanceof Read.Entries e ? e.entries() : List.of())));
+    }
+  }
+
+  private static boolean holdsCommitted(Replica replica, long index) {
+    return !replica.isDeleted()
+        && index > replica.log.baseIndex()
+        && index <= replica.log.commitIndex();
+  }
+
+  private static ByteBuffer encode(List<Entry> entries) {
+    return RaftCodec.encode(entries, ByteBuffer.allocate(RaftCodec.encodedBytes(entries))).flip();
+  }
+}

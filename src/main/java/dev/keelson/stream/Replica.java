@@ -1,0 +1,357 @@
+package dev.keelson.stream;
+
+import static dev.keelson.stream.Assignment.Seat.nodeOf;
+
+import dev.keelson.peer.Links;
+import dev.keelson.peer.Peers.Service;
+import dev.keelson.raft.Entry;
+import dev.keelson.raft.Host;
+import dev.keelson.raft.Membership;
+import dev.keelson.raft.Message;
+import dev.keelson.raft.Progress;
+import dev.keelson.raft.Raft;
+import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Snapshot;
+import dev.keelson.stream.Assignment.Seat;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of one stream: it joins the stream's Raft core to its log, state and links. */
+final class Replica implements Host, StoredLog.Owner {
+  /** The stream, and the low halves of the sending and the receiving member's names. */
+  private static final int ENVELOPE_BYTES = 16;
+
+  private static final byte SNAPSHOT_VERSION = 1;
+
+  final long stream;
+  final StoredLog log;
+  final Raft raft;
+  final Writer writer;
+  Ledger ledger = new Ledger();
+  @Nullable Assignment assignment;
+  @Nullable Leadership tenure;
+
+  /** No hand-off is tried before this, so that one that fails does not stall the stream again. */
+  long handOffAfterNanos;
+
+  /** Whether {@link #notifyWaiting()} is already due in this cycle. */
+  boolean notifying;
+
+  private final Replicas node;
+  private final Links links;
+  private final List<Feed> feeds = new ArrayList<>(2);
+  private final Runnable settle = this::settle;
+  private Membership linkedFor = Membership.NONE;
+  private int lastEntryBytes;
+  private boolean unsettled;
+  private boolean handedLeadership;
+  private boolean deleted;
+
+  Replica(Replicas node, StoredLog log) {
+    this.node = node;
+    this.links = node.links;
+    this.stream = log.id();
+    this.log = log;
+    Snapshot snapshot = log.recoveredSnapshot();
+    Membership membership = Membership.NONE;
+    if (snapshot.state().length > 0) {
+      var in = ByteBuffer.wrap(snapshot.state());
+      if (in.get() != SNAPSHOT_VERSION) {
+        throw new IllegalStateException("stream " + stream + " was stored by a newer Keelson");
+      }
+      membership = Membership.decode(in);
+      ledger = Ledger.decode(snapshot.index(), in);
+    }
+    writer = new Writer(node, this);
+    raft = new Raft(member(), links.ceiling().bootTerm(), membership, log, this);
+    log.replay(
+        entry -> {
+          raft.recovered(entry);
+          ledger.appended(entry);
+        });
+    ledger.commit(log.commitIndex());
+    log.attach(this);
+  }
+
+  long member() {
+    return new Seat(links.self(), log.generation()).member(links.incarnation());
+  }
+
+  /** The node that leads, as far as this replica knows; -1 if none. */
+  int leaderNode() {
+    return raft.leader() == Raft.NOBODY ? -1 : nodeOf(raft.leader());
+  }
+
+  long startOffset() {
+    return Math.max(ledger.startOffset(), log.base().offset());
+  }
+
+  void assign(Assignment next) {
+    assignment = next;
+    raft.found(next.founders());
+    retain();
+  }
+
+  private void retain() {
+    if (assignment != null) {
+      log.retain(assignment.retentionMillis(), assignment.retentionBytes(), ledger.startOffset());
+    }
+  }
+
+  /** A message for the member that this node used to be is not for this one. */
+  void receive(int fromNode, ByteBuffer in) {
+    long from = (long) fromNode << 32 | Integer.toUnsignedLong(in.getInt());
+    if (in.getInt() == (int) raft.self()) {
+      Message message = RaftCodec.decode(in);
+      handedLeadership |= message instanceof Message.TakeOver;
+      raft.receive(from, message);
+    }
+  }
+
+  void onLinkChanged(int peer) {
+    for (long member : raft.membership().members()) {
+      if (nodeOf(member) == peer && member != raft.leader()) {
+        raft.onLinkChanged(member);
+      }
+    }
+    // A replica that is being filled may not yet know its leader as a member.
+    if (leaderNode() == peer) {
+      raft.onLinkChanged(raft.leader());
+    }
+  }
+
+  /** The entries from {@code index} to {@code last} that are in memory: one, or up to a size. */
+  List<Entry> cached(long index, long last, long maxBytes) {
+    var entries = new ArrayList<Entry>(2);
+    long bytes = 0;
+    while (index + entries.size() <= last) {
+      Entry entry = log.cached(index + entries.size());
+      if (entry == null) {
+        break;
+      }
+      bytes += RaftCodec.encodedBytes(entry);
+      if (bytes > maxBytes && !entries.isEmpty()) {
+        break;
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  void delete() {
+    raft.stepDown();
+    deleted = true;
+    endTenure();
+    writer.close();
+    log.delete();
+  }
+
+  boolean isDeleted() {
+    return deleted;
+  }
+
+  ReplicaStatus status() {
+    var followers = new ArrayList<ReplicaStatus.Follower>();
+    for (Progress follower : raft.followers()) {
+      long lag = Math.max(0, log.commitIndex() - follower.durableIndex());
+      followers.add(
+          new ReplicaStatus.Follower(
+              nodeOf(follower.member()), follower.isVoter(), follower.isStreaming(), lag));
+    }
+    return new ReplicaStatus(
+        stream,
+        leaderNode(),
+        ledger.epochs.last().number(),
+        raft.membership().voters().contains(raft.self()),
+        startOffset(),
+        ledger.endOffset(),
+        log.sizeBytes(),
+        followers);
+  }
+
+  /** Acts on a change only once Raft has finished making it. */
+  @Override
+  public void changed() {
+    if (!unsettled) {
+      unsettled = true;
+      node.loop.atCycleEnd(settle);
+    }
+  }
+
+  private void settle() {
+    unsettled = false;
+    if (deleted) {
+      return;
+    }
+    feeds.removeIf(feed -> !raft.followers().contains(feed.follower));
+    if (!linkedFor.equals(raft.membership())) {
+      linkedFor = raft.membership();
+      node.reviewLinks();
+    }
+    if (tenure != null && !tenure.continues()) {
+      endTenure();
+      if (!raft.membership().isMajority(m -> m == raft.self() || isReachable(m))) {
+        node.emit(StreamEvent.Kind.LOST_QUORUM, stream, -1);
+        writer.giveUpAfter(0);
+      }
+    }
+    if (tenure == null && raft.isEstablished()) {
+      tenure = new Leadership(node.gateway, this, ledger.logEpoch().number());
+      if (!handedLeadership) {
+        node.emit(StreamEvent.Kind.ELECTED, stream, -1);
+      }
+      node.gateway.began(tenure);
+    }
+    handedLeadership &= tenure == null && (raft.isLeader() || raft.isCandidate());
+    writer.drain();
+  }
+
+  private void endTenure() {
+    Leadership ended = tenure;
+    tenure = null;
+    if (ended != null) {
+      ended.end();
+    }
+  }
+
+  @Override
+  public long nanos() {
+    return node.loop.nanos();
+  }
+
+  @Override
+  public boolean isReachable(long member) {
+    return links.isUp(nodeOf(member));
+  }
+
+  @Override
+  public boolean canVote(long member, long term) {
+    return links.ceilingOf(nodeOf(member)) >= term
+        && (nodeOf(member) != links.self() || member == raft.self());
+  }
+
+  @Override
+  public void sawTerm(long term) {
+    links.ceiling().sawTerm(term);
+  }
+
+  @Override
+  public long electionDelayNanos() {
+    return node.succession.electionDelayNanos(this);
+  }
+
+  @Override
+  public long jitterNanos(long boundNanos) {
+    return node.loop.random().nextLong(boundNanos);
+  }
+
+  @Override
+  public void send(long to, Message message) {
+    if (isReachable(to)) {
+      ByteBuffer out =
+          links.compose(nodeOf(to), Service.RAFT, ENVELOPE_BYTES + RaftCodec.encodedBytes(message));
+      RaftCodec.encode(message, out.putLong(stream).putInt((int) raft.self()).putInt((int) to));
+    }
+  }
+
+  @Override
+  public void feed(Progress follower) {
+    node.feederOf(nodeOf(follower.member())).add(feedOf(follower), lastEntryBytes);
+  }
+
+  private Feed feedOf(Progress follower) {
+    for (Feed feed : feeds) {
+      if (feed.follower == follower) {
+        return feed;
+      }
+    }
+    feeds.add(new Feed(this, follower));
+    return feeds.getLast();
+  }
+
+  @Override
+  public ByteBuffer openingPayload() {
+    return ledger.logEpoch().followedBy(links.self(), ledger.logEndOffset()).encode();
+  }
+
+  @Override
+  public long stateIndex() {
+    return ledger.appliedIndex();
+  }
+
+  @Override
+  public ByteBuffer state() {
+    var out = ByteBuffer.allocate(8 + ledger.encodedBytes()).putLong(log.base().offset());
+    return ledger.encode(out).flip();
+  }
+
+  @Override
+  public void install(Message.Install install) {
+    ByteBuffer in = install.state().duplicate();
+    var base = new StoredLog.Base(install.baseIndex(), install.baseTerm(), in.getLong());
+    ledger = Ledger.decode(install.stateIndex(), in);
+    log.reset(base, snapshot());
+    writer.giveUpAfter(0);
+    retain();
+  }
+
+  @Override
+  public void appended(Entry entry) {
+    lastEntryBytes = RaftCodec.encodedBytes(entry);
+    ledger.appended(entry);
+  }
+
+  @Override
+  public void truncatedAfter(long index) {
+    ledger.truncateAfter(index);
+    writer.giveUpAfter(index);
+  }
+
+  @Override
+  public void committed(long index) {
+    long start = ledger.startOffset();
+    ledger.commit(index);
+    if (ledger.startOffset() != start) {
+      retain();
+    }
+    if (tenure != null || writer.isWaiting()) {
+      node.afterRaft(this);
+    }
+  }
+
+  @Override
+  public void confirmed(long round) {
+    if (tenure != null && tenure.noteConfirmed(round)) {
+      node.afterRaft(this);
+    }
+  }
+
+  /** Tells those who were waiting for a commit or a confirmation. They may call back into Raft. */
+  void notifyWaiting() {
+    notifying = false;
+    writer.onCommit();
+    if (tenure != null) {
+      tenure.notifyWaiting();
+    }
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    Membership membership = raft.committedMembership();
+    var out = ByteBuffer.allocate(1 + membership.encodedBytes() + ledger.encodedBytes());
+    ledger.encode(membership.encode(out.put(SNAPSHOT_VERSION)));
+    return new Snapshot(ledger.appliedIndex(), out.array());
+  }
+
+  @Override
+  public void onDurable() {
+    raft.onDurable();
+  }
+
+  @Override
+  public void onDamage(long index) {
+    node.repairs.begin(this, index);
+  }
+}

@@ -1,0 +1,312 @@
+package dev.keelson.stream;
+
+import static dev.keelson.stream.Assignment.Seat.nodeOf;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.DiskReport;
+import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.peer.Links;
+import dev.keelson.peer.Peers;
+import dev.keelson.peer.Peers.Service;
+import dev.keelson.raft.Raft;
+import dev.keelson.store.Store;
+import dev.keelson.store.StoredLog;
+import dev.keelson.stream.Assignment.Seat;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** All the replicas on this node. It hands each its messages, its ticks and its news of links. */
+public final class Replicas implements Hosting {
+  private static final int TICKS_PER_REVIEW = 8;
+  private static final int TICKS_PER_SETTLED = 40;
+  private static final long LEAVE_WITHIN_NANOS = Nanos.seconds(3);
+
+  /** Deleting a stream frees space, and takes a write to this one. */
+  private static final long CONTROLLER_STREAM = 0;
+
+  final Loop loop;
+  final Store store;
+  final Links links;
+  final Gateway gateway;
+  final Succession succession;
+  final Repairs repairs;
+  Directory directory = new NoDirectory();
+
+  private final Long2ObjectHashMap<Replica> byStream = new Long2ObjectHashMap<>();
+  private final List<Replica> all = new ArrayList<>();
+  private final Int2ObjectHashMap<Feeder> feedersByNode = new Int2ObjectHashMap<>();
+  private final List<Feeder> feeders = new ArrayList<>();
+  private final Map<Long, Assignment> awaitingDeletion = new TreeMap<>();
+  private final List<Consumer<StreamEvent>> listeners = new ArrayList<>();
+  private final ArrayDeque<Replica> toNotify = new ArrayDeque<>();
+  private final Runnable notifyWaiting = this::notifyWaiting;
+  private boolean linksNeedReview;
+  private long ticks;
+
+  /** Brings back the replicas that the store has recovered. They need no controller to work. */
+  public Replicas(Loop loop, Store store, Links links, long unansweredBudgetBytes) {
+    this.loop = loop;
+    this.store = store;
+    this.links = links;
+    gateway = new Gateway(this, unansweredBudgetBytes);
+    succession = new Succession(this);
+    repairs = new Repairs(this);
+    List.copyOf(store.logs()).forEach(this::open);
+    reviewLinks();
+    links.receive(Service.RAFT, this::receive);
+    links.beforeFlush(this::beforeFlush);
+    links.onNewIncarnation(() -> all.forEach(replica -> replica.raft.rename(replica.member())));
+    links.addListener(
+        new Peers.Listener() {
+          @Override
+          public void up(int node) {
+            succession.onLinkUp(node);
+            all.forEach(replica -> replica.onLinkChanged(node));
+          }
+
+          @Override
+          public void down(int node) {
+            all.forEach(replica -> replica.onLinkChanged(node));
+          }
+        });
+    loop.every(Links.TICK_NANOS, this::tick);
+  }
+
+  public Streams streams() {
+    return gateway;
+  }
+
+  /** The consensus state of a replica, for those who check or display it. */
+  public @Nullable Raft raftOf(long stream) {
+    Replica replica = replica(stream);
+    return replica == null ? null : replica.raft;
+  }
+
+  @Nullable Replica replica(long stream) {
+    return byStream.get(stream);
+  }
+
+  private Replica open(StoredLog log) {
+    var replica = new Replica(this, log);
+    byStream.put(log.id(), replica);
+    all.add(replica);
+    return replica;
+  }
+
+  @Override
+  public void consult(Directory newDirectory) {
+    directory = newDirectory;
+  }
+
+  @Override
+  public void assign(Assignment assignment) {
+    long generation = ownSeat(assignment).generation();
+    Replica replica = replica(assignment.stream());
+    if (replica == null) {
+      replica = open(store.create(assignment.stream(), generation));
+    }
+    if (replica.log.generation() == generation) {
+      replica.assign(assignment);
+      reviewLinks();
+    } else if (replica.log.generation() < generation) {
+      awaitingDeletion.put(assignment.stream(), assignment);
+    }
+  }
+
+  private Seat ownSeat(Assignment assignment) {
+    return Stream.concat(assignment.seats().stream(), assignment.leaving().stream())
+        .filter(seat -> seat.node() == links.self())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Override
+  public void deleteUnassigned(long version, LongPredicate assigned) {
+    for (Replica replica : List.copyOf(all)) {
+      Assignment next = awaitingDeletion.get(replica.stream);
+      boolean reseated = next != null && ownSeat(next).generation() <= version;
+      boolean wanted = assigned.test(replica.stream);
+      if (replica.log.generation() <= version && (reseated || !wanted)) {
+        byStream.remove(replica.stream);
+        all.remove(replica);
+        awaitingDeletion.remove(replica.stream);
+        replica.delete();
+        reviewLinks();
+        if (next != null && wanted) {
+          assign(next);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void leave(Runnable done) {
+    links.health().leave();
+    awaitHandOffs(loop.nanos() + LEAVE_WITHIN_NANOS, done);
+  }
+
+  private void awaitHandOffs(long deadlineNanos, Runnable done) {
+    boolean leads = all.stream().anyMatch(r -> r.raft.isLeader() && !r.raft.followers().isEmpty());
+    if (leads && loop.nanos() < deadlineNanos) {
+      loop.schedule(Links.TICK_NANOS, () -> awaitHandOffs(deadlineNanos, done));
+    } else {
+      done.run();
+    }
+  }
+
+  @Override
+  public DiskReport disk() {
+    return links.health().report();
+  }
+
+  @Override
+  public List<ReplicaStatus> replicas() {
+    return all.stream().map(Replica::status).toList();
+  }
+
+  @Override
+  public long unansweredBytes() {
+    return gateway.unansweredBytes();
+  }
+
+  @Override
+  public void onEvent(Consumer<StreamEvent> listener) {
+    listeners.add(listener);
+  }
+
+  void emit(StreamEvent.Kind kind, long stream, int node) {
+    var event = new StreamEvent(kind, stream, node);
+    listeners.forEach(listener -> listener.accept(event));
+  }
+
+  private void receive(int from, ByteBuffer message) {
+    Replica replica = replica(message.getLong());
+    if (replica != null) {
+      replica.receive(from, message);
+    }
+    Feeder feeder = feedersByNode.get(from);
+    if (feeder != null && feeder.hasBacklog()) {
+      links.flushSoon(); // The frame has brought fresh credit.
+    }
+  }
+
+  Feeder feederOf(int node) {
+    Feeder feeder = feedersByNode.get(node);
+    if (feeder == null) {
+      feeder = new Feeder(this, node);
+      feedersByNode.put(node, feeder);
+      feeders.add(feeder);
+    }
+    return feeder;
+  }
+
+  private void beforeFlush() {
+    for (int i = 0; i < feeders.size(); i++) {
+      feeders.get(i).drain();
+    }
+  }
+
+  /** Has the replica tell its waiters, once Raft has returned: they may publish again at once. */
+  void afterRaft(Replica replica) {
+    if (!replica.notifying) {
+      replica.notifying = true;
+      if (toNotify.isEmpty()) {
+        loop.atCycleEnd(notifyWaiting);
+      }
+      toNotify.addLast(replica);
+    }
+  }
+
+  private void notifyWaiting() {
+    while (!toNotify.isEmpty()) {
+      toNotify.removeFirst().notifyWaiting();
+    }
+  }
+
+  void reviewLinks() {
+    if (!linksNeedReview) {
+      linksNeedReview = true;
+      loop.atCycleEnd(this::keepLinks);
+    }
+  }
+
+  private void keepLinks() {
+    linksNeedReview = false;
+    Set<Integer> nodes = new HashSet<>();
+    for (Replica replica : all) {
+      replica.raft.membership().members().forEach(member -> nodes.add(nodeOf(member)));
+      if (replica.assignment != null) {
+        replica.assignment.seats().forEach(seat -> nodes.add(seat.node()));
+      }
+    }
+    links.keep(Service.RAFT, nodes);
+  }
+
+  private void tick() {
+    long nowNanos = loop.nanos();
+    var led = new ArrayList<Replica>();
+    for (int i = 0; i < all.size(); i++) {
+      Replica replica = all.get(i);
+      replica.raft.tick();
+      replica.writer.tick(nowNanos);
+      if (replica.raft.isEstablished()) {
+        led.add(replica);
+      }
+    }
+    ticks++;
+    boolean anyFull = isFull(links.self()) || links.up().stream().anyMatch(this::isFull);
+    for (Replica replica : led) {
+      replica.writer.setOutOfSpace(anyFull && isOutOfSpace(replica));
+      if ((ticks + replica.stream) % TICKS_PER_REVIEW == 0) {
+        reseat(replica);
+      }
+    }
+    succession.tick(led);
+    feeders.forEach(Feeder::tick);
+    gateway.tick(nowNanos, !led.isEmpty());
+  }
+
+  private void reseat(Replica replica) {
+    if (Reseating.advance(replica, links)
+        && replica.assignment != null
+        && (ticks + replica.stream) % TICKS_PER_SETTLED == 0) {
+      directory.settled(replica.stream, replica.assignment.version());
+    }
+  }
+
+  /** Whether a commit would need a full disk: one of a follower, or this one with no way out. */
+  private boolean isOutOfSpace(Replica replica) {
+    LongPredicate hasSpace =
+        member ->
+            !isFull(nodeOf(member)) && (member == replica.raft.self() || replica.isReachable(member));
+    return replica.stream != CONTROLLER_STREAM && !replica.raft.membership().isMajority(hasSpace);
+  }
+
+  private boolean isFull(int node) {
+    DiskReport disk = node == links.self() ? disk() : links.diskOf(node);
+    return disk != null && disk.fitness() == Fitness.FULL;
+  }
+
+  private static final class NoDirectory implements Directory {
+    @Override
+    public int leaderOf(long stream) {
+      return -1;
+    }
+
+    @Override
+    public void settled(long stream, long version) {}
+  }
+}

@@ -1,0 +1,144 @@
+package dev.keelson.stream;
+
+import static dev.keelson.stream.Assignment.Seat.nodeOf;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.DiskReport;
+import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.peer.Links;
+import dev.keelson.raft.Progress;
+import dev.keelson.stream.Assignment.Seat;
+import dev.keelson.stream.StreamEvent.Kind;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Who should lead: who stands first when a leader is lost, and when a leader gives way. */
+final class Succession {
+  private static final long PER_RANK_NANOS = Nanos.millis(60);
+  private static final long UNFIT_NANOS = Nanos.millis(200);
+  private static final long WAIT_FOR_FIRST_LEADER_NANOS = Nanos.seconds(3);
+  private static final long RETRY_HAND_OFF_NANOS = Nanos.millis(500);
+  private static final long RETRY_HAND_BACK_NANOS = Nanos.seconds(5);
+  private static final long STEADY_LINK_NANOS = Nanos.seconds(5);
+  private static final int FEWEST_HAND_OFFS_PER_TICK = 3;
+
+  private final Replicas node;
+  private final Links links;
+  private final Map<Integer, Long> linkedAtNanos = new HashMap<>();
+  private final Map<Integer, Integer> handedTo = new HashMap<>();
+
+  Succession(Replicas node) {
+    this.node = node;
+    this.links = node.links;
+  }
+
+  void onLinkUp(int peer) {
+    linkedAtNanos.put(peer, node.loop.nanos());
+  }
+
+  /** Replicas stand in the order of their seats, so that a dead node's votes do not split. */
+  long electionDelayNanos(Replica replica) {
+    List<Integer> order = preferenceOrder(replica);
+    boolean fit = canLead(links.health().fitness());
+    long delayNanos = fit ? 0 : UNFIT_NANOS;
+    for (int other : order) {
+      if (other == links.self()) {
+        break;
+      }
+      DiskReport disk = links.diskOf(other);
+      if (replica.log.lastIndex() == 0 && (disk == null || canLead(disk.fitness()))) {
+        return WAIT_FOR_FIRST_LEADER_NANOS + PER_RANK_NANOS * order.indexOf(links.self());
+      }
+      delayNanos += disk != null && canLead(disk.fitness()) ? PER_RANK_NANOS : 0;
+    }
+    return delayNanos;
+  }
+
+  /** Starts the hand-offs that are due. Each pauses one stream for a round trip, so they are paced. */
+  void tick(List<Replica> led) {
+    Fitness own = links.health().fitness();
+    int allowance = canLead(own) ? 1 : Math.max(FEWEST_HAND_OFFS_PER_TICK, led.size() / 8);
+    if (canLead(own)) {
+      handedTo.clear();
+    }
+    for (Replica replica : led) {
+      if (allowance > 0 && node.loop.nanos() >= replica.handOffAfterNanos && giveWay(replica, own)) {
+        allowance--;
+      }
+    }
+  }
+
+  private boolean giveWay(Replica replica, Fitness own) {
+    List<Seat> seats = replica.assignment == null ? List.of() : replica.assignment.seats();
+    if (!canLead(own)) {
+      Kind why = own == Fitness.LEAVING ? Kind.HANDED_OVER : Kind.HANDED_OFF;
+      return handOff(replica, bestSuccessor(replica, own), why, RETRY_HAND_OFF_NANOS);
+    } else if (seats.isEmpty() || seats.getFirst().node() == links.self()) {
+      return false;
+    }
+    return handOff(replica, preferred(replica, seats), Kind.HANDED_BACK, RETRY_HAND_BACK_NANOS)
+        || (Reseating.awaitsOnlyLeader(replica, links)
+            && handOff(replica, bestSuccessor(replica, own), Kind.HANDED_OVER, RETRY_HAND_OFF_NANOS));
+  }
+
+  private boolean handOff(Replica replica, @Nullable Progress to, Kind why, long retryNanos) {
+    if (to == null) {
+      return false;
+    }
+    replica.handOffAfterNanos = node.loop.nanos() + retryNanos;
+    handedTo.merge(nodeOf(to.member()), 1, Integer::sum);
+    node.emit(why, replica.stream, nodeOf(to.member()));
+    replica.raft.transferTo(to);
+    return true;
+  }
+
+  private @Nullable Progress preferred(Replica replica, List<Seat> seats) {
+    int first = seats.getFirst().node();
+    DiskReport disk = links.diskOf(first);
+    if (disk == null
+        || disk.fitness() != Fitness.FIT
+        || links.health().isFarBehindPeers(disk.pendingNanos())
+        || node.loop.nanos() - linkedAtNanos.getOrDefault(first, 0L) < STEADY_LINK_NANOS) {
+      return null;
+    }
+    for (Progress follower : replica.raft.followers()) {
+      if (nodeOf(follower.member()) == first && replica.raft.canTransferTo(follower)) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  /** The fittest follower that is level; among equals, the one that has been given the fewest. */
+  private @Nullable Progress bestSuccessor(Replica replica, Fitness own) {
+    List<Integer> seated = preferenceOrder(replica);
+    return replica.raft.followers().stream()
+        .filter(replica.raft::canTransferTo)
+        .filter(f -> canLead(fitnessOf(f)) || (own == Fitness.LEAVING && fitnessOf(f) != own))
+        .filter(f -> !canLead(own) || seated.contains(nodeOf(f.member())))
+        .min(
+            Comparator.comparing(this::fitnessOf)
+                .thenComparing(f -> !seated.contains(nodeOf(f.member())))
+                .thenComparing(f -> seated.indexOf(nodeOf(f.member())) != 0)
+                .thenComparing(f -> handedTo.getOrDefault(nodeOf(f.member()), 0)))
+        .orElse(null);
+  }
+
+  private Fitness fitnessOf(Progress follower) {
+    DiskReport disk = links.diskOf(nodeOf(follower.member()));
+    return disk == null ? Fitness.LEAVING : disk.fitness();
+  }
+
+  private static List<Integer> preferenceOrder(Replica replica) {
+    return replica.assignment != null
+        ? replica.assignment.seats().stream().map(Seat::node).toList()
+        : replica.raft.membership().voters().stream().map(Seat::nodeOf).toList();
+  }
+
+  private static boolean canLead(Fitness fitness) {
+    return fitness == Fitness.FIT || fitness == Fitness.RECOVERING;
+  }
+}

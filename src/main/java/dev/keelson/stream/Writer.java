@@ -1,0 +1,249 @@
+package dev.keelson.stream;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.raft.Entry;
+import dev.keelson.stream.Ledger.Standing;
+import dev.keelson.stream.Outcome.Reason;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The leader's end of a publish: checks its sequence number, appends it, and answers when it has
+ * committed. The answer may come after this node has handed off, as long as the entry survives.
+ */
+final class Writer {
+  private static final long PARK_NANOS = Nanos.millis(200);
+  private static final long WAIT_FOR_SUCCESSOR_NANOS = Nanos.millis(300);
+  private static final int MAX_PARKED = 1024;
+
+  /** An outcome that is true once the entry now at {@code index} has committed. */
+  private record Waiting(long index, Publish publish, Outcome outcome) {}
+
+  /** A batch that has overtaken its predecessor, as can happen when a client changes nodes. */
+  private record Parked(long key, Publish publish, long untilNanos) {}
+
+  private final Replicas node;
+  private final Replica replica;
+  private final ArrayDeque<Publish> inbox = new ArrayDeque<>(0);
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final List<Parked> parked = new ArrayList<>(0);
+  private long ledAtNanos;
+  private long leaderKnownAtNanos;
+  private boolean confirmingGaps;
+  private boolean outOfSpace;
+
+  Writer(Replicas node, Replica replica) {
+    this.node = node;
+    this.replica = replica;
+    leaderKnownAtNanos = node.loop.nanos();
+  }
+
+  /** No one stream may fill the store with entries that it cannot commit. */
+  boolean canTake() {
+    return replica.raft.isAccepting()
+        && node.store.roomBytes() > 0
+        && replica.ledger.uncommittedBytes() < node.store.capacityBytes() / 8;
+  }
+
+  /** Takes a publish that cannot wait in this node's {@link Intake}, as soon as possible. */
+  void offer(Publish publish) {
+    inbox.addLast(publish);
+    drainInbox();
+  }
+
+  /** Something has changed that may let publishes move. */
+  void drain() {
+    drainInbox();
+    node.gateway.drain(replica.stream);
+  }
+
+  private void drainInbox() {
+    int leader = replica.leaderNode();
+    if (leader >= 0 && leader != node.links.self()) {
+      sendAllBack(leader);
+    }
+    while (!inbox.isEmpty() && canTake()) {
+      take(inbox.removeFirst());
+    }
+  }
+
+  /** Only while {@link #canTake()}. */
+  void take(Publish publish) {
+    if (publish.isAnswered()) {
+      return;
+    }
+    if (publish.epoch != 0 && publish.epoch != replica.ledger.logEpoch().number()) {
+      publish.refuse(Reason.NO_LEADER);
+    } else if (publish.kind == Entry.Kind.TRIM) {
+      var saved = new Outcome.Saved(publish.payload.getLong(0));
+      await(replica.raft.propose(Entry.Kind.TRIM, 0, 0, publish.payload), publish, saved);
+    } else {
+      long key = Payload.producerKey(publish.payload);
+      if (!judge(publish, false)) {
+        park(key, publish);
+      } else if (!parked.isEmpty()) {
+        unpark(key);
+      }
+    }
+  }
+
+  /**
+   * Deals with a batch, unless it is out of sequence. Only a leader that a majority has just
+   * confirmed may say that, as an old one would not know of the batches in between.
+   */
+  private boolean judge(Publish publish, boolean confirmed) {
+    long last = replica.log.lastIndex();
+    switch (replica.ledger.standingOf(publish.payload)) {
+      case Standing.Next _ -> append(publish);
+      case Standing.Repeat repeat when repeat.saved() ->
+          publish.answer(new Outcome.Duplicate(repeat.offset()));
+      case Standing.Repeat repeat -> await(last, publish, new Outcome.Duplicate(repeat.offset()));
+      case Standing.Fenced _ -> publish.refuse(Reason.FENCED);
+      case Standing.Early(int expected) when confirmed ->
+          await(last, publish, new Outcome.OutOfSequence(expected));
+      case Standing.Overlap(int expected) ->
+          await(last, publish, new Outcome.OutOfSequence(expected));
+      case Standing.Early _ -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void append(Publish publish) {
+    if (outOfSpace) {
+      publish.refuse(Reason.DISK_FULL);
+      return;
+    }
+    ByteBuffer payload = publish.payload;
+    long offset = replica.log.endOffset();
+    if (offset != replica.ledger.logEndOffset()) {
+      throw new AssertionError("broken invariant: the log and the ledger agree on offsets");
+    }
+    Payload.stamp(payload, offset, replica.ledger.logEpoch().number());
+    long index =
+        replica.raft.propose(
+            Entry.Kind.DATA, Payload.records(payload), Payload.timeMillis(payload), payload);
+    await(index, publish, new Outcome.Saved(offset));
+  }
+
+  private void await(long index, Publish publish, Outcome outcome) {
+    publish.releasePayload();
+    waiting.addLast(new Waiting(index, publish, outcome));
+    ledAtNanos = node.loop.nanos();
+    if (index <= replica.log.commitIndex()) {
+      node.afterRaft(replica);
+    }
+  }
+
+  private void park(long key, Publish publish) {
+    if (parked.size() < MAX_PARKED) {
+      parked.add(new Parked(key, publish, node.loop.nanos() + PARK_NANOS));
+    } else {
+      publish.refuse(Reason.OVERLOADED);
+    }
+  }
+
+  private void unpark(long key) {
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (Parked batch : parked.stream().filter(other -> other.key == key).toList()) {
+        moved |= retry(batch, false);
+      }
+    }
+  }
+
+  private boolean retry(Parked batch, boolean confirmed) {
+    if (!replica.raft.isAccepting() || !parked.remove(batch)) {
+      return false;
+    }
+    if (batch.publish.isAnswered() || judge(batch.publish, confirmed)) {
+      return true;
+    }
+    parked.add(batch);
+    return false;
+  }
+
+  private void reportGaps(Leadership tenure, long nowNanos) {
+    List<Parked> overdue = parked.stream().filter(batch -> nowNanos >= batch.untilNanos).toList();
+    if (!overdue.isEmpty()) {
+      confirmingGaps = true;
+      tenure.confirm(
+          confirmed -> {
+            confirmingGaps = false;
+            overdue.forEach(batch -> retry(batch, confirmed));
+          });
+    }
+  }
+
+  boolean isWaiting() {
+    return !waiting.isEmpty();
+  }
+
+  void onCommit() {
+    while (!waiting.isEmpty() && waiting.getFirst().index <= replica.log.commitIndex()) {
+      Waiting first = waiting.removeFirst();
+      first.publish.answer(first.outcome);
+    }
+    drain();
+  }
+
+  /** Even an entry that was truncated here may yet commit from another replica's copy. */
+  void giveUpAfter(long index) {
+    var lost = new ArrayList<Publish>();
+    while (!waiting.isEmpty() && waiting.getLast().index > index) {
+      lost.addFirst(waiting.removeLast().publish);
+    }
+    if (!lost.isEmpty()) {
+      node.loop.atCycleEnd(() -> lost.forEach(publish -> publish.answer(new Outcome.Unknown())));
+    }
+  }
+
+  /** Refuses what may be appended only in a tenure that has now ended. */
+  void refuseWithin(int epoch) {
+    List.copyOf(inbox).stream()
+        .filter(publish -> publish.epoch == epoch)
+        .forEach(publish -> publish.refuse(Reason.NO_LEADER));
+  }
+
+  void setOutOfSpace(boolean value) {
+    outOfSpace = value;
+  }
+
+  void tick(long nowNanos) {
+    if (replica.raft.isLeader()) {
+      ledAtNanos = nowNanos;
+    } else if (nowNanos - ledAtNanos > WAIT_FOR_SUCCESSOR_NANOS && isWaiting()) {
+      giveUpAfter(0);
+    }
+    if (replica.leaderNode() >= 0) {
+      leaderKnownAtNanos = nowNanos;
+    } else if (nowNanos - leaderKnownAtNanos > Intake.PATIENCE_FOR_LEADER_NANOS) {
+      sendAllBack(-1);
+    }
+    if (!parked.isEmpty() && !confirmingGaps && replica.tenure != null) {
+      reportGaps(replica.tenure, nowNanos);
+    }
+    if (!inbox.isEmpty()) {
+      inbox.removeIf(Publish::isAnswered);
+      drainInbox();
+    }
+  }
+
+  void close() {
+    giveUpAfter(0);
+    sendAllBack(-1);
+  }
+
+  private void sendAllBack(int leader) {
+    if (!parked.isEmpty() || !inbox.isEmpty()) {
+      var all = new ArrayList<>(parked.stream().map(Parked::publish).toList());
+      all.addAll(inbox);
+      parked.clear();
+      inbox.clear();
+      all.forEach(publish -> publish.redirect(leader));
+    }
+  }
+}
