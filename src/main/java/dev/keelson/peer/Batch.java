@@ -45,7 +45,11 @@ final class Batch {
     if (needed > buffer.capacity()) {
       buffer = ByteBuffer.allocate(Math.max(needed, 2 * buffer.capacity())).put(buffer.flip());
     }
-    return buffer.put((byte) kind.ordinal()).put((byte) service.ordinal()).putInt(call).putInt(length);
+    return buffer
+        .put((byte) kind.ordinal())
+        .put((byte) service.ordinal())
+        .putInt(call)
+        .putInt(length);
   }
 
   int sizeBytes() {

@@ -112,7 +112,9 @@ final class Handshakes {
     }
   }
 
-  /** When two nodes call each other at once, the call of the lower one stands, unless it is stuck. */
+  /**
+   * When two nodes call each other at once, the call of the lower one stands, unless it is stuck.
+   */
   private boolean yieldsTo(int caller) {
     Handshake own = find(handshake -> handshake.outgoing && handshake.node == caller);
     if (own == null) {
@@ -126,7 +128,8 @@ final class Handshakes {
   }
 
   private void onAttach(Handshake second, Attach attach) {
-    Handshake first = find(other -> other.theirs != null && other.theirs.session() == attach.session());
+    Handshake first =
+        find(other -> other.theirs != null && other.theirs.session() == attach.session());
     if (first == null || first.theirs == null) {
       second.abandon();
       return;

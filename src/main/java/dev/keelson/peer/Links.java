@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** All of this node's links: it opens the ones that are wanted, watches them, and batches for them. */
+/**
+ * All of this node's links: it opens the ones that are wanted, watches them, and batches for them.
+ */
 public final class Links implements Peers {
   /** The period of every timer that a node runs while idle, so that they share one wake-up. */
   public static final long TICK_NANOS = Nanos.millis(25);
@@ -38,7 +40,8 @@ public final class Links implements Peers {
    *
    * @param refusal told, in one line, if the node must not run
    */
-  public record Settings(int node, Address address, List<Address> seeds, Consumer<String> refusal) {}
+  public record Settings(
+      int node, Address address, List<Address> seeds, Consumer<String> refusal) {}
 
   final Loop loop;
   final Witness witness;
@@ -93,7 +96,9 @@ public final class Links implements Peers {
   private void onFounded(Founding founding) {
     foundedAtNanos = loop.nanos();
     vouchedFor = witness.boot().number() == 1;
-    founding.founders().forEach(founder -> addresses.putIfAbsent(founder.node(), founder.address()));
+    founding
+        .founders()
+        .forEach(founder -> addresses.putIfAbsent(founder.node(), founder.address()));
   }
 
   @Override
@@ -220,7 +225,9 @@ public final class Links implements Peers {
     }
   }
 
-  /** As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up. */
+  /**
+   * As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up.
+   */
   public ByteBuffer compose(int node, Service service, int length) {
     return add(peer(node), Kind.MESSAGE, service, 0, length);
   }
@@ -308,7 +315,8 @@ public final class Links implements Peers {
     }
   }
 
-  private void respondTo(int from, Service service, ByteBuffer request, Consumer<ByteBuffer> reply) {
+  private void respondTo(
+      int from, Service service, ByteBuffer request, Consumer<ByteBuffer> reply) {
     responders.getOrDefault(service, (_, _, _) -> {}).called(from, request, reply);
   }
 

@@ -45,7 +45,8 @@ final class SlowDiskDetector {
     if (debtNanos == DEBT_LIMIT_NANOS) {
       if (fitness == Fitness.FIT) {
         holdDownNanos = wellForNanos > FORGIVEN_AFTER_NANOS ? 0 : holdDownNanos;
-        holdDownNanos = Math.clamp(2 * holdDownNanos, FIRST_HOLD_DOWN_NANOS, LONGEST_HOLD_DOWN_NANOS);
+        holdDownNanos =
+            Math.clamp(2 * holdDownNanos, FIRST_HOLD_DOWN_NANOS, LONGEST_HOLD_DOWN_NANOS);
       }
       fitness = Fitness.SLOW;
       wellForNanos = 0;

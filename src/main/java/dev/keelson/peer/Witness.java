@@ -56,7 +56,9 @@ final class Witness {
   private boolean unsaved;
   private boolean saving;
 
-  /** Must be made before anything else is written, while the log still ends where recovery left it. */
+  /**
+   * Must be made before anything else is written, while the log still ends where recovery left it.
+   */
   Witness(int self, Loop loop, Store store) {
     this.self = self;
     this.store = store;

@@ -47,7 +47,9 @@ final class Election {
     attempts = 0;
   }
 
-  /** Whether the member and a majority are reachable, and have ceilings that allow the next term. */
+  /**
+   * Whether the member and a majority are reachable, and have ceilings that allow the next term.
+   */
   boolean couldWin(long member) {
     long term = nextTerm();
     return raft.membership().voters().contains(member)
@@ -118,9 +120,7 @@ final class Election {
 
   /** A replica that has a leader, or is about to, does not help to depose it (thesis 4.2.3). */
   private boolean isFree() {
-    return raft.leader() == NOBODY
-        && !raft.isCandidate()
-        && raft.host.nanos() >= loyalUntilNanos;
+    return raft.leader() == NOBODY && !raft.isCandidate() && raft.host.nanos() >= loyalUntilNanos;
   }
 
   /** Two replicas that canvass at once would grant each other, and then split the real vote. */

@@ -7,7 +7,9 @@ import java.util.List;
 public sealed interface Message {
   long term();
 
-  /** A message that carries its sender's real term: a higher one is adopted, a lower one refused. */
+  /**
+   * A message that carries its sender's real term: a higher one is adopted, a lower one refused.
+   */
   sealed interface InTerm extends Message {}
 
   /** A message that only the leader of its term sends. */
@@ -34,7 +36,9 @@ public sealed interface Message {
       ByteBuffer state)
       implements FromLeader {}
 
-  /** Asks a follower that has the log up to {@code lastIndex} to campaign above {@code aboveTerm}. */
+  /**
+   * Asks a follower that has the log up to {@code lastIndex} to campaign above {@code aboveTerm}.
+   */
   record TakeOver(long term, long lastIndex, long aboveTerm) implements FromLeader {}
 
   /** Asks whether the sender still leads, on behalf of a read (thesis 6.4). */
@@ -42,7 +46,10 @@ public sealed interface Message {
 
   record Confirmed(long term, long round) implements InTerm {}
 
-  /** The follower's log matches the leader's up to {@code verified}, and is fsynced up to {@code durable}. */
+  /**
+   * The follower's log matches the leader's up to {@code verified}, and is fsynced up to {@code
+   * durable}.
+   */
   record Appended(long term, long durable, long verified) implements InTerm {}
 
   /** The follower does not have {@code prevIndex}. The logs may agree at the hint. */
@@ -56,7 +63,9 @@ public sealed interface Message {
   /** A vote granted. A refusal is silence. */
   record Vote(long term) implements InTerm {}
 
-  /** Asks whether a vote in {@code term} would be granted. It changes nobody's term (thesis 9.6). */
+  /**
+   * Asks whether a vote in {@code term} would be granted. It changes nobody's term (thesis 9.6).
+   */
   record AskPreVote(long term, long lastIndex, long lastTerm) implements Message {}
 
   record PreVote(long term, boolean granted, long voterTerm) implements Message {}

@@ -174,7 +174,9 @@ public final class Raft {
     leading().transferTo(follower);
   }
 
-  /** Asks a majority whether this replica still leads. The host hears when the round is answered. */
+  /**
+   * Asks a majority whether this replica still leads. The host hears when the round is answered.
+   */
   public long confirm() {
     confirmRound++;
     if (role instanceof Leader leader) {
@@ -276,7 +278,9 @@ public final class Raft {
     }
   }
 
-  /** The last index up to {@code index} whose term is at most {@code maxTerm}; or below the base. */
+  /**
+   * The last index up to {@code index} whose term is at most {@code maxTerm}; or below the base.
+   */
   long lastIndexWithTermAtMost(long maxTerm, long index) {
     long low = log.baseIndex() - 1;
     long high = Math.min(index, log.lastIndex());

@@ -151,7 +151,8 @@ final class Feeder {
   }
 
   private List<Entry> cached(Feed feed) {
-    return feed.replica.cached(feed.follower.nextIndex(), feed.replica.log.lastIndex(), chunkBytes());
+    return feed.replica.cached(
+        feed.follower.nextIndex(), feed.replica.log.lastIndex(), chunkBytes());
   }
 
   private int chunkBytes() {

@@ -82,7 +82,9 @@ final class Leadership implements Tenure {
     }
   }
 
-  /** The reader may have had the offset from a newer leader, and must not be told that it is wrong. */
+  /**
+   * The reader may have had the offset from a newer leader, and must not be told that it is wrong.
+   */
   private void readBeyondEnd(
       boolean confirmed, long offset, int maxBytes, Consumer<ReadResult> done) {
     if (!confirmed) {

@@ -200,7 +200,9 @@ final class Ledger {
       return epoch == newest.epoch ? newest.nextSequence() : epoch > newest.epoch ? 0 : -1;
     }
     Producer known = producers.get(key);
-    return known == null || epoch > known.epoch ? 0 : epoch == known.epoch ? known.nextSequence : -1;
+    return known == null || epoch > known.epoch
+        ? 0
+        : epoch == known.epoch ? known.nextSequence : -1;
   }
 
   private Standing repeat(long key, short epoch, long sequence, int records) {

@@ -13,7 +13,9 @@ final class Producers {
   /** A producer is forgotten once this many others have written to the stream since it last did. */
   static final int REMEMBERED = 50_000;
 
-  /** A client has five batches in flight, and a few more while it changes from one node to another. */
+  /**
+   * A client has five batches in flight, and a few more while it changes from one node to another.
+   */
   private static final int BATCHES_REMEMBERED = 8;
 
   /**

@@ -111,7 +111,8 @@ final class RaftCodec {
       int length = payload.remaining();
       out.putLong(entry.term()).put((byte) KINDS.indexOf(entry.kind())).putInt(entry.records());
       out.putLong(entry.timeMillis()).putInt(length);
-      out.put(out.position(), payload, payload.position(), length).position(out.position() + length);
+      out.put(out.position(), payload, payload.position(), length)
+          .position(out.position() + length);
     }
     return out;
   }
@@ -122,7 +123,8 @@ final class RaftCodec {
     while (in.hasRemaining()) {
       long index = firstIndex + entries.size();
       entries.add(
-          new Entry(index, in.getLong(), KINDS.get(in.get()), in.getInt(), in.getLong(), sized(in)));
+          new Entry(
+              index, in.getLong(), KINDS.get(in.get()), in.getInt(), in.getLong(), sized(in)));
     }
     return entries;
   }

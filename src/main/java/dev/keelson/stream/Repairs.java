@@ -34,7 +34,8 @@ final class Repairs {
 
   void begin(Replica replica, long index) {
     if (underWay.add(replica.stream)) {
-      LOG.warn("stream {} is damaged on this disk at entry {}; asking peers", replica.stream, index);
+      LOG.warn(
+          "stream {} is damaged on this disk at entry {}; asking peers", replica.stream, index);
       node.emit(StreamEvent.Kind.DAMAGE_FOUND, replica.stream, -1);
       List<Integer> peers =
           replica.raft.membership().members().stream()

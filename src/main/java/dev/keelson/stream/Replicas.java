@@ -291,7 +291,8 @@ public final class Replicas implements Hosting {
   private boolean isOutOfSpace(Replica replica) {
     LongPredicate hasSpace =
         member ->
-            !isFull(nodeOf(member)) && (member == replica.raft.self() || replica.isReachable(member));
+            !isFull(nodeOf(member))
+                && (member == replica.raft.self() || replica.isReachable(member));
     return replica.stream != CONTROLLER_STREAM && !replica.raft.membership().isMajority(hasSpace);
   }
 

@@ -57,7 +57,9 @@ final class Succession {
     return delayNanos;
   }
 
-  /** Starts the hand-offs that are due. Each pauses one stream for a round trip, so they are paced. */
+  /**
+   * Starts the hand-offs that are due. Each pauses one stream for a round trip, so they are paced.
+   */
   void tick(List<Replica> led) {
     Fitness own = links.health().fitness();
     int allowance = canLead(own) ? 1 : Math.max(FEWEST_HAND_OFFS_PER_TICK, led.size() / 8);
@@ -65,7 +67,9 @@ final class Succession {
       handedTo.clear();
     }
     for (Replica replica : led) {
-      if (allowance > 0 && node.loop.nanos() >= replica.handOffAfterNanos && giveWay(replica, own)) {
+      if (allowance > 0
+          && node.loop.nanos() >= replica.handOffAfterNanos
+          && giveWay(replica, own)) {
         allowance--;
       }
     }
@@ -81,7 +85,8 @@ final class Succession {
     }
     return handOff(replica, preferred(replica, seats), Kind.HANDED_BACK, RETRY_HAND_BACK_NANOS)
         || (Reseating.awaitsOnlyLeader(replica, links)
-            && handOff(replica, bestSuccessor(replica, own), Kind.HANDED_OVER, RETRY_HAND_OFF_NANOS));
+            && handOff(
+                replica, bestSuccessor(replica, own), Kind.HANDED_OVER, RETRY_HAND_OFF_NANOS));
   }
 
   private boolean handOff(Replica replica, @Nullable Progress to, Kind why, long retryNanos) {

@@ -1,0 +1,72 @@
+package dev.keelson.node;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.ClusterMember;
+import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.loop.Loop;
+import dev.keelson.peer.Address;
+import dev.keelson.peer.Links;
+import dev.keelson.peer.Network;
+import dev.keelson.peer.Peers;
+import dev.keelson.raft.Raft;
+import dev.keelson.store.Store;
+import dev.keelson.stream.Hosting;
+import dev.keelson.stream.Replicas;
+import dev.keelson.stream.Streams;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node without its front doors. It is given its time, network and disk, so the server and the
+ * simulator run the same one.
+ */
+public final class Core {
+  /**
+   * What a node is told at start.
+   *
+   * @param unansweredBytes the memory for publishes that have been taken and not yet answered
+   * @param refusal told, in one line, if it turns out that the node must not run
+   */
+  public record Settings(
+      int node,
+      List<Address> seeds,
+      ClusterSettings cluster,
+      long unansweredBytes,
+      Consumer<String> refusal) {}
+
+  private final Links links;
+  private final Replicas replicas;
+  private final Cluster cluster;
+
+  /** Nothing else may have written to the store since it was opened. This may block on the disk. */
+  public Core(Loop loop, Network network, Store store, Settings settings) {
+    var identity =
+        new Links.Settings(
+            settings.node, settings.cluster.peer(), settings.seeds, settings.refusal);
+    links = new Links(loop, network, store, identity);
+    replicas = new Replicas(loop, store, links, settings.unansweredBytes);
+    cluster = new ClusterMember(loop, links, replicas.streams(), replicas, store, settings.cluster);
+  }
+
+  public Peers peers() {
+    return links;
+  }
+
+  public Streams streams() {
+    return replicas.streams();
+  }
+
+  public Hosting hosting() {
+    return replicas;
+  }
+
+  public Cluster cluster() {
+    return cluster;
+  }
+
+  /** The consensus state of this node's replica of a stream, for checking invariants. */
+  public @Nullable Raft raftOf(long stream) {
+    return replicas.raftOf(stream);
+  }
+}
