@@ -88,6 +88,7 @@
   </build>
 
   <profiles>
+    <!-- bin/check fails on any warning from this. -->
     <profile>
       <id>lint</id>
       <build>
@@ -95,7 +96,6 @@
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <failOnWarning>true</failOnWarning>
               <compilerArgs>
                 <arg>-Xlint:all,-processing,-serial,-classfile,-path,-restricted</arg>
                 <arg>-Xmaxwarns</arg><arg>1000</arg>

@@ -6,6 +6,7 @@ import dev.keelson.bench.load.Broker;
 import dev.keelson.bench.load.Route;
 import dev.keelson.bench.load.Target;
 import dev.keelson.bench.result.Workload;
+import dev.keelson.security.ClientAccess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,15 +39,13 @@ public final class Topics implements AutoCloseable {
   private final Admin admin;
   private final List<String> names;
 
-  public Topics(String bootstrapServers, @Nullable String trustedCaFile, String prefix, int count)
+  public Topics(String bootstrapServers, @Nullable ClientAccess access, String prefix, int count)
       throws IOException {
     this.bootstrapServers = bootstrapServers;
     this.names = IntStream.range(0, count).mapToObj(i -> prefix + "-" + i).toList();
     var settings = new HashMap<String, Object>(Map.of("bootstrap.servers", bootstrapServers));
-    if (trustedCaFile != null) {
-      settings.put("security.protocol", "SSL");
-      settings.put("ssl.truststore.type", "PEM");
-      settings.put("ssl.truststore.location", trustedCaFile);
+    if (access != null) {
+      settings.putAll(access.kafkaSettings());
     }
     try {
       admin = Admin.create(settings);

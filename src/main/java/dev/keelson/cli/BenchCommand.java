@@ -172,7 +172,7 @@ final class BenchCommand implements Callable<Integer> {
       return new Job(
           Job.Protocol.KAFKA,
           workload,
-          run.clients(requestTimeoutMillis, streams.trustedCaFile, readers),
+          run.clients(requestTimeoutMillis, streams.signIn.access(), readers),
           watches,
           topics.brokers(),
           topics.targets(workload, run.shardIndex(), run.shardCount()),

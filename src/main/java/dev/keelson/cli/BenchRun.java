@@ -7,6 +7,7 @@ import dev.keelson.bench.load.Job;
 import dev.keelson.bench.load.Tick;
 import dev.keelson.bench.result.Numbers;
 import dev.keelson.bench.result.Workload;
+import dev.keelson.security.ClientAccess;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.List;
@@ -95,9 +96,8 @@ final class BenchRun {
         : Math.min(needed, Runtime.getRuntime().availableProcessors());
   }
 
-  Clients clients(int requestTimeoutMillis, @Nullable String trustedCaFile, Readers readers) {
-    return new Clients(
-        requestTimeoutMillis, patienceSeconds, sourceAddresses, trustedCaFile, readers);
+  Clients clients(int requestTimeoutMillis, @Nullable ClientAccess access, Readers readers) {
+    return new Clients(requestTimeoutMillis, patienceSeconds, sourceAddresses, access, readers);
   }
 
   /** When to begin, now that the job's producers are connected. */

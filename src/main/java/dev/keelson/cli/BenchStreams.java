@@ -4,7 +4,7 @@ import dev.keelson.bench.Topics;
 import dev.keelson.bench.result.Numbers;
 import java.io.IOException;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Which streams a benchmark uses, and where they are. */
@@ -15,8 +15,7 @@ final class BenchStreams {
       description = "Kafka addresses of the cluster (default: 127.0.0.1:9092).")
   String bootstrapServers = "127.0.0.1:9092";
 
-  @Option(names = "--ca", paramLabel = "FILE", description = "Use TLS, trusting this PEM file.")
-  @Nullable String trustedCaFile;
+  @Mixin AccessOptions signIn = new AccessOptions();
 
   @Option(names = "--streams", description = "How many streams (default: 100).")
   int count = 100;
@@ -34,7 +33,7 @@ final class BenchStreams {
   Map<String, String> settings = Map.of();
 
   Topics open() throws IOException {
-    return new Topics(bootstrapServers, trustedCaFile, prefix, count);
+    return new Topics(bootstrapServers, signIn.access(), prefix, count);
   }
 
   /** Returns a line that says how long it took. */

@@ -34,6 +34,8 @@ import picocli.CommandLine.ScopeType;
       TailCommand.class,
       NodeCommand.class,
       FaultCommand.class,
+      SecureCommand.class,
+      UserCommand.class,
       VersionCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

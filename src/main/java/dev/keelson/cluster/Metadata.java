@@ -1,5 +1,7 @@
 package dev.keelson.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.keelson.cluster.Change.Copysets;
 import dev.keelson.cluster.Change.Receipt;
 import dev.keelson.stream.Assignment.Seat;
@@ -169,7 +171,7 @@ public final class Metadata {
   }
 
   static long sizeBytesOfValue(String key, ByteBuffer value) {
-    return 8 + 3L * key.length() + value.remaining();
+    return 8L + key.getBytes(UTF_8).length + value.remaining();
   }
 
   void apply(long newVersion, List<Change> changes) {

@@ -34,11 +34,14 @@ final class TcpNetwork implements Network {
 
   private final EventLoop loop;
   private final Address listenAddress;
+  private final Wire wire;
   private final Lobby lobby;
   private final Executor resolver = resolver();
   private final Set<Channel> channels = new HashSet<>();
+  private boolean closed;
 
-  TcpNetwork(EventLoop loop, Address listenAddress) {
+  TcpNetwork(EventLoop loop, Address listenAddress, Wire wire) {
+    this.wire = wire;
     this.loop = loop;
     this.listenAddress = listenAddress;
     this.lobby = new Lobby(loop);
@@ -52,6 +55,7 @@ final class TcpNetwork implements Network {
 
   private void accept(Channel channel, Function<Connection, Handler> acceptor) {
     configure(channel);
+    wire.acceptPeer(channel);
     lobby.enter(channel);
     var socket = new PeerSocket(loop, channel, () -> lobby.leave(channel));
     socket.attach(acceptor.apply(socket));
@@ -59,6 +63,9 @@ final class TcpNetwork implements Network {
 
   @Override
   public Connection dial(Address address, Handler handler) {
+    if (closed) {
+      return new FailedConnection(loop, handler);
+    }
     Channel channel;
     try {
       channel = loop.newSocket();
@@ -68,6 +75,7 @@ final class TcpNetwork implements Network {
     }
     configure(channel);
     channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    wire.dialPeer(channel);
     var socket = new PeerSocket(loop, channel, null);
     socket.attach(handler);
     connect(channel, address);
@@ -76,6 +84,7 @@ final class TcpNetwork implements Network {
 
   /** Resets every connection. Exiting would not, while a thread is stuck in a frozen disk. */
   void close() {
+    closed = true;
     List.copyOf(channels).forEach(Channel::close);
   }
 

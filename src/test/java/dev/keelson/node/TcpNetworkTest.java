@@ -22,7 +22,7 @@ class TcpNetworkTest {
             throw new AssertionError(failure);
           });
   private final Address address = freeAddress();
-  private final TcpNetwork network = new TcpNetwork(loop, address);
+  private final TcpNetwork network = new TcpNetwork(loop, address, new Wire.Plain());
   private final Ear caller = new Ear();
   private final Ear called = new Ear();
 

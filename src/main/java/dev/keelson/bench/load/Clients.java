@@ -1,5 +1,6 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.security.ClientAccess;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,13 +9,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param patienceSeconds how long to wait, once the load has ended, for answers and for reads
  * @param sourceAddresses local addresses to connect from, in turn; empty to let the system choose
- * @param trustedCaFile turns TLS on, trusting the certificates in this PEM file
+ * @param access turns on TLS and signing in
  */
 public record Clients(
     int requestTimeoutMillis,
     int patienceSeconds,
     List<String> sourceAddresses,
-    @Nullable String trustedCaFile,
+    @Nullable ClientAccess access,
     Readers readers) {
 
   /**

@@ -1,5 +1,7 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.security.ClientAccess;
+import dev.keelson.security.ScramClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -13,6 +15,9 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -37,7 +42,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final long timeoutNanos;
   private final Channel channel;
   private final ArrayDeque<Call> calls = new ArrayDeque<>(Producer.MAX_IN_FLIGHT);
-  private final byte[] versions = new byte[ApiKeys.INIT_PRODUCER_ID.id + 1];
+  private final byte[] versions = new byte[ApiKeys.SASL_AUTHENTICATE.id + 1];
   private int nextId;
   private boolean open;
   private boolean closed;
@@ -123,6 +128,34 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     agree(theirs, ApiKeys.FETCH, 16);
     agree(theirs, ApiKeys.METADATA, 12);
     agree(theirs, ApiKeys.INIT_PRODUCER_ID, 4);
+    ScramClient scram = lane.sockets().scram();
+    if (scram == null) {
+      becomeOpen();
+    } else {
+      agree(theirs, ApiKeys.SASL_HANDSHAKE, 1);
+      agree(theirs, ApiKeys.SASL_AUTHENTICATE, 2);
+      call(new SaslHandshakeRequestData().setMechanism(ClientAccess.MECHANISM), _ -> signIn(scram));
+    }
+  }
+
+  private void signIn(ScramClient scram) {
+    byte[] first = scram.firstMessage();
+    prove(first, challenge -> prove(scram.finalMessage(first, challenge), _ -> becomeOpen()));
+  }
+
+  private void prove(byte[] message, Consumer<byte[]> then) {
+    call(
+        new SaslAuthenticateRequestData().setAuthBytes(message),
+        answer -> {
+          if (answer instanceof SaslAuthenticateResponseData reply && reply.errorCode() == 0) {
+            then.accept(reply.authBytes());
+          } else {
+            fail("sign-in refused");
+          }
+        });
+  }
+
+  private void becomeOpen() {
     open = true;
     owner.opened();
   }

@@ -119,6 +119,10 @@ final class Lane {
     return sockets.connect(loop, broker, handler);
   }
 
+  Sockets sockets() {
+    return sockets;
+  }
+
   /** Room to build one batch. */
   ByteBuffer scratch() {
     return scratch.clear();

@@ -1,5 +1,7 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.security.ClientAccess;
+import dev.keelson.security.ScramClient;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,8 +23,8 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.File;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLException;
@@ -35,14 +37,23 @@ final class Sockets {
 
   private final List<InetSocketAddress> sources;
   private final @Nullable SslContext tls;
+  private final @Nullable ScramClient scram;
 
   Sockets(Clients clients) throws SSLException {
     sources = clients.sourceAddresses().stream().map(a -> new InetSocketAddress(a, 0)).toList();
-    String caFile = clients.trustedCaFile();
-    tls =
-        caFile == null
-            ? null
-            : SslContextBuilder.forClient().trustManager(new File(caFile)).build();
+    ClientAccess access = clients.access();
+    tls = access == null ? null : tls(access.authorityFile());
+    scram = access == null ? null : new ScramClient(access);
+  }
+
+  private static SslContext tls(@Nullable Path authorityFile) throws SSLException {
+    var builder = SslContextBuilder.forClient();
+    return (authorityFile == null ? builder : builder.trustManager(authorityFile.toFile())).build();
+  }
+
+  /** Null if connections do not sign in. */
+  @Nullable ScramClient scram() {
+    return scram;
   }
 
   static EventLoopGroup eventLoops(int threads) {

@@ -1,0 +1,76 @@
+package dev.keelson.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import picocli.CommandLine.Option;
+
+/** The usual access rules, as options. Kafka's tools can make the others. */
+final class Grants {
+  @Option(
+      names = "--write",
+      paramLabel = "STREAM",
+      description = "Publish to a stream. Here and below, a name that ends in * is a prefix.")
+  List<String> written = List.of();
+
+  @Option(names = "--read", paramLabel = "STREAM", description = "Read a stream.")
+  List<String> read = List.of();
+
+  @Option(
+      names = "--manage",
+      paramLabel = "STREAM",
+      description = "Do anything to a stream: also create, change and delete it.")
+  List<String> managed = List.of();
+
+  @Option(names = "--group", paramLabel = "GROUP", description = "Consume in a group.")
+  List<String> groups = List.of();
+
+  @Option(names = "--monitor", description = "See the status, the metrics and the console.")
+  boolean monitors;
+
+  List<AclBinding> rulesFor(String user) {
+    var rules = new ArrayList<AclBinding>();
+    written.forEach(name -> rules.add(allow(user, AclOperation.WRITE, ResourceType.TOPIC, name)));
+    read.forEach(name -> rules.add(allow(user, AclOperation.READ, ResourceType.TOPIC, name)));
+    managed.forEach(name -> rules.add(allow(user, AclOperation.ALL, ResourceType.TOPIC, name)));
+    groups.forEach(name -> rules.add(allow(user, AclOperation.READ, ResourceType.GROUP, name)));
+    if (monitors) {
+      rules.add(allow(user, AclOperation.DESCRIBE, ResourceType.CLUSTER, Resource.CLUSTER_NAME));
+    }
+    return rules;
+  }
+
+  static String principal(String user) {
+    return "User:" + user;
+  }
+
+  /** As in "allow write topic scans-*". */
+  static String describe(AclBinding rule) {
+    String action =
+        rule.entry().permissionType()
+            + " "
+            + rule.entry().operation()
+            + " "
+            + rule.pattern().resourceType();
+    String star = rule.pattern().patternType() == PatternType.PREFIXED ? "*" : "";
+    return action.toLowerCase(Locale.ROOT) + " " + rule.pattern().name() + star;
+  }
+
+  private static AclBinding allow(
+      String user, AclOperation operation, ResourceType type, String name) {
+    var pattern =
+        name.length() > 1 && name.endsWith("*")
+            ? new ResourcePattern(type, name.substring(0, name.length() - 1), PatternType.PREFIXED)
+            : new ResourcePattern(type, name, PatternType.LITERAL);
+    return new AclBinding(
+        pattern, new AccessControlEntry(principal(user), "*", operation, AclPermissionType.ALLOW));
+  }
+}

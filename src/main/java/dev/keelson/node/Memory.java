@@ -1,0 +1,32 @@
+package dev.keelson.node;
+
+/**
+ * The shares of a node's one memory budget. bin/keelson gives half of it to the heap and half to
+ * direct buffers; what the shares leave of each is for connections, metadata and the collector.
+ */
+public record Memory(long totalBytes) {
+  public static final long MIN_BYTES = 256L << 20;
+
+  private static final long PLAIN_CONNECTION_BYTES = 3 << 10;
+  private static final long TLS_CONNECTION_BYTES = 5 << 10;
+
+  /** Direct: the newest entries of all logs. */
+  long storeBytes() {
+    return totalBytes / 4;
+  }
+
+  /** Publishes that have been taken and not yet answered. */
+  long unansweredBytes() {
+    return totalBytes / 20;
+  }
+
+  /** For each door, once for requests and once for answers. Kafka's are direct, HTTP's heap. */
+  long doorBytes() {
+    return totalBytes / 20;
+  }
+
+  /** As many clients as fit in half the heap. */
+  long maxClients(boolean tls) {
+    return totalBytes / 4 / (tls ? TLS_CONNECTION_BYTES : PLAIN_CONNECTION_BYTES);
+  }
+}

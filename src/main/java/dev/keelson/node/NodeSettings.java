@@ -1,0 +1,42 @@
+package dev.keelson.node;
+
+import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.peer.Address;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a real node is told at start.
+ *
+ * @param cluster includes the addresses by which others reach the node
+ * @param security the folder of its certificates, or null to trust everyone
+ * @param faults null unless the disk is to be made slow on command
+ */
+public record NodeSettings(
+    int id,
+    Path data,
+    List<Address> seeds,
+    Listen listen,
+    ClusterSettings cluster,
+    Memory memory,
+    @Nullable Path security,
+    @Nullable Faults faults) {
+
+  /** The addresses that the node binds. */
+  public record Listen(Address kafka, Address peer, Address http) {
+    /** Looks up names, so it may block. */
+    public boolean isLoopback() {
+      return isLoopback(kafka, "--listen")
+          && isLoopback(peer, "--peer-listen")
+          && isLoopback(http, "--http-listen");
+    }
+
+    private static boolean isLoopback(Address address, String flag) {
+      return Listener.resolve(address, flag).getAddress().isLoopbackAddress();
+    }
+  }
+
+  /** {@code baseSyncDelayNanos} is added to every fsync. */
+  public record Faults(long baseSyncDelayNanos) {}
+}

@@ -1,0 +1,57 @@
+package dev.keelson.node;
+
+import dev.keelson.boot.ResidentJvm;
+import dev.keelson.kafka.Codecs;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.DefaultChannelId;
+import io.netty.util.NetUtil;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+import javax.crypto.Mac;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Does, while the store recovers, everything that would read a file on its first use. Classes are
+ * not among those: a node runs from jars in memory. LoopTouchesNoFileIT finds what is missing here.
+ */
+final class Preload {
+  private static final Logger log = LoggerFactory.getLogger(Preload.class);
+
+  private Preload() {}
+
+  static CompletableFuture<Void> start() {
+    return CompletableFuture.runAsync(
+        Preload::run, task -> Thread.ofPlatform().name("keelson-preload").daemon().start(task));
+  }
+
+  private static void run() {
+    Codecs.load();
+    ByteBufAllocator.DEFAULT.ioBuffer(1).release();
+    new CRC32C().update(ByteBuffer.allocateDirect(1));
+    try {
+      var _ =
+          List.of(
+              NetUtil.LOCALHOST,
+              DefaultChannelId.newInstance(),
+              ZoneId.systemDefault().getRules(),
+              new SecureRandom().nextLong(),
+              UUID.randomUUID(),
+              Mac.getInstance("HmacSHA256"),
+              String.format("%,.1f", 1e3));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+    if (!ResidentJvm.lock()) {
+      log.info(
+          "The JVM's own files are not locked in memory, so a stall of their disk could pause this"
+              + " node. In production, raise the limit on locked memory (ulimit -l).");
+    }
+  }
+}
