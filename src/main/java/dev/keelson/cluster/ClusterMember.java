@@ -115,7 +115,7 @@ public final class ClusterMember implements Cluster {
       var refusal = new Result.Decided(Collections.nCopies(command.items(), Verdict.TOO_LARGE));
       loop.schedule(0, () -> done.accept(refusal));
     } else {
-      client.submit(command, done);
+      Instalments.submit(command, client::submit, done);
     }
   }
 

@@ -5,10 +5,11 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Peers;
 import dev.keelson.peer.Peers.Service;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class ControllerClient {
   private final Leaders leaders;
   private final PriorityQueue<Awaited> awaited =
       new PriorityQueue<>(Comparator.comparingLong(Awaited::version));
-  private int unanswered;
+  private final Set<Errand> errands = new LinkedHashSet<>();
 
   ControllerClient(Loop loop, Peers peers, LocalCopy copy, Leaders leaders) {
     this.loop = loop;
@@ -39,6 +40,14 @@ final class ControllerClient {
     this.leaders = leaders;
     var release = new Paced(loop, 0, this::release);
     copy.onChange(_ -> release.ask());
+    // A call to a controller that has died would otherwise wait out its time.
+    var redirect = new Paced(loop, 0, () -> List.copyOf(errands).forEach(Errand::callAfresh));
+    leaders.onChange(
+        stream -> {
+          if (stream == Cluster.CONTROLLER_STREAM) {
+            redirect.ask();
+          }
+        });
   }
 
   void submit(Command command, Consumer<Result> done) {
@@ -53,11 +62,12 @@ final class ControllerClient {
   }
 
   private void start(Function<Boolean, Request> request, Consumer<Result> done) {
-    if (unanswered >= MAX_UNANSWERED) {
+    if (errands.size() >= MAX_UNANSWERED) {
       loop.schedule(0, () -> done.accept(new Result.Unavailable()));
     } else {
-      unanswered++;
-      new Errand(request, done).call(NOBODY, NOBODY);
+      var errand = new Errand(request, done);
+      errands.add(errand);
+      errand.callAfresh();
     }
   }
 
@@ -78,8 +88,9 @@ final class ControllerClient {
     if (controller == null) {
       return NOBODY;
     }
-    List<Integer> nodes = new ArrayList<>(controller.replicas());
-    nodes.addAll(peers.up());
+    // The seats in an old copy of the metadata may all be gone.
+    boolean askSeat = peers.up().isEmpty() || loop.random().nextInt(3) == 0;
+    List<Integer> nodes = askSeat ? controller.replicas() : peers.up();
     return nodes.get(loop.random().nextInt(nodes.size()));
   }
 
@@ -99,17 +110,26 @@ final class ControllerClient {
     private long pauseNanos = FIRST_PAUSE_NANOS;
     private boolean mayBeCarriedOut;
     private boolean calling;
-    private boolean finished;
+    private boolean decided;
+
+    /** A reply or a timer from an earlier round is ignored. */
+    private int round;
 
     Errand(Function<Boolean, Request> request, Consumer<Result> done) {
       this.request = request;
       this.done = done;
     }
 
-    void call(int advised, int justFailed) {
-      if (finished) {
-        return;
+    void callAfresh() {
+      if (!decided) {
+        round++;
+        mayBeCarriedOut |= calling;
+        pauseNanos = FIRST_PAUSE_NANOS;
+        call(NOBODY, NOBODY);
       }
+    }
+
+    private void call(int advised, int justFailed) {
       int node = advised != NOBODY ? advised : whomToAsk(justFailed);
       if (node == NOBODY) {
         callLater(NOBODY, NOBODY);
@@ -117,18 +137,24 @@ final class ControllerClient {
       }
       calling = true;
       ByteBuffer bytes = request.apply(mayBeCarriedOut).encode();
+      int thisRound = round;
       peers.call(
-          node, Service.CONTROLLER, bytes, CALL_TIMEOUT_NANOS, r -> answered(node, decode(r)));
+          node,
+          Service.CONTROLLER,
+          bytes,
+          CALL_TIMEOUT_NANOS,
+          reply -> {
+            if (round == thisRound) {
+              answered(node, decode(reply));
+            }
+          });
     }
 
     private void answered(int from, Reply reply) {
       calling = false;
-      if (finished) {
-        return;
-      }
       switch (reply) {
         case Reply.Decided(long version, var verdicts) -> {
-          mayBeCarriedOut = true;
+          decided = true;
           awaited.add(new Awaited(version, this, new Result.Decided(verdicts)));
           release();
         }
@@ -151,17 +177,26 @@ final class ControllerClient {
     private void callLater(int advised, int justFailed) {
       long waitNanos = loop.random().nextLong(pauseNanos / 2, pauseNanos);
       pauseNanos = Math.min(pauseNanos * 2, LONGEST_PAUSE_NANOS);
-      loop.schedule(waitNanos, () -> call(advised, justFailed));
+      int thisRound = round;
+      loop.schedule(
+          waitNanos,
+          () -> {
+            if (round == thisRound) {
+              call(advised, justFailed);
+            }
+          });
     }
 
     private void giveUp() {
       awaited.removeIf(entry -> entry.errand() == this);
-      finish(mayBeCarriedOut || calling ? new Result.Unknown() : new Result.Unavailable());
+      boolean inDoubt = decided || mayBeCarriedOut || calling;
+      finish(inDoubt ? new Result.Unknown() : new Result.Unavailable());
     }
 
     void finish(Result result) {
-      finished = true;
-      unanswered--;
+      decided = true;
+      round++;
+      errands.remove(this);
       deadline.cancel();
       done.accept(result);
     }

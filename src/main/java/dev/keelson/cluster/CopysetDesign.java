@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Chooses the groups of nodes on which streams are put (Cidon et al., "Copysets", 2013). With three
@@ -58,12 +60,14 @@ final class CopysetDesign {
   private final int share;
   private final List<Member> members;
   private final List<Copyset> sets = new ArrayList<>();
+  private final Set<String> racks = new HashSet<>();
   private long draws;
 
   private CopysetDesign(List<Node> nodes, int replicas) {
     this.replicas = replicas;
     share = replicas <= 3 ? replicas : 2;
     members = nodes.stream().map(Member::new).toList();
+    nodes.forEach(node -> racks.add(node.rack()));
   }
 
   /** The sets for these nodes, as like {@code previous} as may be; none if they are too few. */
@@ -128,7 +132,7 @@ final class CopysetDesign {
 
   /** Exchanges members between two sets, which leaves each node in as many sets as before. */
   private boolean swap(Copyset set, Member member) {
-    if (friction(set, member) == 0) {
+    if (friction(set, member) == unavoidableFriction(set, member)) {
       return false;
     }
     int start = draw(sets.size());
@@ -173,10 +177,11 @@ final class CopysetDesign {
   private Member cheapestFor(Copyset set, Member favourite) {
     Member best = favourite;
     long bestCost = cost(set, favourite);
+    long unavoidable = unavoidableFriction(set, favourite);
     int start = draw(members.size());
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get((start + i) % members.size());
-      if (burden(member) < bestCost && !set.members.contains(member)) {
+      if (burden(member) + unavoidable < bestCost && !set.members.contains(member)) {
         long cost = cost(set, member);
         if (cost < bestCost) {
           best = member;
@@ -195,6 +200,12 @@ final class CopysetDesign {
   private long burden(Member member) {
     int held = member.sets.size();
     return held * COST_OF_EACH_SET + (held >= share + EXTRA_SETS ? COST_OF_TOO_MANY_SETS : 0);
+  }
+
+  /** If the set's other members are in every rack, whoever joins them shares one. */
+  private long unavoidableFriction(Copyset set, Member member) {
+    long taken = set.members.stream().filter(m -> m != member).map(m -> m.rack).distinct().count();
+    return taken == racks.size() && !racks.contains("") ? COST_OF_SHARED_RACK : 0;
   }
 
   /** The cost of the member's being with the set's other members. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The next delta while it is being decided: the committed metadata, seen through its changes. */
 final class Draft {
   /** Keeps a delta well within one batch, and short work for each node that applies it. */
-  private static final int LARGE_BYTES = 256 << 10;
+  private static final int LARGE_BYTES = 32 << 10;
 
   private final Metadata committed;
   private final long version;

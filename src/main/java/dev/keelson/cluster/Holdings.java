@@ -1,12 +1,10 @@
 package dev.keelson.cluster;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
 import dev.keelson.store.Store;
 import dev.keelson.stream.Assignment;
 import dev.keelson.stream.Assignment.Seat;
 import dev.keelson.stream.Hosting;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,15 +18,10 @@ import org.jspecify.annotations.Nullable;
  * replica is created at once, but deleted only when a restart could no longer bring its seat back.
  */
 final class Holdings {
-  private static final String NOTE = "cluster.metadata";
-  private static final long MIN_SAVE_GAP_NANOS = Nanos.millis(250);
-  private static final long SAVED_BYTES_PER_SECOND = 256 << 10;
-
   private record Holding(Assignment assignment, long generation) {}
 
   private final int self;
-  private final Loop loop;
-  private final Store store;
+  private final MetadataNote note;
   private final Hosting hosting;
   private final LocalCopy copy;
   private final Runnable coReplicasChanged;
@@ -39,9 +32,6 @@ final class Holdings {
   /** The generation of each replica that has been assigned and not yet deleted. */
   private final Map<Long, Long> hosted = new HashMap<>();
 
-  private long savedVersion;
-  private boolean saving;
-
   Holdings(
       int self,
       Loop loop,
@@ -50,28 +40,21 @@ final class Holdings {
       LocalCopy copy,
       Runnable coReplicasChanged) {
     this.self = self;
-    this.loop = loop;
-    this.store = store;
     this.hosting = hosting;
     this.copy = copy;
     this.coReplicasChanged = coReplicasChanged;
+    note = new MetadataNote(loop, store, copy, this::deletionAsOfNow);
     copy.onChange(
         touched -> {
           touched.streams().forEach(this::refresh);
-          save();
+          note.save();
         });
   }
 
   /** Starts from the note, or from the cluster's first metadata if there is none. */
   void recover(Metadata first) {
-    byte[] note = store.note(NOTE);
-    Metadata metadata =
-        note != null && Update.decode(ByteBuffer.wrap(note)) instanceof Update.Snapshot snapshot
-            ? snapshot.toMetadata()
-            : first;
-    savedVersion = metadata.version();
-    copy.replace(metadata);
-    deleteAllBut(generations(), savedVersion);
+    copy.replace(note.recover(first));
+    deletionAsOfNow().run();
   }
 
   /** The other nodes with which this one shares a stream. */
@@ -123,40 +106,14 @@ final class Holdings {
     }
   }
 
-  /** One note at a time, so that a stalled disk gathers no backlog of them. */
-  private void save() {
-    long version = copy.version();
-    if (saving || version == savedVersion) {
-      return;
-    }
-    saving = true;
-    ByteBuffer snapshot = copy.snapshot();
-    byte[] note = new byte[snapshot.remaining()];
-    snapshot.get(note);
-    long gapNanos = MIN_SAVE_GAP_NANOS + Nanos.seconds(note.length) / SAVED_BYTES_PER_SECOND;
-    Map<Long, Long> generations = generations();
-    store.putNote(
-        NOTE,
-        note,
-        () -> {
-          savedVersion = version;
-          deleteAllBut(generations, version);
-          loop.schedule(gapNanos, this::saveAgain);
-        });
-  }
-
-  private void saveAgain() {
-    saving = false;
-    save();
-  }
-
-  private Map<Long, Long> generations() {
+  /** To be run once the present version is durable, whatever has changed by then. */
+  private Runnable deletionAsOfNow() {
     var generations = new HashMap<Long, Long>();
     wanted.forEach((stream, holding) -> generations.put(stream, holding.generation()));
-    return generations;
+    long version = copy.version();
+    return () -> deleteAllBut(generations, version);
   }
 
-  /** {@code kept} has this node's seats as of {@code version}, which is durable. */
   private void deleteAllBut(Map<Long, Long> kept, long version) {
     hosted
         .entrySet()

@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2IntCounterMap;
@@ -40,7 +38,7 @@ final class Layout {
   final List<Placement> streams;
 
   private final List<Node> nodes;
-  private final Map<Set<Integer>, Shelf> shelvesByNodes = new HashMap<>();
+  private final Map<List<Integer>, Shelf> shelvesByNodes = new HashMap<>();
   private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
   private final Int2IntCounterMap holds = new Int2IntCounterMap(0);
   private IntPredicate canTakeReplicas = _ -> true;
@@ -52,7 +50,7 @@ final class Layout {
     this.streams = streams;
     for (List<Integer> set : copysets) {
       var shelf = new Shelf(set);
-      if (shelvesByNodes.putIfAbsent(new HashSet<>(set), shelf) == null) {
+      if (shelvesByNodes.putIfAbsent(sorted(set), shelf) == null) {
         shelves.add(shelf);
       }
     }
@@ -79,14 +77,15 @@ final class Layout {
   List<Integer> placeAtRandom(RandomGenerator random) {
     var ids = new ArrayList<>(nodes.stream().map(Node::id).toList());
     Collections.shuffle(ids, random);
-    Collections.swap(ids, 0, ids.indexOf(Collections.min(ids, Comparator.comparing(this::leads))));
+    Collections.swap(
+        ids, 0, ids.indexOf(Collections.min(ids, Comparator.comparingInt(this::leads))));
     List<Integer> lineUp = List.copyOf(ids.subList(0, replicas));
     count(lineUp, 1);
     return lineUp;
   }
 
   @Nullable Shelf shelfOf(List<Integer> lineUp) {
-    return shelvesByNodes.get(new HashSet<>(lineUp));
+    return shelvesByNodes.get(sorted(lineUp));
   }
 
   int leads(int node) {
@@ -136,6 +135,12 @@ final class Layout {
     var lineUp = new ArrayList<>(nodes);
     Collections.swap(lineUp, 0, lineUp.indexOf(leader));
     return List.copyOf(lineUp);
+  }
+
+  private static List<Integer> sorted(List<Integer> nodes) {
+    var sorted = new ArrayList<>(nodes);
+    Collections.sort(sorted);
+    return sorted;
   }
 
   private int load(Shelf shelf) {

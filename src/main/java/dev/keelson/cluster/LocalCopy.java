@@ -83,9 +83,13 @@ final class LocalCopy {
     if (version >= version()) {
       return List.of();
     }
-    List<ByteBuffer> deltas =
-        recent.stream().dropWhile(r -> r.previous() != version).map(Recent::bytes).toList();
+    List<ByteBuffer> deltas = deltasAfter(version);
     return deltas.isEmpty() ? List.of(snapshot()) : deltas;
+  }
+
+  /** All the deltas since {@code version}, or none if some are no longer here. */
+  List<ByteBuffer> deltasAfter(long version) {
+    return recent.stream().dropWhile(r -> r.previous() != version).map(Recent::bytes).toList();
   }
 
   private void apply(Delta delta, ByteBuffer bytes) {

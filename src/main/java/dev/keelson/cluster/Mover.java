@@ -75,10 +75,11 @@ final class Mover {
 
   private void watchNodes(Draft draft) {
     List<Integer> downNow = health.downFor(0);
-    if (!downNow.equals(down)) {
-      down = downNow;
+    // A node that returns may be owed streams. One that goes down can only spoil a plan.
+    if (!downNow.containsAll(down) || (!downNow.equals(down) && !planned.isEmpty())) {
       reconsider();
     }
+    down = downNow;
     for (int id : health.downFor(rebuildAfterNanos)) {
       Node node = draft.node(id);
       if (node != null && node.state() == State.ACTIVE) {

@@ -1,0 +1,90 @@
+package dev.keelson.cluster;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The metadata on this node's disk, from which it restarts with no controller: a snapshot, and the
+ * deltas since, so that a small change to a large cluster is little work.
+ */
+final class MetadataNote {
+  private static final String SNAPSHOT = "cluster.snapshot";
+  private static final String DELTAS = "cluster.deltas";
+  private static final long MIN_GAP_NANOS = Nanos.millis(250);
+  private static final long BYTES_PER_SECOND = 256 << 10;
+
+  private final Loop loop;
+  private final Store store;
+  private final LocalCopy copy;
+  private final Supplier<Runnable> whenDurable;
+  private long snapshotVersion;
+  private int snapshotBytes;
+  private long savedVersion;
+  private boolean saving;
+
+  /** As each version is written, {@code whenDurable} is asked what to do once it is durable. */
+  MetadataNote(Loop loop, Store store, LocalCopy copy, Supplier<Runnable> whenDurable) {
+    this.loop = loop;
+    this.store = store;
+    this.copy = copy;
+    this.whenDurable = whenDurable;
+  }
+
+  /** What was last saved, or {@code first} if nothing was. */
+  Metadata recover(Metadata first) {
+    var recovered = new LocalCopy();
+    recovered.replace(first);
+    for (String key : List.of(SNAPSHOT, DELTAS)) {
+      byte[] note = store.note(key);
+      if (note != null) {
+        var in = new Decoder(ByteBuffer.wrap(note));
+        in.list(in::bytes).forEach(bytes -> recovered.accept(Update.decode(bytes), bytes));
+      }
+    }
+    savedVersion = recovered.version();
+    return recovered.metadata();
+  }
+
+  /** Writes one note at a time, so that a stalled disk gathers no backlog of them. */
+  void save() {
+    if (saving || copy.version() == savedVersion) {
+      return;
+    }
+    saving = true;
+    savedVersion = copy.version();
+    List<ByteBuffer> deltas = copy.deltasAfter(snapshotVersion);
+    if (!deltas.isEmpty()
+        && deltas.stream().mapToInt(ByteBuffer::remaining).sum() < snapshotBytes / 8) {
+      put(DELTAS, deltas);
+    } else {
+      snapshotVersion = savedVersion;
+      snapshotBytes = copy.snapshot().remaining();
+      put(SNAPSHOT, List.of(copy.snapshot()));
+    }
+  }
+
+  private void put(String key, List<ByteBuffer> updates) {
+    var out = new Encoder();
+    ByteBuffer written = out.list(updates, out::bytes).written();
+    byte[] note = new byte[written.remaining()];
+    written.get(note);
+    long gapNanos = MIN_GAP_NANOS + Nanos.seconds(note.length) / BYTES_PER_SECOND;
+    Runnable sequel = whenDurable.get();
+    store.putNote(
+        key,
+        note,
+        () -> {
+          sequel.run();
+          loop.schedule(gapNanos, this::saveAgain);
+        });
+  }
+
+  private void saveAgain() {
+    saving = false;
+    save();
+  }
+}
