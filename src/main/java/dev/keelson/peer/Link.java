@@ -99,7 +99,7 @@ final class Link implements Batch.Reader {
     receivedBytes += frame.remaining() - Batch.FRAME_HEADER_BYTES;
     Batch.read(frame, this);
     if (owesCredit()) {
-      links.flushSoon(peer);
+      links.post().flushSoon(peer);
     }
   }
 
@@ -112,7 +112,7 @@ final class Link implements Batch.Reader {
 
   @Override
   public boolean message(Batch.Kind kind, Service service, int call, ByteBuffer bytes) {
-    links.deliver(peer, kind, service, call, bytes);
+    links.post().deliver(peer, kind, service, call, bytes);
     return data.isOpen();
   }
 }

@@ -7,7 +7,6 @@ import dev.keelson.peer.Greeting.Hello;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * All of this node's links: it opens the ones that are wanted, watches them, and batches for them.
- */
+/** All of this node's links: it opens the ones that are wanted, and watches them. */
 public final class Links implements Peers {
   /** The period of every timer that a node runs while idle, so that they share one wake-up. */
   public static final long TICK_NANOS = Nanos.millis(25);
@@ -31,7 +28,6 @@ public final class Links implements Peers {
   private static final int TICKS_PER_SAVE = 40;
   private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
   private static final long WAIT_FOR_WITNESSES_NANOS = Nanos.seconds(1);
-  private static final int FULL_BATCH_BYTES = 256 << 10;
   private static final int MAX_WAITING_BYTES = 4 << 20;
   private static final long MAX_CREDIT_BYTES = 8 << 20;
 
@@ -48,22 +44,16 @@ public final class Links implements Peers {
   private final Network network;
   private final Store store;
   private final Settings settings;
+  private final Post post;
   private final TermCeiling ceiling;
   private final DiskHealth health;
   private final Formation formation;
   private final Handshakes handshakes;
-  private final Calls calls = new Calls();
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final Map<Integer, Address> addresses = new HashMap<>();
-  private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
-  private final Map<Service, Responder> responders = new EnumMap<>(Service.class);
   private final List<Listener> listeners = new ArrayList<>();
-  private final List<Peer> dueForFlush = new ArrayList<>();
-  private final Runnable flush = this::flush;
-  private Runnable beforeFlush = () -> {};
   private Runnable onNewIncarnation = () -> {};
   private List<Integer> up = List.of();
-  private boolean flushScheduled;
   private boolean renewing;
   private boolean vouchedFor;
   private long foundedAtNanos = Long.MAX_VALUE;
@@ -77,6 +67,7 @@ public final class Links implements Peers {
     this.store = store;
     this.settings = settings;
     witness = new Witness(settings.node(), loop, store);
+    post = new Post(loop, store);
     ceiling = new TermCeiling(store, this::beat);
     health = new DiskHealth(loop, store, witness.boot().number() == 1);
     handshakes = new Handshakes(loop, network, this);
@@ -113,6 +104,10 @@ public final class Links implements Peers {
 
   public TermCeiling ceiling() {
     return ceiling;
+  }
+
+  public Post post() {
+    return post;
   }
 
   public DiskHealth health() {
@@ -203,25 +198,20 @@ public final class Links implements Peers {
     onNewIncarnation = listener;
   }
 
-  /** Runs {@code task} before each flush, so that what it sends shares the frames. */
-  public void beforeFlush(Runnable task) {
-    beforeFlush = task;
-  }
-
   @Override
   public void receive(Service service, Receiver receiver) {
-    receivers.put(service, receiver);
+    post.receivers.put(service, receiver);
   }
 
   @Override
   public void respond(Service service, Responder responder) {
-    responders.put(service, responder);
+    post.responders.put(service, responder);
   }
 
   @Override
   public void send(int node, Service service, ByteBuffer message) {
     if (admitsMessage(node, message.remaining())) {
-      add(peer(node), Kind.MESSAGE, service, 0, message.remaining()).put(message.duplicate());
+      post.add(peer(node), Kind.MESSAGE, service, 0, message);
     }
   }
 
@@ -229,7 +219,7 @@ public final class Links implements Peers {
    * As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up.
    */
   public ByteBuffer compose(int node, Service service, int length) {
-    return add(peer(node), Kind.MESSAGE, service, 0, length);
+    return post.add(peer(node), Kind.MESSAGE, service, 0, length);
   }
 
   @Override
@@ -239,85 +229,19 @@ public final class Links implements Peers {
       ByteBuffer request,
       long timeoutNanos,
       Consumer<@Nullable ByteBuffer> done) {
-    int id = calls.add(node, loop.nanos() + timeoutNanos, done);
+    int id = post.calls.add(node, loop.nanos() + timeoutNanos, done);
     if (node == self()) {
-      ByteBuffer copy = copyOf(request);
-      Consumer<ByteBuffer> reply = bytes -> answerLater(id, copyOf(bytes));
-      loop.atCycleEnd(() -> respondTo(node, service, copy, reply));
+      post.callSelf(node, service, id, request);
     } else if (admitsMessage(node, request.remaining())) {
-      add(peer(node), Kind.CALL, service, id, request.remaining()).put(request.duplicate());
+      post.add(peer(node), Kind.CALL, service, id, request);
     } else {
-      answerLater(id, null);
+      post.answerLater(id, null);
     }
-  }
-
-  private void answerLater(int call, @Nullable ByteBuffer reply) {
-    loop.atCycleEnd(() -> calls.answer(call, reply));
   }
 
   private boolean admitsMessage(int node, int length) {
     return node != self()
         && (reach(node) || peer(node).batch.sizeBytes() + length <= MAX_WAITING_BYTES);
-  }
-
-  private ByteBuffer add(Peer peer, Kind kind, Service service, int call, int length) {
-    if (peer.link != null && peer.batch.sizeBytes() >= FULL_BATCH_BYTES) {
-      peer.link.send(peer.batch, store.durablePosition());
-    }
-    if (peer.batch.sizeBytes() == 0) {
-      peer.waitingSinceNanos = loop.nanos();
-    }
-    flushSoon(peer);
-    return peer.batch.add(kind, service, call, length);
-  }
-
-  void flushSoon(Peer peer) {
-    if (!peer.flushDue) {
-      peer.flushDue = true;
-      dueForFlush.add(peer);
-      flushSoon();
-    }
-  }
-
-  public void flushSoon() {
-    if (!flushScheduled) {
-      flushScheduled = true;
-      loop.atCycleEnd(flush);
-    }
-  }
-
-  private void flush() {
-    beforeFlush.run();
-    flushScheduled = false;
-    for (Peer peer : dueForFlush) {
-      peer.flushDue = false;
-      if (peer.link != null) {
-        peer.link.send(peer.batch, store.durablePosition());
-      }
-    }
-    dueForFlush.clear();
-  }
-
-  void deliver(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {
-    switch (kind) {
-      case MESSAGE -> receivers.getOrDefault(service, (_, _) -> {}).received(peer.node, bytes);
-      case REPLY -> calls.answer(call, bytes);
-      case CALL -> {
-        Link link = peer.link;
-        Consumer<ByteBuffer> reply =
-            answer -> {
-              if (peer.link == link) {
-                add(peer, Kind.REPLY, service, call, answer.remaining()).put(answer.duplicate());
-              }
-            };
-        respondTo(peer.node, service, bytes, reply);
-      }
-    }
-  }
-
-  private void respondTo(
-      int from, Service service, ByteBuffer request, Consumer<ByteBuffer> reply) {
-    responders.getOrDefault(service, (_, _, _) -> {}).called(from, request, reply);
   }
 
   Hello hello(long session, int to) {
@@ -379,7 +303,7 @@ public final class Links implements Peers {
     addresses.put(peer.node, hello.address());
     peer.linked(new Link(this, peer, hello, control, data, first));
     listUp();
-    flushSoon(peer);
+    post.flushSoon(peer);
     listeners.forEach(listener -> listener.up(peer.node));
   }
 
@@ -388,14 +312,9 @@ public final class Links implements Peers {
       peer.link.close();
       peer.link = null;
       listUp();
-      abandonMessages(peer);
+      post.abandon(peer);
       listeners.forEach(listener -> listener.down(peer.node));
     }
-  }
-
-  private void abandonMessages(Peer peer) {
-    peer.batch.clear();
-    calls.failTo(peer.node);
   }
 
   private void open(Peer peer) {
@@ -413,7 +332,7 @@ public final class Links implements Peers {
     lastTickNanos = nowNanos;
     all().forEach(peer -> watch(peer, nowNanos, lateNanos));
     handshakes.expire();
-    calls.expire(nowNanos);
+    post.calls.expire(nowNanos);
     boolean fitnessChanged = health.assess(up.stream().map(this::diskOf).toList());
     if (++ticks % TICKS_PER_HEARTBEAT == 0 || lateNanos > TICK_NANOS || fitnessChanged) {
       beat();
@@ -440,7 +359,7 @@ public final class Links implements Peers {
       }
     } else if (peer.batch.sizeBytes() > 0
         && nowNanos - peer.waitingSinceNanos > WAIT_FOR_LINK_NANOS) {
-      abandonMessages(peer);
+      post.abandon(peer);
     } else if (wanted) {
       open(peer);
     } else {
@@ -471,9 +390,5 @@ public final class Links implements Peers {
   private @Nullable Link link(int node) {
     Peer peer = peers.get(node);
     return peer == null ? null : peer.link;
-  }
-
-  private static ByteBuffer copyOf(ByteBuffer bytes) {
-    return ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
   }
 }

@@ -39,7 +39,7 @@ final class Feeder {
       case NONE -> {
         feed.lane = Lane.LIVE;
         live.addLast(feed);
-        node.links.flushSoon();
+        node.links.post().flushSoon();
       }
       case LIVE -> {}
       case CATCH_UP -> pace.fellBehindBy(bytes);
@@ -58,7 +58,7 @@ final class Feeder {
       pace.adjust(pendingNanos, node.links.health().peersNanos());
     }
     if (hasBacklog()) {
-      node.links.flushSoon();
+      node.links.post().flushSoon();
     }
   }
 
@@ -147,7 +147,7 @@ final class Feeder {
       pace.spend(RaftCodec.encodedBytes(found.entries()));
       send(feed, found.entries());
     }
-    node.links.flushSoon();
+    node.links.post().flushSoon();
   }
 
   private List<Entry> cached(Feed feed) {

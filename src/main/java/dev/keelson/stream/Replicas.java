@@ -67,7 +67,7 @@ public final class Replicas implements Hosting {
     List.copyOf(store.logs()).forEach(this::open);
     reviewLinks();
     links.receive(Service.RAFT, this::receive);
-    links.beforeFlush(this::beforeFlush);
+    links.post().beforeFlush(this::beforeFlush);
     links.onNewIncarnation(() -> all.forEach(replica -> replica.raft.rename(replica.member())));
     links.addListener(
         new Peers.Listener() {
@@ -199,7 +199,7 @@ public final class Replicas implements Hosting {
     }
     Feeder feeder = feedersByNode.get(from);
     if (feeder != null && feeder.hasBacklog()) {
-      links.flushSoon(); // The frame has brought fresh credit.
+      links.post().flushSoon(); // The frame has brought fresh credit.
     }
   }
 
