@@ -14,6 +14,12 @@ final class Catalog {
   /** The newest incarnation written, which may not be in effect yet. */
   int incarnation;
 
+  /**
+   * Segments from before this start never grow. Their files may hold more than the checkpoint knew
+   * of, and a power cut could bring those index slots back over new ones.
+   */
+  final long firstNewSegmentSerial;
+
   long nextSegmentSerial;
 
   /** Segments that no log has any more, but the last checkpoint may. */
@@ -22,6 +28,7 @@ final class Catalog {
   Catalog(Recovery.Result start) {
     this.notes = new TreeMap<>(start.notes());
     this.incarnation = start.incarnation();
+    this.firstNewSegmentSerial = start.firstNewSegmentSerial();
     this.nextSegmentSerial = start.nextSegmentSerial();
   }
 }

@@ -30,6 +30,7 @@ final class Recovery {
       Place place,
       List<Integer> walFiles,
       int nextWalFile,
+      long firstNewSegmentSerial,
       long nextSegmentSerial,
       Map<String, byte[]> notes,
       List<LogState> logs) {}
@@ -247,16 +248,15 @@ final class Recovery {
       }
     }
     List<LogState> states = List.copyOf(logs.values());
-    return new Result(incarnation, salt, start, walFiles, nextWalFile, nextSerial, notes, states);
+    return new Result(
+        incarnation, salt, start, walFiles, nextWalFile, firstNewSerial, nextSerial, notes, states);
   }
 
   private List<Integer> reusable(List<Integer> walFiles) throws IOException {
     List<Integer> reusable = new ArrayList<>();
     for (int number : walFiles) {
       try (Disk.File file = disk.open(WalFiles.name(number))) {
-        long size = file.size();
-        if (size >= settings.walFileBytes()
-            && size <= 2 * settings.walFileBytes()
+        if (file.size() >= settings.walFileBytes()
             && reusable.size() < WalFiles.maxSpares(settings)) {
           reusable.add(number);
         }

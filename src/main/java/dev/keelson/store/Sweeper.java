@@ -61,6 +61,10 @@ final class Sweeper {
     long periodNanos = settings.sweepNanos();
     loop.schedule(loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::sweep));
     wal.onSync(_ -> sweepIfPressed());
+    if (!catalog.logs.isEmpty()) {
+      // Recovery has written segments that no snapshot covers. By the next cycle there are owners.
+      loop.schedule(0, () -> checkpointNow(() -> {}));
+    }
   }
 
   /**
@@ -139,7 +143,9 @@ final class Sweeper {
     LogState state = log.state();
     long nowMillis = loop.wallMillis();
     Segment last = state.segmentAt(state.spilledIndex());
-    if (last != null && log.retention().roomIn(last, settings.segmentBytes(), nowMillis) > 0) {
+    if (last != null
+        && last.serial() >= catalog.firstNewSegmentSerial
+        && log.retention().roomIn(last, settings.segmentBytes(), nowMillis) > 0) {
       return last;
     }
     long serial = catalog.nextSegmentSerial++;

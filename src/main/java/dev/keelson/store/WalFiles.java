@@ -9,7 +9,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The files of the write-ahead log. Each is filled and synced before the log enters it, and used
@@ -69,9 +68,25 @@ final class WalFiles {
     }
   }
 
-  /** Called by the log's own thread. */
-  @Nullable Integer takeSpare() {
-    return spares.poll();
+  /**
+   * Called by the log's own thread. With no spare ready, it makes a sparse file itself. Letting the
+   * present file grow would be quicker, but then one that was cut short could pass for a torn one.
+   */
+  int take() throws IOException {
+    Integer spare = spares.poll();
+    if (spare != null) {
+      return spare;
+    }
+    int number = newNumber();
+    fill(disk, number, settings.walFileBytes() - 1, settings.walFileBytes(), 1);
+    disk.syncTogether(List.of(name(number)));
+    disk.syncFolder();
+    return number;
+  }
+
+  /** Only disk threads call this, so the loop never waits for its lock. */
+  private synchronized int newNumber() {
+    return nextNumber++;
   }
 
   /** The log has gone on in these files. */
@@ -79,7 +94,7 @@ final class WalFiles {
     inUse.addAll(numbers);
     if (!preparing && spares.size() < WANTED_SPARES) {
       preparing = true;
-      prepare(nextNumber++, 0);
+      upkeep.call(this::newNumber, number -> prepare(number, 0));
     }
   }
 

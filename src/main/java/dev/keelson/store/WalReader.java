@@ -54,7 +54,7 @@ final class WalReader {
         return;
       }
       try (Disk.File file = disk.open(name)) {
-        if (file.size() < Math.max(fileBytes, place.offset())) {
+        if (file.size() < fileBytes) {
           damage = name + " has been cut short";
         }
         more = readFrames(file, visitor);

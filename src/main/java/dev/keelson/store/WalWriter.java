@@ -92,14 +92,13 @@ final class WalWriter {
     }
   }
 
-  /** With no spare file ready the present one grows, which is slower but never waits. */
+  /** The frame that fills a file names the next, so moving on costs no write or sync of its own. */
   private WalFrame writeFrame(Disk.File into, WalMemory.View view, int length, long durable)
       throws IOException {
     int size = WalFrame.size(length);
     ByteBuffer bytes = length <= frameBytes ? buffer.clear() : ByteBuffer.allocate(size);
     view.copy(place.position(), length, bytes.position(WalFrame.HEADER_BYTES));
-    Integer spare = place.offset() + size >= rollOffset ? files.takeSpare() : null;
-    int nextFile = spare == null ? WalFrame.SAME_FILE : spare;
+    int nextFile = place.offset() + size >= rollOffset ? files.take() : WalFrame.SAME_FILE;
     int checksum = Checksum.of(bytes, WalFrame.HEADER_BYTES, length);
     WalFrame frame = new WalFrame(salt, place.position(), durable, length, nextFile, checksum);
     frame.putAtStart(bytes);

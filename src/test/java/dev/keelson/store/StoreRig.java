@@ -1,0 +1,100 @@
+package dev.keelson.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.raft.Entry;
+import dev.keelson.sim.Scheduler;
+import dev.keelson.sim.SimLoop;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Read;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One store on a simulated disk, which can be crashed and opened again. */
+final class StoreRig {
+  static final long MEMORY_BYTES = 128 << 10;
+
+  final Scheduler scheduler;
+  final SimDisk disk;
+  final List<Throwable> failures = new ArrayList<>();
+  StoreSettings settings = SimDisk.settings(1, MEMORY_BYTES);
+  SimLoop loop;
+  DiskStore store;
+
+  StoreRig(long seed) {
+    scheduler = new Scheduler(seed);
+    disk = new SimDisk(new SimLoop(scheduler));
+    loop = new SimLoop(scheduler);
+    store = open();
+  }
+
+  /** Follows a crash, a power cut or a close. */
+  void start() {
+    loop.kill();
+    loop = new SimLoop(scheduler);
+    store = open();
+  }
+
+  private DiskStore open() {
+    try {
+      return DiskStore.open(loop, disk, disk.lanes(loop), settings, failures::add);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void cutPowerAndStart() {
+    disk.cutPower();
+    start();
+  }
+
+  void close() {
+    boolean[] closed = {false};
+    store.close(() -> closed[0] = true);
+    runUntil(() -> closed[0]);
+  }
+
+  void runMillis(long millis) {
+    scheduler.runFor(Nanos.millis(millis));
+  }
+
+  void runUntil(BooleanSupplier done) {
+    assertThat(scheduler.runUntil(done, Nanos.seconds(600))).as("finished in time").isTrue();
+  }
+
+  void sync() {
+    runUntil(() -> store.durablePosition() == store.appendedPosition());
+  }
+
+  StoredLog log(long id) {
+    return store.logs().stream().filter(log -> log.id() == id).findFirst().orElseThrow();
+  }
+
+  Read await(Consumer<Consumer<Read>> call) {
+    List<Read> answers = new ArrayList<>();
+    call.accept(answers::add);
+    assertThat(answers).as("answers within the call").isEmpty();
+    runUntil(() -> !answers.isEmpty());
+    return answers.getFirst();
+  }
+
+  Read read(StoredLog log, long index, int maxBytes) {
+    return await(done -> log.readFromIndex(index, maxBytes, Priority.BACKGROUND, done));
+  }
+
+  /** Every committed entry, up to the first that cannot be read. */
+  List<Entry> readAll(StoredLog log) {
+    List<Entry> all = new ArrayList<>();
+    long next = log.baseIndex() + 1;
+    while (next <= log.commitIndex() && read(log, next, 5_000) instanceof Read.Entries found) {
+      all.addAll(found.entries());
+      next += found.entries().size();
+    }
+    return all;
+  }
+}
