@@ -27,7 +27,8 @@ public final class Testbed {
 
   /** Nodes that have the fault layer, with this much added to every fsync. */
   public static LocalCluster.Builder nodes(int count, int fsyncMillis) {
-    return LocalCluster.ofNodes(count).flags("--faults");
+    return LocalCluster.ofNodes(count)
+        .flags("--faults", "--fsync-delay-ms", String.valueOf(fsyncMillis));
   }
 
   public Result run(Generator generator, Workload workload, Instant start, Consumer<Tick> progress)

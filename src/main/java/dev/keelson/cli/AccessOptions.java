@@ -49,6 +49,7 @@ final class AccessOptions {
     }
   }
 
+  @SuppressWarnings("SystemConsoleNull") // Since Java 25 it is null again without a terminal.
   private String password() {
     if (passwordFile != null) {
       return readPassword(passwordFile);
@@ -58,10 +59,7 @@ final class AccessOptions {
       return fromEnvironment;
     }
     var terminal = System.console();
-    char[] typed =
-        terminal == null || !terminal.isTerminal()
-            ? null
-            : terminal.readPassword("Password for %s: ", user);
+    char[] typed = terminal == null ? null : terminal.readPassword("Password for %s: ", user);
     if (typed == null) {
       throw new CommandFailure("--user needs a password. Add --password-file FILE.");
     }

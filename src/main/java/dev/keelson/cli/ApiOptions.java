@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
+import dev.keelson.security.ClientAccess;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.ConnectException;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -36,11 +38,23 @@ final class ApiOptions {
   @Option(names = "--json", description = "Print JSON, for programs.")
   boolean json;
 
+  @Mixin AccessOptions signIn = new AccessOptions();
+
   private boolean reached;
 
-  ApiClient client() {
+  ApiClient client() throws IOException {
+    List<URI> nodes = servers.stream().map(this::address).toList();
+    ClientAccess access = signIn.access();
+    if (access == null) {
+      return new ApiClient(nodes, HttpClient.newBuilder(), Map.of());
+    }
+    if (nodes.stream().anyMatch(node -> node.getScheme().equals("http"))) {
+      throw misuse("http:// would send the password in the clear");
+    }
     return new ApiClient(
-        servers.stream().map(this::address).toList(), HttpClient.newBuilder(), Map.of());
+        nodes,
+        HttpClient.newBuilder().sslContext(access.sslContext()),
+        Map.of("Authorization", access.basicAuthorization()));
   }
 
   PrintWriter out() {
@@ -92,7 +106,8 @@ final class ApiOptions {
 
   private URI address(String server) {
     try {
-      URI uri = URI.create(server.contains("://") ? server : "http://" + server);
+      String scheme = signIn.user == null ? "http://" : "https://";
+      URI uri = URI.create(server.contains("://") ? server : scheme + server);
       if (uri.getHost() != null && uri.getScheme().matches("https?")) {
         return uri;
       }

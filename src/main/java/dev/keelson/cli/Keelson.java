@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
           + " the --config file (peer-listen=...). Flags come first, then the environment."
     },
     subcommands = {
+      ServerCommand.class,
       DevCommand.class,
       BenchCommand.class,
       StatusCommand.class,

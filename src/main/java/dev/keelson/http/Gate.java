@@ -29,4 +29,19 @@ public interface Gate {
    * @param done called once, on the loop, at once or later
    */
   void admit(@Nullable String authorization, Permission needed, Consumer<Decision> done);
+
+  /** This gate, which also runs {@code onSignIn} whenever it has found out who is asking. */
+  default Gate telling(Runnable onSignIn) {
+    return (authorization, needed, done) ->
+        admit(
+            authorization,
+            needed,
+            decision -> {
+              boolean known = decision instanceof Admitted || decision instanceof Forbidden;
+              if (known && !(needed instanceof Permission.None)) {
+                onSignIn.run();
+              }
+              done.accept(decision);
+            });
+  }
 }

@@ -97,6 +97,13 @@ public final class HttpDoor {
 
   /** Takes a new connection, behind whatever handlers (such as TLS) its pipeline already has. */
   public void serve(Channel channel) {
+    serve(channel, () -> {});
+  }
+
+  /**
+   * As {@link #serve(Channel)}. {@code onSignIn} runs for each request that has a right password.
+   */
+  public void serve(Channel channel, Runnable onSignIn) {
     if (connections >= MAX_CONNECTIONS) {
       channel.close();
       return;
@@ -104,7 +111,7 @@ public final class HttpDoor {
     connections++;
     channel.closeFuture().addListener(_ -> connections--);
     channel.config().setRecvByteBufAllocator(READ_SIZES);
-    attach(channel, shared);
+    attach(channel, shared.behind(shared.gate().telling(onSignIn)));
   }
 
   /**

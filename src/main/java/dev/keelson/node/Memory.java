@@ -20,8 +20,8 @@ public record Memory(long totalBytes) {
     return totalBytes / 20;
   }
 
-  /** For each door, once for requests and once for answers. Kafka's are direct, HTTP's heap. */
-  long doorBytes() {
+  /** Direct: once for requests and once for answers. */
+  long kafkaDoorBytes() {
     return totalBytes / 20;
   }
 

@@ -42,6 +42,7 @@ final class SaslAuthenticateApi implements Api<SaslAuthenticateRequestData> {
     if (identity != null) {
       session.stage = new Session.SignedIn(identity);
       call.client().signIn(identity.user());
+      session.onSignIn.run();
     }
     call.reply(response.setAuthBytes(answer));
   }

@@ -5,6 +5,7 @@ import dev.keelson.kafka.Client;
 import dev.keelson.kafka.Guard;
 import dev.keelson.kafka.KafkaDoor;
 import dev.keelson.security.Accounts;
+import io.netty.channel.Channel;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.resource.ResourceType;
@@ -23,6 +24,11 @@ public record SecureGuard(Accounts accounts) implements Guard {
     door.register(new DeleteAclsApi(cluster, accounts));
     door.register(new DescribeUsersApi(accounts));
     door.register(new AlterUsersApi(cluster, accounts));
+  }
+
+  /** Has {@code task} run once the client on a new connection has signed in. */
+  public static void onSignIn(Channel channel, Runnable task) {
+    channel.attr(Session.KEY).set(new Session(task));
   }
 
   @Override

@@ -15,11 +15,16 @@ final class Session {
 
   record SignedIn(Identity identity) implements Stage {}
 
-  private static final AttributeKey<Session> KEY = AttributeKey.valueOf(Session.class, "session");
+  static final AttributeKey<Session> KEY = AttributeKey.valueOf(Session.class, "session");
 
+  final Runnable onSignIn;
   Stage stage = new Stranger();
 
+  Session(Runnable onSignIn) {
+    this.onSignIn = onSignIn;
+  }
+
   static Session of(Client client) {
-    return client.state(KEY, Session::new);
+    return client.state(KEY, () -> new Session(() -> {}));
   }
 }

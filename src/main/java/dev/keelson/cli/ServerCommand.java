@@ -1,0 +1,190 @@
+package dev.keelson.cli;
+
+import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.loop.Nanos;
+import dev.keelson.node.CannotStartException;
+import dev.keelson.node.Memory;
+import dev.keelson.node.NodeSettings;
+import dev.keelson.node.Server;
+import dev.keelson.peer.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "server",
+    description = "Run one node, until SIGTERM.",
+    sortOptions = false,
+    abbreviateSynopsis = true)
+final class ServerCommand implements Callable<Integer> {
+  private static final Pattern SIZE = Pattern.compile("(\\d{1,7})([mMgG])(i?B)?");
+  private static final Set<String> EVERY_ADDRESS = Set.of("0.0.0.0", "::", "[::]");
+
+  @Option(
+      names = "--id",
+      paramLabel = "N",
+      required = true,
+      description = "This node's number, from 1. It is also its Kafka broker id.")
+  int id;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      required = true,
+      description = "Its data folder, which is made if need be.")
+  Path data = Path.of("");
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "HOST:PORT",
+      required = true,
+      split = ",",
+      description = "The peer addresses of the first nodes; the same list on every node.")
+  List<Address> seeds = List.of();
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "For Kafka clients (default: ${DEFAULT-VALUE}).")
+  Address kafka = new Address("127.0.0.1", 9092);
+
+  @Option(
+      names = "--peer-listen",
+      paramLabel = "HOST:PORT",
+      description = "For other nodes (default: ${DEFAULT-VALUE}).")
+  Address peer = new Address("127.0.0.1", 7100);
+
+  @Option(
+      names = "--http-listen",
+      paramLabel = "HOST:PORT",
+      description = "For devices, commands, metrics and the console (default: ${DEFAULT-VALUE}).")
+  Address http = new Address("127.0.0.1", 8080);
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description = "The name by which others reach all three, if not the one listened on.")
+  @Nullable String advertisedHost;
+
+  @Option(
+      names = "--advertise-kafka",
+      paramLabel = "HOST:PORT",
+      description = "Overrides that for Kafka clients, as when a port is forwarded.")
+  @Nullable Address advertisedKafka;
+
+  @Option(names = "--advertise-peer", paramLabel = "HOST:PORT", description = "Likewise for nodes.")
+  @Nullable Address advertisedPeer;
+
+  @Option(names = "--advertise-http", paramLabel = "HOST:PORT", description = "Likewise for HTTP.")
+  @Nullable Address advertisedHttp;
+
+  @Option(
+      names = "--rack",
+      paramLabel = "NAME",
+      description = "A stream's replicas go to different racks where they can.")
+  String rack = "";
+
+  // bin/keelson has the same default.
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description =
+          "For the heap and all buffers, as in 2g (default: ${DEFAULT-VALUE}). The JVM itself needs about 250m more.")
+  String memory = "640m";
+
+  @Option(
+      names = "--rebuild-after",
+      paramLabel = "SECONDS",
+      description =
+          "How long a node may be down before its replicas are rebuilt elsewhere (default: ${DEFAULT-VALUE}).")
+  long rebuildAfterSeconds = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS / Nanos.seconds(1);
+
+  @Option(
+      names = "--security",
+      paramLabel = "DIR",
+      description =
+          "This node's folder from `keelson secure`. Turns on TLS, sign-in and access rules.")
+  @Nullable Path security;
+
+  @Option(names = "--insecure", description = "Listen beyond loopback without --security.")
+  boolean insecure;
+
+  @Option(names = "--faults", description = "Let `keelson fault` slow this node's disk.")
+  boolean faults;
+
+  @Option(
+      names = "--fsync-delay-ms",
+      paramLabel = "MS",
+      description =
+          "With --faults, add this to every fsync, so that memory can stand in for a disk.")
+  double fsyncDelayMillis;
+
+  @Override
+  public Integer call() throws IOException {
+    try {
+      Server.run(settings());
+    } catch (CannotStartException e) {
+      throw new CommandFailure(String.valueOf(e.getMessage()), e);
+    }
+    return 0;
+  }
+
+  NodeSettings settings() {
+    var listen = new NodeSettings.Listen(kafka, peer, http);
+    require(id >= 1, "nodes are numbered from 1. Give another --id.");
+    require(rebuildAfterSeconds > 0, "--rebuild-after must be a second or more.");
+    require(faults || fsyncDelayMillis == 0, "--fsync-delay-ms needs --faults.");
+    require(
+        Set.copyOf(seeds).size() == seeds.size(), "--seeds names a node twice. Name each once.");
+    require(
+        security != null || insecure || listen.isLoopback(),
+        "anyone who could reach this node could read and change everything. Give --security a"
+            + " folder from `keelson secure`, or accept that with --insecure.");
+    return new NodeSettings(
+        id,
+        data,
+        List.copyOf(seeds),
+        listen,
+        new ClusterSettings(
+            rack,
+            advertised(kafka, advertisedKafka),
+            advertised(http, advertisedHttp),
+            advertised(peer, advertisedPeer),
+            Nanos.seconds(rebuildAfterSeconds)),
+        memory(),
+        security,
+        faults ? new NodeSettings.Faults(Math.round(fsyncDelayMillis * 1e6)) : null);
+  }
+
+  private Address advertised(Address listened, @Nullable Address given) {
+    String host = advertisedHost == null ? listened.host() : advertisedHost;
+    Address address = given == null ? new Address(host, listened.port()) : given;
+    require(
+        !EVERY_ADDRESS.contains(address.host()),
+        "others cannot reach this node at " + address + ". Give its name with --advertise HOST.");
+    require(address.port() != 0, "others cannot reach port 0. Choose a port.");
+    return address;
+  }
+
+  private Memory memory() {
+    Matcher size = SIZE.matcher(memory);
+    require(size.matches(), "--memory " + memory + " is not a size. Write one like 640m or 4g.");
+    long bytes = Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 30 : 20);
+    require(
+        bytes >= Memory.MIN_BYTES, "--memory must be " + (Memory.MIN_BYTES >> 20) + "m or more.");
+    return new Memory(bytes);
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new CommandFailure(otherwise);
+    }
+  }
+}

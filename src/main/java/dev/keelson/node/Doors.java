@@ -1,0 +1,92 @@
+package dev.keelson.node;
+
+import dev.keelson.group.Groups;
+import dev.keelson.http.Gate;
+import dev.keelson.http.HttpDoor;
+import dev.keelson.http.PasswordGate;
+import dev.keelson.http.status.Metrics;
+import dev.keelson.kafka.DoorSettings;
+import dev.keelson.kafka.KafkaDoor;
+import dev.keelson.kafka.groups.GroupApis;
+import dev.keelson.kafka.security.SecureGuard;
+import dev.keelson.security.Accounts;
+import dev.keelson.security.Passwords;
+import dev.keelson.store.FaultyDisk;
+import dev.keelson.store.Store;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** The Kafka and HTTP doors, wired to a node's core. */
+final class Doors {
+  private final KafkaDoor kafka;
+  private final HttpDoor http;
+
+  /** {@code accounts} is null on a node that asks nobody to sign in. */
+  Doors(
+      EventLoop loop,
+      Store store,
+      Core core,
+      Memory memory,
+      @Nullable Accounts accounts,
+      @Nullable FaultyDisk faults) {
+    Executor workers = threads("keelson-work-", 2);
+    var limits =
+        new DoorSettings(
+            Integer.MAX_VALUE,
+            memory.kafkaDoorBytes(),
+            memory.kafkaDoorBytes(),
+            DoorSettings.DEFAULTS.fetchIntervalNanos());
+    kafka = new KafkaDoor(loop, core.streams(), core.cluster(), limits, workers, loop);
+    GroupApis.register(kafka, new Groups(loop, core.peers(), core.streams(), core.cluster()));
+
+    Gate gate = Gate.OPEN;
+    if (accounts != null) {
+      SecureGuard.install(kafka, core.cluster(), accounts);
+      gate = new PasswordGate(accounts, new Passwords(accounts, threads("keelson-hash-", 1), loop));
+    }
+    var parts =
+        new HttpDoor.Parts(
+            loop, store, core.peers(), core.streams(), core.hosting(), core.cluster());
+    http = new HttpDoor(parts, gate, faults, workers, loop);
+    kafka.onPublish(http.monitor()::published);
+
+    Metrics metrics = http.metrics();
+    var cycles = new LongestCycle(loop);
+    metrics.gauge(
+        "loop_longest_cycle_seconds",
+        "The longest that the event loop has been busy at a stretch, in the last minute.",
+        () -> cycles.nanos() / 1e9);
+    metrics.gauge(
+        "kafka_connections",
+        "Open connections to the Kafka port.",
+        () -> kafka.stats().connections());
+    metrics.buffer("kafka_requests", () -> kafka.stats().requestBytes(), limits.requestBytes());
+    metrics.buffer("kafka_responses", () -> kafka.stats().responseBytes(), limits.responseBytes());
+    metrics.buffer(
+        "unanswered_publishes", core.hosting()::unansweredBytes, memory.unansweredBytes());
+    metrics.buffer("store", () -> store.capacityBytes() - store.roomBytes(), store.capacityBytes());
+    http.rehearse();
+  }
+
+  void open(ClientPorts ports, NodeSettings.Listen listen) {
+    ports.open(
+        listen.kafka(),
+        "--listen",
+        (channel, onSignIn) -> {
+          SecureGuard.onSignIn(channel, onSignIn);
+          kafka.serve(channel);
+        });
+    ports.open(listen.http(), "--http-listen", http::serve);
+  }
+
+  void dismissClients() {
+    kafka.dismissClients();
+  }
+
+  /** Whoever is given these bounds what it queues. */
+  private static Executor threads(String name, int count) {
+    return Executors.newFixedThreadPool(
+        count, Thread.ofPlatform().name(name, 0).daemon().factory());
+  }
+}

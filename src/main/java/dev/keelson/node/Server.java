@@ -1,0 +1,141 @@
+package dev.keelson.node;
+
+import dev.keelson.logging.LogQueue;
+import dev.keelson.loop.Nanos;
+import dev.keelson.security.Accounts;
+import dev.keelson.security.NodeSecrets;
+import dev.keelson.store.Disk;
+import dev.keelson.store.DiskStore;
+import dev.keelson.store.DiskThreads;
+import dev.keelson.store.FaultyDisk;
+import dev.keelson.store.FileDisk;
+import dev.keelson.store.StoreSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A real node: it recovers, listens, and then runs its loop until the process ends. */
+public final class Server {
+  private static final Logger log = LoggerFactory.getLogger(Server.class);
+
+  private static final long READY_POLL_NANOS = Nanos.millis(10);
+  private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
+
+  private final NodeSettings settings;
+  private final EventLoop loop;
+  private final Core core;
+  private final Departure departure;
+
+  private Server(NodeSettings settings) throws IOException {
+    this.settings = settings;
+    var preloaded = Preload.start();
+    NodeSecrets secrets =
+        settings.security() == null ? null : NodeSecrets.read(settings.security());
+    Wire wire = secrets == null ? new Wire.Plain() : new Wire.Encrypted(secrets.tls());
+    loop = new EventLoop(Server::crash);
+
+    Disk disk = FileDisk.lock(settings.data());
+    FaultyDisk faults =
+        settings.faults() == null
+            ? null
+            : new FaultyDisk(disk, settings.faults().baseSyncDelayNanos());
+    DiskStore store =
+        DiskStore.open(
+            loop,
+            faults == null ? disk : faults,
+            new DiskThreads(loop),
+            StoreSettings.of(settings.id(), settings.memory().storeBytes()),
+            failure ->
+                quit("the disk failed (" + failure + "). Repair or replace it, then start again."));
+    preloaded.join();
+
+    var network = new TcpNetwork(loop, settings.listen().peer(), wire);
+    var coreSettings =
+        new Core.Settings(
+            settings.id(),
+            settings.seeds(),
+            settings.cluster(),
+            settings.memory().unansweredBytes(),
+            Server::quit);
+    core = new Core(loop, network, store, coreSettings);
+    var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
+    var doors = new Doors(loop, store, core, settings.memory(), accounts, faults);
+    var ports = new ClientPorts(loop, wire, settings.memory());
+    doors.open(ports, settings.listen());
+    departure = new Departure(loop, core.hosting(), ports, doors, network, store);
+    if (secrets != null) {
+      watchExpiry(secrets.expiry());
+    }
+  }
+
+  /**
+   * Makes the calling thread the loop. It comes back only by throwing, if the node cannot start.
+   */
+  public static void run(NodeSettings settings) throws IOException {
+    Thread.currentThread().setName("keelson-loop");
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
+    new Server(settings).serve();
+  }
+
+  private void serve() {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::depart, "keelson-stop"));
+    log.info(
+        "Node {} (Keelson {}) is listening: Kafka on {}, peers on {}, HTTP on {}",
+        settings.id(),
+        Version.current(),
+        settings.listen().kafka(),
+        settings.listen().peer(),
+        settings.listen().http());
+    announceWhenReady();
+    loop.run();
+  }
+
+  private void announceWhenReady() {
+    if (core.cluster().isReady()) {
+      log.info("Node {} is ready", settings.id());
+    } else {
+      loop.schedule(READY_POLL_NANOS, this::announceWhenReady);
+    }
+  }
+
+  private void watchExpiry(Instant expiry) {
+    if (Instant.ofEpochMilli(loop.wallMillis()).plus(EXPIRY_NOTICE).isAfter(expiry)) {
+      log.warn("This node's certificate ends at {}. Renew it with `keelson secure`.", expiry);
+    }
+    loop.schedule(Duration.ofDays(1).toNanos(), () -> watchExpiry(expiry));
+  }
+
+  /** Runs as a shutdown hook, and holds the JVM open while the loop takes its leave. */
+  private void depart() {
+    loop.execute(
+        () ->
+            departure.begin(
+                () -> {
+                  log.info("Node {} has stopped", settings.id());
+                  halt(0);
+                }));
+    long deadlineNanos = System.nanoTime() + Departure.MAX_NANOS + Nanos.seconds(2);
+    while (System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+    }
+    quit("the loop did not answer the request to stop.");
+  }
+
+  private static void quit(String reason) {
+    log.error("Stopping at once: {}", reason);
+    halt(1);
+  }
+
+  private static void crash(Throwable failure) {
+    log.error("Stopping at once, after a bug in Keelson. Please report it.", failure);
+    halt(1);
+  }
+
+  private static void halt(int status) {
+    LogQueue.STANDARD_ERROR.flush();
+    Runtime.getRuntime().halt(status);
+  }
+}
