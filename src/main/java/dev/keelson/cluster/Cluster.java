@@ -1,6 +1,7 @@
 package dev.keelson.cluster;
 
 import dev.keelson.peer.DiskReport.Fitness;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ public interface Cluster {
 
   /** What the node last said of its disk. */
   Fitness fitnessOf(int node);
+
+  /** The few nodes that this one gossips with, while their links are up. Together they span all. */
+  List<Integer> neighbours();
 
   /** Runs {@code listener} after each change to the metadata. */
   void onChange(Runnable listener);

@@ -100,6 +100,11 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
+  public List<Integer> neighbours() {
+    return gossip.audience.members();
+  }
+
+  @Override
   public void onChange(Runnable listener) {
     copy.onChange(_ -> listener.run());
   }

@@ -25,6 +25,8 @@ public interface Gate {
   record Busy() implements Decision {}
 
   /**
+   * Each connection may have a gate of its own, which can remember who signed in on it.
+   *
    * @param authorization the request's Authorization header
    * @param done called once, on the loop, at once or later
    */

@@ -36,16 +36,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   record Shared(
       Loop loop,
       Router router,
-      Gate gate,
       Workers workers,
       Congestion congestion,
       Budget bodies,
-      Budget answers) {
-
-    Shared behind(Gate other) {
-      return new Shared(loop, router, other, workers, congestion, bodies, answers);
-    }
-  }
+      Budget answers) {}
 
   private sealed interface State {}
 
@@ -74,6 +68,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final Shared shared;
   private final Channel channel;
+  private final Gate gate;
   private final ArrayDeque<HttpObject> inbox = new ArrayDeque<>(2);
   private State state = new AwaitingHead();
   private long deadlineNanos;
@@ -86,7 +81,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean bodyUnread;
   private long bodyBytesHeld;
 
-  HttpConnection(Shared shared, Channel channel) {
+  HttpConnection(Shared shared, Channel channel, Gate gate) {
+    this.gate = gate;
     this.shared = shared;
     this.channel = channel;
     deadlineNanos = shared.loop().nanos() + FIRST_REQUEST_NANOS;
@@ -189,7 +185,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 refused.accept(Problem.unavailable("Signing in is not possible now."));
           }
         };
-    shared.gate().admit(authorization, needed, decided);
+    gate.admit(authorization, needed, decided);
   }
 
   private void awaitBody(HttpRequest head, Request request, String user) {

@@ -30,10 +30,6 @@ public final class HttpDoor {
   public record Parts(
       Loop loop, Store store, Peers peers, Streams streams, Hosting hosting, Cluster cluster) {}
 
-  static final int MAX_CONNECTIONS = 50_000;
-  private static final long BODY_BYTES = 16 << 20;
-  private static final long ANSWER_BYTES = 16 << 20;
-
   /** Short reads bound how many pipelined requests are decoded before reading stops. */
   private static final AdaptiveRecvByteBufAllocator READ_SIZES =
       new AdaptiveRecvByteBufAllocator(512, 2048, 16 << 10);
@@ -48,19 +44,26 @@ public final class HttpDoor {
   private int connections;
 
   /**
+   * Makes a door with every route.
+   *
+   * @param bufferBytes memory for bodies that are not yet answered, and as much again for answers
    * @param faults the disk's fault layer, or null if the node was not started with one
    * @param background where requests are parsed and answers rendered
    * @param onLoop runs a task on the loop, from any thread
    */
   public HttpDoor(
-      Parts node, Gate gate, @Nullable FaultyDisk faults, Executor background, Executor onLoop) {
+      Parts node,
+      long bufferBytes,
+      @Nullable FaultyDisk faults,
+      Executor background,
+      Executor onLoop) {
     Loop loop = node.loop();
     Cluster cluster = node.cluster();
     monitor = new Monitor(loop, node.store(), node.streams(), node.hosting(), cluster);
     var overview = new Overview(loop, node.peers(), cluster, monitor, faults != null);
     var catalog = new Catalog(loop, cluster);
-    var bodies = new Budget(BODY_BYTES);
-    var answers = new Budget(ANSWER_BYTES);
+    var bodies = new Budget(bufferBytes);
+    var answers = new Budget(bufferBytes);
 
     routes.addAll(new PublishRoutes(loop, node.streams(), catalog, monitor).routes());
     routes.addAll(new ReadRoutes(loop, node.streams(), catalog, answers).routes());
@@ -73,7 +76,6 @@ public final class HttpDoor {
         new HttpConnection.Shared(
             loop,
             new Router(routes),
-            gate,
             new Workers(background, onLoop),
             new Congestion(loop, node.streams()::isCongested),
             bodies,
@@ -81,8 +83,8 @@ public final class HttpDoor {
 
     NodeMetrics.register(metrics, monitor);
     metrics.gauge("http_connections", "Open connections to the HTTP port.", () -> connections);
-    metrics.buffer("http_requests", bodies::usedBytes, BODY_BYTES);
-    metrics.buffer("http_responses", answers::usedBytes, ANSWER_BYTES);
+    metrics.buffer("http_requests", bodies::usedBytes, bufferBytes);
+    metrics.buffer("http_responses", answers::usedBytes, bufferBytes);
   }
 
   /** Where the other door reports its publishes. */
@@ -96,22 +98,11 @@ public final class HttpDoor {
   }
 
   /** Takes a new connection, behind whatever handlers (such as TLS) its pipeline already has. */
-  public void serve(Channel channel) {
-    serve(channel, () -> {});
-  }
-
-  /**
-   * As {@link #serve(Channel)}. {@code onSignIn} runs for each request that has a right password.
-   */
-  public void serve(Channel channel, Runnable onSignIn) {
-    if (connections >= MAX_CONNECTIONS) {
-      channel.close();
-      return;
-    }
+  public void serve(Channel channel, Gate gate) {
     connections++;
     channel.closeFuture().addListener(_ -> connections--);
     channel.config().setRecvByteBufAllocator(READ_SIZES);
-    attach(channel, shared.behind(shared.gate().telling(onSignIn)));
+    attach(channel, gate);
   }
 
   /**
@@ -121,7 +112,7 @@ public final class HttpDoor {
   public void rehearse() {
     for (String path : REHEARSED) {
       var channel = new EmbeddedChannel();
-      attach(channel, shared.behind(Gate.OPEN));
+      attach(channel, Gate.OPEN);
       String request = "GET " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n";
       channel.closeFuture().addListener(_ -> channel.releaseOutbound());
       channel.writeInbound(Unpooled.copiedBuffer(request, US_ASCII));
@@ -132,12 +123,12 @@ public final class HttpDoor {
     return List.copyOf(routes);
   }
 
-  private static void attach(Channel channel, HttpConnection.Shared shared) {
+  private void attach(Channel channel, Gate gate) {
     channel
         .pipeline()
         .addLast(
             new HttpRequestDecoder(),
             new HttpResponseEncoder(),
-            new HttpConnection(shared, channel));
+            new HttpConnection(shared, channel, gate));
   }
 }

@@ -27,11 +27,11 @@ final class Problem extends RuntimeException {
     OUTCOME_UNKNOWN(504, "It may or may not have been done"),
     DISK_FULL(507, "Not stored: no disk has room");
 
-    private final HttpResponseStatus status;
+    private final int status;
     private final String title;
 
     Kind(int status, String title) {
-      this.status = HttpResponseStatus.valueOf(status);
+      this.status = status;
       this.title = title;
     }
 
@@ -49,7 +49,7 @@ final class Problem extends RuntimeException {
     this.kind = kind;
     members.put("type", kind.type());
     members.put("title", kind.title);
-    members.put("status", kind.status.code());
+    members.put("status", kind.status);
     members.put("detail", detail);
   }
 
@@ -91,7 +91,8 @@ final class Problem extends RuntimeException {
   }
 
   Response response() {
-    var response = new Response(kind.status, "application/problem+json", json());
+    var response =
+        new Response(HttpResponseStatus.valueOf(kind.status), "application/problem+json", json());
     headers.forEach(response::withHeader);
     return response;
   }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Doors {
   private final KafkaDoor kafka;
   private final HttpDoor http;
+  private final Gate gate;
 
   /** {@code accounts} is null on a node that asks nobody to sign in. */
   Doors(
@@ -40,15 +41,16 @@ final class Doors {
     kafka = new KafkaDoor(loop, core.streams(), core.cluster(), limits, workers, loop);
     GroupApis.register(kafka, new Groups(loop, core.peers(), core.streams(), core.cluster()));
 
-    Gate gate = Gate.OPEN;
-    if (accounts != null) {
+    if (accounts == null) {
+      gate = Gate.OPEN;
+    } else {
       SecureGuard.install(kafka, core.cluster(), accounts);
       gate = new PasswordGate(accounts, new Passwords(accounts, threads("keelson-hash-", 1), loop));
     }
     var parts =
         new HttpDoor.Parts(
             loop, store, core.peers(), core.streams(), core.hosting(), core.cluster());
-    http = new HttpDoor(parts, gate, faults, workers, loop);
+    http = new HttpDoor(parts, memory.httpDoorBytes(), faults, workers, loop);
     kafka.onPublish(http.monitor()::published);
 
     Metrics metrics = http.metrics();
@@ -77,7 +79,7 @@ final class Doors {
           SecureGuard.onSignIn(channel, onSignIn);
           kafka.serve(channel);
         });
-    ports.open(listen.http(), "--http-listen", http::serve);
+    ports.open(listen.http(), "--http-listen", (channel, onSignIn) -> http.serve(channel, gate.telling(onSignIn)));
   }
 
   void dismissClients() {

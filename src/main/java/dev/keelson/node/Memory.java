@@ -25,6 +25,11 @@ public record Memory(long totalBytes) {
     return totalBytes / 20;
   }
 
+  /** Heap: once for requests and once for answers. */
+  long httpDoorBytes() {
+    return totalBytes / 40;
+  }
+
   /** As many clients as fit in half the heap. */
   long maxClients(boolean tls) {
     return totalBytes / 4 / (tls ? TLS_CONNECTION_BYTES : PLAIN_CONNECTION_BYTES);

@@ -46,6 +46,8 @@ public record ClusterStatus(
   public record StreamCounts(int total, int leaderless, int underReplicated) {}
 
   /**
+   * One node.
+   *
    * @param up whether it answered, or is believed to be running all the same
    * @param disk null if it did not answer, and so too {@code traffic}
    * @param lagEntries the saved entries that it still lacks, by the word of its leaders

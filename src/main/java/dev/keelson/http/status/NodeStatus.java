@@ -24,6 +24,8 @@ public record NodeStatus(
     List<Event> events) {
 
   /**
+   * A node's disk.
+   *
    * @param syncMillis how long a write has lately waited to be durable
    * @param pendingMillis the age of the oldest write that is still not durable
    * @param latencyMillis the greater of those two: what a write would wait now

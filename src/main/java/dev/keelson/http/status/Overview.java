@@ -33,7 +33,7 @@ public final class Overview {
     this.cluster = cluster;
     this.monitor = monitor;
     this.faults = faults;
-    this.survey = new Survey(loop, peers, peers::up, this::answer);
+    this.survey = new Survey(loop, peers, cluster::neighbours, this::answer);
   }
 
   public List<Topic> topics() {
