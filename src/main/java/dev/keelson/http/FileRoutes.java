@@ -14,7 +14,17 @@ import java.util.function.Function;
 
 /** The console and the API's description. They are read once, at start. */
 final class FileRoutes {
-  private static final List<String> CONSOLE = List.of();
+  private static final List<String> CONSOLE =
+      List.of(
+          "index.html",
+          "icon.svg",
+          "console.css",
+          "console.js",
+          "page.js",
+          "charts.js",
+          "nodes.js",
+          "timeline.js",
+          "streams.js");
 
   /** The console shows what devices wrote, so the browser is told to run nothing but our files. */
   private static final String POLICY = "default-src 'self'; frame-ancestors 'none'";

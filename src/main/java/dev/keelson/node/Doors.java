@@ -79,7 +79,10 @@ final class Doors {
           SecureGuard.onSignIn(channel, onSignIn);
           kafka.serve(channel);
         });
-    ports.open(listen.http(), "--http-listen", (channel, onSignIn) -> http.serve(channel, gate.telling(onSignIn)));
+    ports.open(
+        listen.http(),
+        "--http-listen",
+        (channel, onSignIn) -> http.serve(channel, gate.telling(onSignIn)));
   }
 
   void dismissClients() {
