@@ -6,7 +6,6 @@ import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.store.WalFrame.Place;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +22,11 @@ import org.slf4j.LoggerFactory;
  * checkpoint is durable nothing that the old one needs is changed, so a crash here changes nothing.
  */
 final class Recovery {
-  /** The durable state from which the store runs. The log starts in the first of its files. */
+  /** The durable state from which the store runs. */
   record Result(
       int incarnation,
       long salt,
       Place place,
-      List<Integer> walFiles,
-      int nextWalFile,
       long firstNewSegmentSerial,
       long nextSegmentSerial,
       Map<String, byte[]> notes,
@@ -213,21 +210,17 @@ final class Recovery {
     }
   }
 
+  /** The log's file gets a new number: taking that of a missing one would hide that it was gone. */
   private Result startAnew(List<Integer> oldWalFiles) throws IOException {
-    List<Integer> walFiles = reusable(oldWalFiles);
-    if (walFiles.isEmpty()) {
-      // The number is a new one: taking that of a missing file would hide that it was missing.
-      walFiles.add(nextWalFile++);
-      WalFiles.fill(disk, walFiles.getFirst(), 0, settings.walFileBytes(), settings.chunkBytes());
-    }
-    walFiles.forEach(number -> unsynced.add(WalFiles.name(number)));
+    WalFiles.fill(disk, nextWalFile, 0, settings.walFileBytes(), settings.chunkBytes());
+    unsynced.add(WalFiles.name(nextWalFile));
     List<String> names = List.copyOf(unsynced);
     for (int i = 0; i < names.size(); i += Disk.MAX_SYNCS_TOGETHER) {
       disk.syncTogether(names.subList(i, Math.min(names.size(), i + Disk.MAX_SYNCS_TOGETHER)));
     }
 
     long salt = loop.random().nextLong();
-    Place start = new Place(position, walFiles.getFirst(), 0);
+    Place start = new Place(position, nextWalFile, 0);
     List<LogState.Image> images = logs.values().stream().map(log -> log.image(null)).toList();
     checkpointFiles.draft(
         new Checkpoint(
@@ -243,26 +236,10 @@ final class Recovery {
 
     deleteStraySegments();
     for (int number : oldWalFiles) {
-      if (!walFiles.contains(number)) {
-        disk.delete(WalFiles.name(number));
-      }
+      disk.delete(WalFiles.name(number));
     }
     List<LogState> states = List.copyOf(logs.values());
-    return new Result(
-        incarnation, salt, start, walFiles, nextWalFile, firstNewSerial, nextSerial, notes, states);
-  }
-
-  private List<Integer> reusable(List<Integer> walFiles) throws IOException {
-    List<Integer> reusable = new ArrayList<>();
-    for (int number : walFiles) {
-      try (Disk.File file = disk.open(WalFiles.name(number))) {
-        if (file.size() >= settings.walFileBytes()
-            && reusable.size() < WalFiles.maxSpares(settings)) {
-          reusable.add(number);
-        }
-      }
-    }
-    return reusable;
+    return new Result(incarnation, salt, start, firstNewSerial, nextSerial, notes, states);
   }
 
   private void deleteStraySegments() throws IOException {

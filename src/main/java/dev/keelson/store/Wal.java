@@ -46,7 +46,7 @@ final class Wal {
     this.salt = start.salt();
     this.durable = start.place();
     this.memory = new WalMemory(disk, settings, durable.position());
-    this.files = new WalFiles(disk, settings, workers, start.walFiles(), start.nextWalFile());
+    this.files = new WalFiles(disk, settings, workers, durable.file());
     this.writer = new WalWriter(disk, settings, memory, files, salt, durable);
   }
 

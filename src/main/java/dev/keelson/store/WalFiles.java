@@ -29,15 +29,13 @@ final class WalFiles {
   private int nextNumber;
   private boolean preparing;
 
-  /** The log starts in the first of {@code ready}. No file is numbered {@code nextNumber} or up. */
-  WalFiles(
-      Disk disk, StoreSettings settings, Workers workers, List<Integer> ready, int nextNumber) {
+  /** The log starts in file {@code first}, and there is no other. */
+  WalFiles(Disk disk, StoreSettings settings, Workers workers, int first) {
     this.disk = disk;
     this.settings = settings;
     this.upkeep = workers.upkeep;
-    this.nextNumber = nextNumber;
-    inUse.add(ready.getFirst());
-    spares.addAll(ready.subList(1, ready.size()));
+    this.nextNumber = first + 1;
+    inUse.add(first);
   }
 
   static String name(int number) {
@@ -54,7 +52,7 @@ final class WalFiles {
   }
 
   /** Enough for the log to go round between checkpoints without a new file. */
-  static int maxSpares(StoreSettings settings) {
+  private int maxSpares() {
     return (int) (settings.checkpointBytes() / settings.walFileBytes()) + 2 * WANTED_SPARES;
   }
 
@@ -121,7 +119,7 @@ final class WalFiles {
   void recycleBefore(int number) {
     while (inUse.getFirst() != number) {
       int freed = inUse.removeFirst();
-      if (spares.size() < maxSpares(settings)) {
+      if (spares.size() < maxSpares()) {
         spares.add(freed);
       } else {
         upkeep.run(() -> disk.delete(name(freed)), () -> {});

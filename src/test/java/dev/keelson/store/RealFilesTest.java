@@ -1,0 +1,142 @@
+package dev.keelson.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog.Owner;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Read;
+import dev.keelson.store.StoredLog.Snapshot;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The store on real files and real threads, with the settings of a server. */
+@Timeout(300)
+class RealFilesTest {
+  private static final int LOGS = 20;
+  private static final StoreSettings SETTINGS = StoreSettings.of(1, 32 << 20);
+
+  @TempDir Path folder;
+
+  /** One run of a process. */
+  private final class Run implements AutoCloseable {
+    final ThreadLoop loop = new ThreadLoop();
+    final DiskThreads threads = new DiskThreads(loop);
+    final FileDisk files = FileDisk.lock(folder);
+    final FaultyDisk disk = new FaultyDisk(files, 0);
+    final DiskStore store =
+        DiskStore.open(
+            loop,
+            disk,
+            threads,
+            SETTINGS,
+            failure -> {
+              throw new AssertionError(failure);
+            });
+
+    Run() throws IOException {}
+
+    void sync() throws InterruptedException {
+      loop.runUntil(() -> store.durablePosition() == store.appendedPosition());
+    }
+
+    void shutDown() throws InterruptedException {
+      boolean[] closed = {false};
+      store.close(() -> closed[0] = true);
+      loop.runUntil(() -> closed[0]);
+    }
+
+    @Override
+    public void close() throws IOException {
+      threads.close();
+      files.close();
+    }
+  }
+
+  private record SilentOwner(StoredLog log) implements Owner {
+    @Override
+    public Snapshot snapshot() {
+      return new Snapshot(log.commitIndex(), new byte[0]);
+    }
+
+    @Override
+    public void onDurable() {}
+
+    @Override
+    public void onDamage(long index) {
+      throw new AssertionError("damage at " + index);
+    }
+  }
+
+  private static Entry entry(long log, long index) {
+    var random = new SplittableRandom(log << 32 | index);
+    byte[] payload = new byte[log == 0 && index == 100 ? 8 << 20 : random.nextInt(8_000)];
+    random.nextBytes(payload);
+    return new Entry(index, 1, Entry.Kind.DATA, 1, index, ByteBuffer.wrap(payload));
+  }
+
+  @Test
+  void moreThanFitsInMemoryIsReadBackAfterARestart() throws Exception {
+    try (Run run = new Run()) {
+      List<StoredLog> logs =
+          LongStream.range(0, LOGS).mapToObj(id -> run.store.create(id, 1)).toList();
+      logs.forEach(log -> log.attach(new SilentOwner(log)));
+      for (long index = 1; index <= 1_000; index++) {
+        run.loop.runUntil(() -> run.store.roomBytes() > 16 << 20);
+        for (StoredLog log : logs) {
+          log.append(entry(log.id(), index));
+          log.commit(index);
+        }
+      }
+      run.shutDown();
+    }
+    try (Run run = new Run()) {
+      assertThat(run.store.logs()).hasSize(LOGS);
+      for (StoredLog log : run.store.logs()) {
+        for (long index = 1; index <= 1_000; ) {
+          List<Read> answer = new ArrayList<>();
+          log.readFromIndex(index, 1 << 20, Priority.BACKGROUND, answer::add);
+          run.loop.runUntil(() -> !answer.isEmpty());
+          for (Entry entry : ((Read.Entries) answer.getFirst()).entries()) {
+            assertThat(entry).isEqualTo(entry(log.id(), index++));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void stalledDiskHoldsWritesUntilItHeals() throws Exception {
+    try (Run run = new Run()) {
+      run.disk.stall();
+      StoredLog log = run.store.create(1, 1);
+      log.append(entry(1, 1));
+      run.loop.runUntil(() -> run.store.oldestPendingWriteNanos() > Nanos.millis(100));
+      assertThat(log.durableIndex()).isZero();
+
+      run.disk.heal();
+      run.sync();
+      assertThat(log.durableIndex()).isEqualTo(1);
+      run.shutDown();
+    }
+  }
+
+  @Test
+  void folderInUseIsRefused() throws Exception {
+    try (FileDisk _ = FileDisk.lock(folder)) {
+      assertThatThrownBy(() -> FileDisk.lock(folder))
+          .isInstanceOf(UnusableFolderException.class)
+          .hasMessageContaining("is in use by another node");
+    }
+  }
+}
