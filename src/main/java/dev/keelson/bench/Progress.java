@@ -34,7 +34,7 @@ public final class Progress {
   }
 
   /** A quantile of a tick, in which a message without an answer may yet get one. */
-  static String sofar(Slice slice, double quantile) {
+  public static String sofar(Slice slice, double quantile) {
     double millis = slice.ackMillis(quantile);
     return Double.isInfinite(millis) ? ">" + duration(Tick.DELAY_MILLIS) : duration(millis);
   }

@@ -3,6 +3,7 @@ package dev.keelson.bench;
 import dev.keelson.bench.load.Tick;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Workload;
+import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import java.io.IOException;
@@ -50,6 +51,10 @@ public final class Testbed {
   }
 
   private boolean injectAll(Instant from, Instant to) throws IOException, InterruptedException {
+    if (!faults.isEmpty()) {
+      // The first HTTP call takes a good part of a second, which would delay the first fault.
+      new ApiClient(cluster.node(1).httpUri("/")).nodeStatus();
+    }
     for (Fault fault : faults) {
       Thread.sleep(Duration.between(Instant.now(), from.plusSeconds(fault.second())));
       announce.accept(fault.toString());
@@ -61,7 +66,11 @@ public final class Testbed {
   private void inject(Fault fault, Instant end) throws IOException, InterruptedException {
     List<Integer> numbers = fault.arguments();
     switch (fault.verb()) {
-      case SLOW, SPIKY, FREEZE, HEAL -> throw new IOException("no fault endpoint");
+      case SLOW -> api(fault).slowDisk(fault.node(), Duration.ofMillis(numbers.get(1)), 100);
+      case SPIKY ->
+          api(fault).slowDisk(fault.node(), Duration.ofMillis(numbers.get(1)), numbers.get(2));
+      case FREEZE -> api(fault).stallDisk(fault.node());
+      case HEAL -> api(fault).healDisk(fault.node());
       case KILL -> cluster.node(fault.node()).kill();
       case STOP -> cluster.node(fault.node()).stop();
       case START -> cluster.node(fault.node()).start();
@@ -69,6 +78,10 @@ public final class Testbed {
       case RESUME -> cluster.node(fault.node()).resume();
       case ROLL -> roll(Duration.ofSeconds(numbers.getFirst()), end);
     }
+  }
+
+  private ApiClient api(Fault fault) {
+    return new ApiClient(cluster.node(fault.node()).httpUri("/"));
   }
 
   private void roll(Duration gap, Instant end) throws IOException, InterruptedException {

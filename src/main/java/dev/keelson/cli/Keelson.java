@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ServerCommand.class,
       DevCommand.class,
+      DemoCommand.class,
       BenchCommand.class,
       StatusCommand.class,
       StreamCommand.class,

@@ -204,7 +204,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(cause instanceof IOException ? "disconnected" : cause.getClass().getSimpleName());
+    fail(
+        cause instanceof IOException || !channel.isActive()
+            ? "disconnected"
+            : cause.getClass().getSimpleName());
   }
 
   private void fail(String cause) {

@@ -1,0 +1,111 @@
+package dev.keelson.demo;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingDouble;
+
+import dev.keelson.bench.Fault;
+import dev.keelson.bench.Generator;
+import dev.keelson.bench.Testbed;
+import dev.keelson.bench.Topics;
+import dev.keelson.bench.load.Clients;
+import dev.keelson.bench.load.Clients.Readers;
+import dev.keelson.bench.load.Job;
+import dev.keelson.bench.load.Target;
+import dev.keelson.bench.load.Tick;
+import dev.keelson.bench.result.Report;
+import dev.keelson.bench.result.Result;
+import dev.keelson.bench.result.Workload;
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.local.LocalCluster;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Plays the script on a cluster of its own. */
+public final class Demo {
+  private static final int FSYNC_MILLIS = 2;
+
+  /** Whether the check passed, and the run as an SVG picture. */
+  public record Outcome(boolean passed, String svg) {}
+
+  private final Script script;
+  private final Workload workload;
+  private final Screen screen;
+  private final List<Glance> glances = new ArrayList<>();
+
+  public Demo(Script script, PrintStream out, boolean colour) {
+    this.script = script;
+    this.workload = script.workload();
+    this.screen = new Screen(script, out, colour);
+  }
+
+  public Outcome play(Path dataParent) throws IOException, InterruptedException {
+    screen.starting();
+    try (LocalCluster cluster =
+        Testbed.nodes(Script.NODES, FSYNC_MILLIS).under(dataParent).start()) {
+      Job job = prepare(cluster);
+      int victim = job.watches().getFirst().node();
+      screen.loading(cluster.node(1).httpUri("/"));
+      var api = new ApiClient(cluster.node(1).httpUri("/"));
+      Result result;
+      try (var generator = new Generator(job)) {
+        result =
+            new Testbed(cluster, faults(victim), _ -> {})
+                .run(generator, workload, Instant.now(), tick -> show(tick, victim, api));
+      }
+      var report = new Report(result);
+      screen.verdict(report);
+      return new Outcome(report.passed(), new Poster(script, victim, glances, result).svg());
+    }
+  }
+
+  private Job prepare(LocalCluster cluster) throws IOException, InterruptedException {
+    try (var topics = new Topics(cluster.bootstrapServers(), null, "demo", workload.streams())) {
+      topics.create(Script.NODES, Map.of());
+      List<Target> targets = topics.targets(workload, 0, 1);
+      Map<Integer, Double> ratesByLeader =
+          targets.stream()
+              .collect(groupingBy(t -> t.route().broker().id(), summingDouble(Target::rate)));
+      int busiest =
+          Collections.max(ratesByLeader.entrySet(), Map.Entry.comparingByValue()).getKey();
+      return new Job(
+          Job.Protocol.KAFKA,
+          workload,
+          new Clients(30_000, 45, List.of(), null, new Readers(1, null, null, true)),
+          Fault.watches(faults(busiest)),
+          topics.brokers(),
+          targets,
+          RandomGenerator.getDefault().nextLong(),
+          1);
+    }
+  }
+
+  private List<Fault> faults(int victim) {
+    return List.of(
+        new Fault(script.slowAt(), Fault.Verb.SLOW, List.of(victim, Script.SLOW_FSYNC_MILLIS)),
+        new Fault(script.healAt(), Fault.Verb.HEAL, List.of(victim)));
+  }
+
+  /** A tick comes just into the next second, so the glance taken with it is that second's. */
+  private void show(Tick tick, int victim, ApiClient api) {
+    if (tick.second() >= 0) {
+      screen.second(tick, glances.getLast(), victim);
+    }
+    try {
+      Glance glance = Glance.of(api.status());
+      if (tick.second() < 0) {
+        glances.clear();
+      }
+      glances.add(glance);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

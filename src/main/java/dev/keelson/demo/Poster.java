@@ -1,0 +1,76 @@
+package dev.keelson.demo;
+
+import dev.keelson.bench.load.Tick;
+import dev.keelson.bench.plot.Axis;
+import dev.keelson.bench.plot.Chart;
+import dev.keelson.bench.plot.Chart.Band;
+import dev.keelson.bench.plot.Chart.Line;
+import dev.keelson.bench.plot.Chart.Panel;
+import dev.keelson.bench.plot.Chart.Point;
+import dev.keelson.bench.plot.Plots;
+import dev.keelson.bench.result.Numbers;
+import dev.keelson.bench.result.Report;
+import dev.keelson.bench.result.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The demo as one picture: the cause, what clients saw of it, and what the cluster did. */
+record Poster(Script script, int victim, List<Glance> glances, Result result) {
+  String svg() {
+    List<Line> fsyncs = lines(Glance::fsyncMillis);
+    List<Line> leads = lines(Glance::leads);
+    var p99 = new Line("", Chart.BLUE, Plots.p99BySecond(result, _ -> true));
+    String title =
+        "One disk takes 2 s for an fsync. Publish p99 is %s."
+            .formatted(Numbers.duration(new Report(result).affected().p99Ms()));
+    return new Chart(
+            title,
+            Script.NODES + " nodes, " + Plots.describeWithRate(result.workload()),
+            "seconds",
+            Axis.linear(result.workload().seconds(), 12),
+            List.of(new Band(script.slowAt(), script.healAt(), "slow disk on node " + victim)),
+            List.of(
+                new Panel(
+                    "Time for a write to reach the disk",
+                    120,
+                    Axis.logarithmic(Plots.highest(fsyncs)),
+                    Plots::millis,
+                    Double.NaN,
+                    fsyncs),
+                Plots.latencyPanel(
+                    "Time for a publish to be saved: p99 of each second", 150, List.of(p99)),
+                new Panel(
+                    "Streams led",
+                    90,
+                    Axis.linear(Plots.highest(leads), 4),
+                    Numbers::plain,
+                    Double.NaN,
+                    leads)),
+            false)
+        .svg();
+  }
+
+  private List<Line> lines(Function<Glance, List<? extends Number>> figure) {
+    var lines = new ArrayList<Line>();
+    lines.add(new Line("node " + victim, Chart.ORANGE, points(figure, victim)));
+    for (int node = 1; node <= Script.NODES; node++) {
+      if (node != victim) {
+        lines.add(
+            new Line(lines.size() == 1 ? "the others" : "", Chart.GREY, points(figure, node)));
+      }
+    }
+    return lines;
+  }
+
+  private List<Point> points(Function<Glance, List<? extends Number>> figure, int node) {
+    return IntStream.range(0, glances.size())
+        .mapToObj(
+            second ->
+                new Point(
+                    second + Tick.DELAY_MILLIS / 1e3,
+                    figure.apply(glances.get(second)).get(node - 1).doubleValue()))
+        .toList();
+  }
+}
