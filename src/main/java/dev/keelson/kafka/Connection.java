@@ -1,6 +1,7 @@
 package dev.keelson.kafka;
 
 import dev.keelson.kafka.Dispatcher.BadRequestException;
+import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -36,6 +37,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     CLOSED
   }
 
+  private final Loop loop;
   private final Channel channel;
   private final Dispatcher dispatcher;
   private final Intake intake;
@@ -58,11 +60,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean outlivesClient;
 
   Connection(
+      Loop loop,
       Channel channel,
       Dispatcher dispatcher,
       Intake intake,
       Outflow outflow,
       Consumer<Connection> onClosed) {
+    this.loop = loop;
     this.channel = channel;
     this.dispatcher = dispatcher;
     this.intake = intake;
@@ -108,7 +112,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof IOException || cause.getCause() instanceof IOException) {
+    if (cause instanceof Error fatal) {
+      // Netty would carry on, but the node must stop.
+      loop.atCycleEnd(
+          () -> {
+            throw fatal;
+          });
+    } else if (cause instanceof IOException || cause.getCause() instanceof IOException) {
       log.debug("Lost the connection from {}: {}", client.host(), cause.toString());
       client.disconnect();
     } else {

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 public final class KafkaDoor {
   private static final long PATROL_NANOS = Nanos.millis(50);
 
+  private final Loop loop;
   private final Streams streams;
   private final Cluster cluster;
   private final DoorSettings settings;
@@ -39,6 +40,7 @@ public final class KafkaDoor {
       DoorSettings settings,
       Executor background,
       Executor onLoop) {
+    this.loop = loop;
     this.streams = streams;
     this.cluster = cluster;
     this.settings = settings;
@@ -86,7 +88,7 @@ public final class KafkaDoor {
       var _ = channel.close();
       return;
     }
-    var connection = new Connection(channel, dispatcher, intake, outflow, onClosed);
+    var connection = new Connection(loop, channel, dispatcher, intake, outflow, onClosed);
     connections.add(connection);
     channel.config().setRecvByteBufAllocator(new ReadSizes(connection, intake));
     channel.pipeline().addLast(connection);

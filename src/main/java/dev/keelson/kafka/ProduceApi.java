@@ -267,7 +267,11 @@ final class ProduceApi implements Api<ProduceRequestData> {
             batch.setMaxTimestamp(TimestampType.CREATE_TIME, sound.maxTimeMillis());
             messages = batch.countOrNull();
             outcomes.begin();
-            streams.publish(stream, producer.keyOf(batch.producerId(), sha256), bytes, this);
+            try {
+              streams.publish(stream, producer.keyOf(batch.producerId(), sha256), bytes, this);
+            } catch (RuntimeException e) {
+              throw new AssertionError("stream " + stream + " failed, and cannot be trusted", e);
+            }
             bytes = NO_BYTES;
           }
         }

@@ -1,0 +1,110 @@
+package dev.keelson.cluster;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.peer.Address;
+import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.stream.Assignment.Seat;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Three nodes as node 1 sees them, where the test says what happens. Commands are only noted. */
+public final class ScriptedCluster implements Cluster {
+  public final List<Command> commands = new ArrayList<>();
+  public final Set<Integer> down = new HashSet<>();
+  public boolean ready = true;
+
+  private final Loop loop;
+  private final Metadata metadata = new Metadata(7, 1, 0);
+  private final Map<Long, Leader> leaders = new HashMap<>();
+  private final List<Runnable> changeListeners = new ArrayList<>();
+  private final List<LongConsumer> leaderListeners = new ArrayList<>();
+
+  public ScriptedCluster(Loop loop) {
+    this.loop = loop;
+    for (int id = 1; id <= 3; id++) {
+      var address = new Address("node" + id, 9092);
+      apply(new Change.NodePut(new Node(id, "", 0, address, address, address, Node.State.ACTIVE)));
+    }
+  }
+
+  /** Adds a topic with replicas on all three nodes, and no leader yet. */
+  public Topic addTopic(String name, int partitions, TopicSettings settings) {
+    var seats = List.of(new Seat(1, 0), new Seat(2, 0), new Seat(3, 0));
+    var streams = new ArrayList<Long>();
+    for (int partition = 0; partition < partitions; partition++) {
+      long stream = metadata.nextStream();
+      streams.add(stream);
+      leaders.put(stream, new Leader(1, 0));
+      apply(new Change.Placed(new Placement(stream, 0, seats, List.of(), List.of())));
+    }
+    var topic = new Topic(name, new UUID(7, streams.getFirst()), streams, settings);
+    apply(new Change.TopicPut(topic));
+    return topic;
+  }
+
+  public void announce(long stream, Leader leader) {
+    leaders.put(stream, leader);
+    leaderListeners.forEach(listener -> listener.accept(stream));
+  }
+
+  private void apply(Change change) {
+    metadata.apply(metadata.version() + 1, List.of(change));
+    changeListeners.forEach(Runnable::run);
+  }
+
+  @Override
+  public int self() {
+    return 1;
+  }
+
+  @Override
+  public Metadata metadata() {
+    return metadata;
+  }
+
+  @Override
+  public boolean isReady() {
+    return ready;
+  }
+
+  @Override
+  public @Nullable Leader leaderOf(long stream) {
+    return leaders.get(stream);
+  }
+
+  @Override
+  public boolean isUp(int node) {
+    return !down.contains(node);
+  }
+
+  @Override
+  public Fitness fitnessOf(int node) {
+    return Fitness.values()[0];
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    changeListeners.add(listener);
+  }
+
+  @Override
+  public void onLeaderChange(LongConsumer listener) {
+    leaderListeners.add(listener);
+  }
+
+  @Override
+  public void submit(Command command, Consumer<Result> done) {
+    commands.add(command);
+    loop.schedule(
+        0, () -> done.accept(new Result.Decided(Collections.nCopies(command.items(), Verdict.DONE))));
+  }
+}

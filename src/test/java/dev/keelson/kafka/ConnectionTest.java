@@ -1,0 +1,227 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.kafka.Requests.batch;
+import static dev.keelson.kafka.Requests.errorOf;
+import static dev.keelson.kafka.Requests.fetch;
+import static dev.keelson.kafka.Requests.metadata;
+import static dev.keelson.kafka.Requests.only;
+import static dev.keelson.kafka.Requests.produce;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.stream.Outcome;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ConnectionTest {
+  private static final int LIMIT_BYTES = 4 << 20;
+
+  private final TestDoor node = new TestDoor(new DoorSettings(100, LIMIT_BYTES, LIMIT_BYTES, 0));
+  private final MemoryStreams.Led scans = node.lead("scans");
+  private final TestDoor.Wire client = node.connect();
+
+  private static ApiMessage[] publishes(String topic, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> produce(topic, batch("m" + i)))
+        .toArray(ApiMessage[]::new);
+  }
+
+  @AfterEach
+  void nothingIsLeftOnceClientsHaveGone() {
+    node.door.dismissClients();
+    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void startsRequestsTogetherAndAnswersThemInOrderWithOneWrite() {
+    node.streams.savesAtOnce = false;
+    client.send(12, publishes("scans", 3));
+
+    node.streams.publishes.get(2).done().accept(new Outcome.Saved(2));
+    node.streams.publishes.get(1).done().accept(new Outcome.Saved(1));
+    assertThat(client.hasAnswer()).isFalse();
+    node.streams.publishes.get(0).done().accept(new Outcome.Saved(0));
+
+    for (int offset = 0; offset < 3; offset++) {
+      assertThat(only(client.answer(ProduceResponseData.class)).baseOffset()).isEqualTo(offset);
+    }
+    assertThat(client.flushes).isEqualTo(1);
+  }
+
+  @Test
+  void requestMayArriveAByteAtATime() {
+    for (byte next : client.expect(produce("scans", batch("a")), 12)) {
+      client.sendBytes(new byte[] {next});
+    }
+
+    assertThat(errorOf(client.answer(ProduceResponseData.class))).isEqualTo(Errors.NONE);
+    assertThat(node.door.stats().requestBytes()).isZero();
+  }
+
+  @Test
+  void stopsReadingWhileTooManyRequestsAreUnanswered() {
+    node.streams.savesAtOnce = false;
+    client.send(12, publishes("scans", 300));
+    assertThat(node.streams.publishes).hasSize(Connection.MAX_CALLS);
+    assertThat(client.channel.config().isAutoRead()).isFalse();
+
+    List.copyOf(node.streams.publishes).forEach(p -> p.done().accept(new Outcome.Saved(0)));
+    node.runMillis(0);
+
+    assertThat(node.streams.publishes).hasSize(300);
+    assertThat(client.channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void congestionHoldsOnlyPublishesAndLetsThemInByTurns() {
+    MemoryStreams.Led other = node.lead("other");
+    node.streams.congestedAt = 0;
+    client.send(12, publishes("scans", 50));
+    node.connect().send(12, publishes("other", 2));
+    assertThat(node.connect().ask(12, metadata(), MetadataResponseData.class).brokers()).hasSize(3);
+
+    for (int room = 1; room <= 4; room++) {
+      node.streams.congestedAt = room;
+      node.runMillis(1);
+    }
+
+    assertThat(scans.endOffset()).isEqualTo(2);
+    assertThat(other.endOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void manyLargeRequestsAtOnceAllFinishInBoundedMemory() {
+    int packetBytes = 64 << 10;
+    List<TestDoor.Wire> senders = Stream.generate(node::connect).limit(30).toList();
+    byte[] frame = TestDoor.frame(produce("scans", batch("x".repeat(1_000_000))), 12, 1);
+    long peakBytes = 0;
+
+    for (int at = 0; at < frame.length; at += packetBytes) {
+      byte[] packet = Arrays.copyOfRange(frame, at, Math.min(at + packetBytes, frame.length));
+      senders.forEach(sender -> sender.sendBytes(packet));
+      peakBytes = Math.max(peakBytes, node.door.stats().requestBytes());
+    }
+    for (int millis = 0; millis < 100; millis++) {
+      node.runMillis(1);
+      senders.forEach(TestDoor.Wire::pump);
+    }
+
+    assertThat(scans.endOffset()).isEqualTo(30);
+    assertThat(peakBytes).isLessThan(3 * LIMIT_BYTES);
+  }
+
+  @Test
+  void clientsThatNeverFinishARequestAreDroppedAndHoldUpNoDevice() {
+    byte[] unfinished = ByteBuffer.allocate(3 << 20).putInt(8 << 20).array();
+    List<TestDoor.Wire> idlers = Stream.generate(node::connect).limit(2).toList();
+    idlers.forEach(idler -> idler.sendBytes(unfinished));
+
+    byte[] small = client.expect(produce("scans", batch("a")), 12);
+    client.sendBytes(Arrays.copyOf(small, 20));
+    client.sendBytes(Arrays.copyOfRange(small, 20, small.length));
+    assertThat(errorOf(client.answer(ProduceResponseData.class))).isEqualTo(Errors.NONE);
+
+    node.runMillis(4_000);
+    assertThat(idlers.getFirst().isOpen()).isFalse();
+    assertThat(node.door.stats().requestBytes()).isLessThan(LIMIT_BYTES);
+  }
+
+  @Test
+  void consumersThatStopReadingCostBoundedMemoryAndOthersAreStillServed() {
+    scans.save(batch("x".repeat(500_000)));
+    for (int stalled = 0; stalled < 30; stalled++) {
+      TestDoor.Wire consumer = node.connect();
+      consumer.stopReading();
+      consumer.send(12, fetch("scans", 0), fetch("scans", 0), fetch("scans", 0));
+      assertThat(node.door.stats().responseBytes()).isLessThan(LIMIT_BYTES);
+    }
+
+    var fetched = client.ask(12, fetch("scans", 0), FetchResponseData.class);
+
+    assertThat(fetched.responses().getFirst().partitions().getFirst().records().sizeInBytes())
+        .isGreaterThan(500_000);
+  }
+
+  @Test
+  void nodeThatIsCutOffAnswersWhatIsPendingAndSendsClientsAway() {
+    node.streams.savesAtOnce = false;
+    client.send(12, produce("scans", batch("a")), fetch("scans", 0));
+
+    node.streams.cutOff = true;
+    node.runMillis(50);
+
+    assertThat(errorOf(client.answer(ProduceResponseData.class)))
+        .isEqualTo(Errors.REQUEST_TIMED_OUT);
+    client.answer(FetchResponseData.class);
+    assertThat(client.isOpen()).isFalse();
+    assertThat(node.connect().isOpen()).isFalse();
+    node.streams.cutOff = false;
+    assertThat(node.connect().isOpen()).isTrue();
+  }
+
+  @Test
+  void nodeThatHasNotCaughtUpTakesNoClients() {
+    var starting = new TestDoor();
+    starting.cluster.ready = false;
+
+    assertThat(starting.connect().isOpen()).isFalse();
+  }
+
+  @Test
+  void apiVersionsFromTheFutureIsAnsweredInVersionZero() {
+    client.sendBytes(
+        ByteBuffer.allocate(16).putInt(12).putShort((short) 18).putShort((short) 99).putInt(5).array());
+
+    ByteBuffer answer = client.answerBytes();
+    assertThat(answer.getInt()).isEqualTo(5);
+    var versions = new ApiVersionsResponseData(new ByteBufferAccessor(answer), (short) 0);
+    assertThat(versions.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    assertThat(versions.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 4);
+    assertThat(client.isOpen()).isTrue();
+  }
+
+  @Test
+  void nonsenseClosesTheConnection() {
+    byte[] hugeCount = TestDoor.frame(metadata(), 1, 1);
+    ByteBuffer.wrap(hugeCount).putInt(hugeCount.length - 4, Integer.MAX_VALUE);
+    String[] names = Stream.generate(() -> "").limit(300_000).toArray(String[]::new);
+
+    for (byte[] nonsense :
+        List.of(
+            "GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII),
+            ByteBuffer.allocate(8).putInt(-5).array(),
+            ByteBuffer.allocate(12).putInt(8).putShort((short) 999).array(),
+            ByteBuffer.allocate(12).putInt(8).putShort(ApiKeys.PRODUCE.id).array(),
+            hugeCount,
+            TestDoor.frame(metadata(names), 1, 1))) {
+      TestDoor.Wire stranger = node.connect();
+      stranger.sendBytes(nonsense);
+      assertThat(stranger.isOpen()).isFalse();
+    }
+  }
+
+  @Test
+  void requestsBeforeAMalformedOneAreStillAnswered() {
+    node.streams.savesAtOnce = false;
+    client.send(12, produce("scans", batch("a")));
+    client.sendBytes(new byte[8]);
+
+    node.streams.publishes.getFirst().done().accept(new Outcome.Saved(0));
+
+    assertThat(errorOf(client.answer(ProduceResponseData.class))).isEqualTo(Errors.NONE);
+    assertThat(client.isOpen()).isFalse();
+  }
+}

@@ -1,0 +1,278 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.kafka.Requests.at;
+import static dev.keelson.kafka.Requests.batch;
+import static dev.keelson.kafka.Requests.fetch;
+import static dev.keelson.kafka.Requests.values;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Leader;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FetchTest {
+  private final TestDoor node = new TestDoor();
+  private final List<MemoryStreams.Led> scans = node.lead("scans", 100);
+  private final MemoryStreams.Led first = scans.getFirst();
+  private final TestDoor.Wire consumer = node.connect();
+  private int sessionId;
+  private int sessionEpoch;
+
+  private List<PartitionData> answer() {
+    FetchResponseData response = consumer.answer(FetchResponseData.class);
+    assertThat(response.errorCode()).isZero();
+    sessionId = response.sessionId();
+    return response.responses().stream().flatMap(topic -> topic.partitions().stream()).toList();
+  }
+
+  private List<String> answeredValues() {
+    return answer().stream().flatMap(partition -> values(partition.records()).stream()).toList();
+  }
+
+  private void openSession() {
+    consumer.send(12, fetch("scans", new long[100]).setSessionEpoch(0).setMaxWaitMs(0));
+    assertThat(answer()).hasSize(100);
+    node.runMillis(10);
+  }
+
+  private FetchRequestData next(FetchPartition... moved) {
+    FetchRequestData request = fetch("scans").setSessionId(sessionId).setSessionEpoch(++sessionEpoch);
+    request.topics().getFirst().partitions().addAll(List.of(moved));
+    return request;
+  }
+
+  private static FetchRequestData atEpoch(int epoch) {
+    FetchRequestData request = fetch("scans", 0);
+    request.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(epoch);
+    return request;
+  }
+
+  @AfterEach
+  void nothingIsLeftOnceTheConsumerHasGone() {
+    consumer.hangUp();
+    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
+    assertThat(scans).allMatch(tenure -> tenure.watchers.isEmpty());
+  }
+
+  @Test
+  void longPollEndsAsSoonAsAMessageIsSaved() {
+    consumer.send(11, fetch("scans", 0, 0));
+    node.runMillis(1_000);
+    assertThat(consumer.hasAnswer()).isFalse();
+
+    scans.get(1).save(batch("a"));
+
+    List<PartitionData> partitions = answer();
+    assertThat(partitions).extracting(PartitionData::lastStableOffset).containsExactly(0L, 1L);
+    assertThat(values(partitions.get(1).records())).containsExactly("a");
+  }
+
+  @Test
+  void longPollEndsEmptyAtItsDeadline() {
+    consumer.send(4, fetch("scans", 0));
+    node.runMillis(4_999);
+    assertThat(consumer.hasAnswer()).isFalse();
+
+    node.runMillis(1);
+    assertThat(answeredValues()).isEmpty();
+  }
+
+  @Test
+  void gathersMinBytes() {
+    consumer.send(12, fetch("scans", 0).setMinBytes(100));
+    first.save(batch("a"));
+    assertThat(consumer.hasAnswer()).isFalse();
+
+    first.save(batch("b"));
+    assertThat(answeredValues()).containsExactly("a", "b");
+  }
+
+  @Test
+  void returnsTheWholeBatchAroundAnOffsetHoweverSmallTheLimit() {
+    first.save(batch("a", "b", "c"));
+    first.save(batch("d"));
+
+    consumer.send(12, fetch("scans", 1).setMaxBytes(1));
+
+    assertThat(answeredValues()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void partitionsTakeTurnsWhenAnAnswerCannotHoldThemAll() {
+    openSession();
+    first.save(batch("a"));
+    first.save(batch("b"));
+    scans.get(1).save(batch("z"));
+
+    consumer.send(12, next().setMaxBytes(1));
+    assertThat(answeredValues()).containsExactly("a");
+    node.runMillis(2);
+    consumer.send(12, next(at(0, 1)).setMaxBytes(1));
+    assertThat(answeredValues()).containsExactly("z");
+  }
+
+  @Test
+  void sessionDoesNoWorkForIdlePartitions() {
+    openSession();
+    scans.forEach(tenure -> tenure.looks = 0);
+
+    consumer.send(12, next());
+    scans.get(7).save(batch("a"));
+
+    assertThat(answer()).extracting(PartitionData::partitionIndex).containsExactly(7);
+    assertThat(scans).filteredOn(tenure -> tenure.looks > 0).containsExactly(scans.get(7));
+  }
+
+  @Test
+  void busySessionIsAnsweredOnceAnInterval() {
+    openSession();
+    consumer.send(12, next());
+    first.save(batch("a"));
+    assertThat(answeredValues()).containsExactly("a");
+
+    consumer.send(12, next(at(0, 1)));
+    first.save(batch("b"));
+    node.runMillis(1);
+    scans.get(1).save(batch("c"));
+    assertThat(consumer.hasAnswer()).isFalse();
+
+    node.runMillis(1);
+    assertThat(answeredValues()).containsExactly("b", "c");
+  }
+
+  @Test
+  void consumerThatDoesNotMoveGetsTheSameMessagesAgain() {
+    openSession();
+    first.save(batch("a"));
+    for (int round = 0; round < 2; round++) {
+      consumer.send(12, next());
+      node.runMillis(2);
+      assertThat(answeredValues()).containsExactly("a");
+    }
+  }
+
+  @Test
+  void forgottenPartitionIsNeitherWatchedNorAnswered() {
+    openSession();
+    first.save(batch("a"));
+    var forgotten = new ForgottenTopic().setTopic("scans").setPartitions(List.of(0));
+
+    consumer.send(12, next().setForgottenTopicsData(List.of(forgotten)).setMaxWaitMs(0));
+
+    assertThat(answer()).isEmpty();
+    assertThat(first.watchers).isEmpty();
+  }
+
+  @Test
+  void refusesASessionThatItDoesNotKnowOrThatHasSkipped() {
+    openSession();
+
+    assertThat(consumer.ask(12, next().setSessionId(5), FetchResponseData.class).errorCode())
+        .isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
+    assertThat(consumer.ask(12, next(), FetchResponseData.class).errorCode())
+        .isEqualTo(Errors.INVALID_FETCH_SESSION_EPOCH.code());
+  }
+
+  @Test
+  void readThatWaitsForTheDiskHoldsUpNoOtherPartitionAndIsNotWasted() {
+    openSession();
+    first.save(batch("old"));
+    first.onDisk = true;
+    consumer.send(12, next());
+    scans.get(1).save(batch("live"));
+    assertThat(answeredValues()).containsExactly("live");
+
+    first.finishDiskReads();
+    node.runMillis(2);
+    consumer.send(12, next(at(1, 1)));
+
+    assertThat(answeredValues()).containsExactly("old");
+  }
+
+  @Test
+  void readFromBeforeASeekIsThrownAway() {
+    first.save(batch("a"));
+    first.save(batch("b"));
+    first.onDisk = true;
+    consumer.send(12, fetch("scans", 0).setMaxWaitMs(0));
+    node.runMillis(600);
+    assertThat(answeredValues()).isEmpty();
+
+    consumer.send(12, fetch("scans", 1));
+    first.onDisk = false;
+    first.finishDiskReads();
+
+    assertThat(answeredValues()).containsExactly("b");
+  }
+
+  @Test
+  void batchesThatNobodyComesBackForAreLetGo() {
+    first.save(batch("a"));
+    first.onDisk = true;
+    consumer.send(12, fetch("scans", 0).setMaxWaitMs(0));
+    node.runMillis(600);
+    answer();
+    first.finishDiskReads();
+
+    node.runMillis(3_000);
+
+    assertThat(node.door.stats().responseBytes()).isZero();
+  }
+
+  @Test
+  void offsetBeyondTheStreamIsOutOfRange() {
+    consumer.send(12, fetch("scans", 9));
+
+    assertThat(answer().getFirst().errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+  }
+
+  @Test
+  void handOffHoldsTheFetchUntilItCanNameTheNewLeader() {
+    FetchRequestData request = atEpoch(1);
+    var topic = Objects.requireNonNull(node.cluster.metadata().topic("scans"));
+    request.topics().getFirst().setTopicId(Routing.idOf(topic));
+    consumer.send(16, request);
+    first.end();
+    node.runMillis(5);
+    assertThat(consumer.hasAnswer()).isFalse();
+
+    node.cluster.announce(first.stream(), new Leader(3, 2));
+    node.runMillis(1);
+
+    FetchResponseData response = consumer.answer(FetchResponseData.class);
+    PartitionData partition = response.responses().getFirst().partitions().getFirst();
+    assertThat(partition.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(partition.currentLeader().leaderEpoch()).isEqualTo(2);
+    assertThat(response.nodeEndpoints().find(3).host()).isEqualTo("node3");
+  }
+
+  @Test
+  void consumerThatHeardOfThisLeaderFirstWaitsForItsTenure() {
+    first.end();
+    consumer.send(12, atEpoch(2));
+    node.runMillis(5);
+
+    node.streams.lead(first.stream(), 2).save(batch("a"));
+    node.runMillis(1);
+
+    assertThat(answeredValues()).containsExactly("a");
+  }
+
+  @Test
+  void staleLeaderDoesNotServeAConsumerThatKnowsBetter() {
+    first.save(batch("a"));
+
+    consumer.send(12, atEpoch(2));
+    node.runMillis(600);
+
+    assertThat(answer().getFirst().errorCode()).isEqualTo(Errors.UNKNOWN_LEADER_EPOCH.code());
+  }
+}

@@ -1,0 +1,93 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.kafka.Requests.batch;
+import static dev.keelson.kafka.Requests.listOffsets;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.Test;
+
+class OffsetsTest {
+  private final TestDoor node = new TestDoor();
+  private final MemoryStreams.Led scans = node.lead("scans");
+  private final TestDoor.Wire client = node.connect();
+
+  private static ByteBuffer stampedAt(long... timesMillis) {
+    SimpleRecord[] records =
+        Arrays.stream(timesMillis)
+            .mapToObj(time -> new SimpleRecord(time, new byte[1]))
+            .toArray(SimpleRecord[]::new);
+    return MemoryRecords.withRecords(Compression.lz4().build(), records).buffer();
+  }
+
+  private ListOffsetsPartitionResponse list(long timestamp) {
+    client.send(6, listOffsets("scans", timestamp));
+    node.runBackground();
+    node.runMillis(600);
+    return client.answer(ListOffsetsResponseData.class).topics().getFirst().partitions().getFirst();
+  }
+
+  private EpochEndOffset endOfEpoch(int epoch, int knownEpoch) {
+    var topic = new OffsetForLeaderTopic().setTopic("scans");
+    topic
+        .partitions()
+        .add(new OffsetForLeaderPartition().setLeaderEpoch(epoch).setCurrentLeaderEpoch(knownEpoch));
+    var request = new OffsetForLeaderEpochRequestData();
+    request.topics().add(topic);
+    client.send(2, request);
+    node.runMillis(600);
+    var response = client.answer(OffsetForLeaderEpochResponseData.class);
+    return response.topics().find("scans").partitions().getFirst();
+  }
+
+  @Test
+  void findsTheVeryRecordByTime() {
+    scans.save(stampedAt(10, 20));
+    scans.save(stampedAt(30, 50, 40));
+
+    assertThat(list(35).offset()).isEqualTo(3);
+    assertThat(list(35).timestamp()).isEqualTo(50);
+    assertThat(list(0).offset()).isZero();
+    assertThat(list(51).offset()).isEqualTo(-1);
+  }
+
+  @Test
+  void neverFindsADeletedRecord() {
+    scans.save(stampedAt(50, 10));
+    scans.save(stampedAt(20));
+    scans.save(stampedAt(60));
+    scans.trimBefore(1, _ -> {});
+
+    assertThat(list(5).offset()).isEqualTo(1);
+    assertThat(list(50).offset()).isEqualTo(3);
+    assertThat(list(ListOffsetsRequest.EARLIEST_TIMESTAMP).offset()).isEqualTo(1);
+  }
+
+  @Test
+  void leaderThatIsDeposedAndDoesNotKnowItGivesNoEnd() {
+    scans.save(batch("a"));
+    assertThat(list(ListOffsetsRequest.LATEST_TIMESTAMP).offset()).isEqualTo(1);
+    assertThat(endOfEpoch(1, 1).endOffset()).isEqualTo(1);
+
+    scans.deposed = true;
+
+    short notLeader = Errors.NOT_LEADER_OR_FOLLOWER.code();
+    assertThat(list(ListOffsetsRequest.LATEST_TIMESTAMP).errorCode()).isEqualTo(notLeader);
+    assertThat(endOfEpoch(1, 1).errorCode()).isEqualTo(notLeader);
+    assertThat(endOfEpoch(2, -1).errorCode()).isEqualTo(notLeader);
+    assertThat(endOfEpoch(2, 2).errorCode()).isEqualTo(Errors.UNKNOWN_LEADER_EPOCH.code());
+  }
+}

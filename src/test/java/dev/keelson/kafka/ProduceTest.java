@@ -1,0 +1,227 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.kafka.Requests.batch;
+import static dev.keelson.kafka.Requests.errorOf;
+import static dev.keelson.kafka.Requests.only;
+import static dev.keelson.kafka.Requests.produce;
+import static dev.keelson.kafka.Requests.resealed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Leader;
+import dev.keelson.stream.Outcome;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ProduceTest {
+  private final TestDoor node = new TestDoor();
+  private final MemoryStreams.Led scans = node.lead("scans");
+  private final TestDoor.Wire client = node.connect();
+
+  private ProduceResponseData publish(ByteBuffer batch) {
+    client.send(12, produce("scans", batch));
+    node.runBackground();
+    return client.answer(ProduceResponseData.class);
+  }
+
+  private Errors errorAfter(Outcome outcome) {
+    node.streams.savesAtOnce = false;
+    client.send(12, produce("scans", batch("a")));
+    node.streams.publishes.getLast().done().accept(outcome);
+    return errorOf(client.answer(ProduceResponseData.class));
+  }
+
+  private List<Integer> publishedCounts() {
+    return node.streams.publishes.stream().map(p -> Batches.view(p.batch()).countOrNull()).toList();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void savesBatchesInEveryCodec(CompressionType codec) {
+    publish(batch(Compression.of(codec).build(), "a", "b"));
+
+    var answer = only(publish(batch(Compression.of(codec).build(), "c".repeat(500_000))));
+
+    assertThat(answer.errorCode()).isZero();
+    assertThat(answer.baseOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesEachKindOfBadBatchAndStoresNone() {
+    ByteBuffer twice = ByteBuffer.allocate(2 * batch("a").limit()).put(batch("a")).put(batch("b"));
+
+    assertThat(errorOf(publish(batch("a").put(65, (byte) 9)))).isEqualTo(Errors.CORRUPT_MESSAGE);
+    assertThat(errorOf(publish(batch("x".repeat(2 << 20))))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    assertThat(errorOf(publish(resealed(batch("a").putShort(21, (short) 0x10)))))
+        .as("transactional")
+        .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+    assertThat(errorOf(publish(resealed(batch("a").putShort(21, (short) 7)))))
+        .isEqualTo(Errors.UNSUPPORTED_COMPRESSION_TYPE);
+    for (ByteBuffer invalid :
+        List.of(
+            ByteBuffer.allocate(0),
+            twice.flip(),
+            batch("old magic").put(16, (byte) 1),
+            resealed(batch("control").putShort(21, (short) 0x20)),
+            resealed(batch("not gzip").putShort(21, (short) 1)),
+            resealed(batch("last offset too high").putInt(23, 5)),
+            resealed(batch("fewer records than it says").putInt(23, 1).putInt(57, 2)),
+            resealed(batch("more records", "than it says").putInt(23, 0).putInt(57, 1)),
+            resealed(batch("offset delta 1").put(64, (byte) 2)),
+            resealed(batch("record too short").put(61, (byte) 4)),
+            resealed(batch("a producer with no sequence").putLong(43, 7)))) {
+      assertThat(errorOf(publish(invalid))).isEqualTo(Errors.INVALID_RECORD);
+    }
+    assertThat(node.streams.publishes).isEmpty();
+  }
+
+  @Test
+  void refusesBatchesThatUnpackWithoutEnd() {
+    var mebibyte = new SimpleRecord(new byte[1 << 20]);
+    var records = new SimpleRecord[70];
+    Arrays.fill(records, mebibyte);
+    ByteBuffer bomb = MemoryRecords.withRecords(Compression.zstd().build(), records).buffer();
+    ByteBuffer claimsTwoGibibytes =
+        resealed(batch("not snappy").putShort(21, (short) 2).putInt(61, -1).put(65, (byte) 7));
+
+    assertThat(errorOf(publish(bomb))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    assertThat(errorOf(publish(claimsTwoGibibytes))).isEqualTo(Errors.INVALID_RECORD);
+  }
+
+  @Test
+  void largeBatchIsUnpackedOffTheLoopAndIsNotOvertaken() {
+    var large = produce("scans", batch(Compression.gzip().build(), "a".repeat(900_000), "b"));
+
+    client.send(12, large, produce("scans", batch("c")));
+    node.connect().send(12, produce("scans", batch("d", "e", "f")));
+    assertThat(publishedCounts()).containsExactly(3);
+
+    node.runBackground();
+    assertThat(publishedCounts()).containsExactly(3, 2, 1);
+  }
+
+  @Test
+  void correctsAnUnsetMaximumTimestamp() {
+    publish(resealed(batch("a").putLong(35, -1)));
+
+    var stored = Batches.view(node.streams.publishes.getFirst().batch());
+    assertThat(stored.maxTimestamp()).isEqualTo(1_000);
+    assertThat(stored.isValid()).isTrue();
+  }
+
+  @Test
+  void unknownOutcomeIsNeverReportedAsCertain() {
+    assertThat(errorAfter(new Outcome.Unknown())).isEqualTo(Errors.REQUEST_TIMED_OUT);
+
+    var hello = new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java");
+    client.ask(3, hello, ApiVersionsResponseData.class);
+    assertThat(errorAfter(new Outcome.Unknown())).isEqualTo(Errors.NETWORK_EXCEPTION);
+  }
+
+  @Test
+  void tellsTheProducerWhatBecameOfItsSequence() {
+    assertThat(errorAfter(new Outcome.Duplicate(4))).isEqualTo(Errors.NONE);
+    assertThat(errorAfter(new Outcome.OutOfSequence(0))).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+    assertThat(errorAfter(new Outcome.Duplicate(-1))).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+    assertThat(errorAfter(new Outcome.Refused(Outcome.Reason.OVERLOADED)))
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(errorAfter(new Outcome.OutOfSequence(0)))
+        .as("behind a refused batch")
+        .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void refusalNamesTheLeaderAndItsAddress() {
+    scans.end();
+    node.cluster.announce(scans.stream(), new Leader(2, 5));
+
+    ProduceResponseData response = publish(batch("a"));
+
+    assertThat(errorOf(response)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(only(response).currentLeader().leaderEpoch()).isEqualTo(5);
+    assertThat(response.nodeEndpoints().find(2).host()).isEqualTo("node2");
+  }
+
+  @Test
+  void waitsForATopicThatThisNodeHasYetToHearOf() {
+    client.send(12, produce("new", batch("a")));
+    node.runMillis(20);
+    node.lead("new");
+    node.runMillis(1);
+
+    assertThat(errorOf(client.answer(ProduceResponseData.class))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void topicThatNeverComesHoldsUpAConnectionOnlyOnce() {
+    client.send(12, produce("nowhere", batch("a")));
+    node.runMillis(300);
+    client.answer(ProduceResponseData.class);
+
+    var again = client.ask(12, produce("nowhere", batch("a")), ProduceResponseData.class);
+
+    assertThat(errorOf(again)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
+  @Test
+  void acksZeroGetsNoAnswerAndIsPublishedEvenAfterAHangUp() {
+    node.streams.congestedAt = 1;
+    client.send(
+        12,
+        produce("scans", batch("a")).setAcks((short) 0),
+        produce("scans", batch("b", "c")).setAcks((short) 0));
+    assertThat(client.hasAnswer()).isFalse();
+
+    client.hangUp();
+    node.streams.congestedAt = Integer.MAX_VALUE;
+    node.runMillis(2);
+
+    assertThat(scans.endOffset()).isEqualTo(3);
+    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void acksZeroLearnsOfAnErrorByLosingTheConnection() {
+    client.send(12, produce("scans", batch("a").put(65, (byte) 9)).setAcks((short) 0));
+
+    assertThat(client.isOpen()).isFalse();
+  }
+
+  @Test
+  void usersWithOneProducerIdHaveDifferentSequences() throws Exception {
+    var sha256 = MessageDigest.getInstance("SHA-256");
+    var user = new Client(client.channel);
+    var producer = new Producer(user);
+    user.signIn("scanner");
+    long scanners = producer.keyOf(7, sha256);
+
+    user.signIn("intruder");
+    assertThat(producer.keyOf(7, sha256)).isNotEqualTo(scanners);
+    user.signIn("scanner");
+    assertThat(new Producer(user).keyOf(7, sha256)).isEqualTo(scanners);
+  }
+
+  @Test
+  void givesProducerIdsButNoTransactions() {
+    var plain = new InitProducerIdRequestData().setTransactionalId(null);
+    var transactional = new InitProducerIdRequestData().setTransactionalId("orders");
+
+    assertThat(client.ask(4, plain, InitProducerIdResponseData.class).producerId()).isPositive();
+    assertThat(client.ask(4, transactional, InitProducerIdResponseData.class).errorCode())
+        .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+  }
+}

@@ -1,0 +1,122 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.kafka.Requests.batch;
+
+import dev.keelson.cluster.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.record.internal.CompressionType;
+
+/** A sensible request about a topic, for each of the door's own APIs and in any version. */
+final class SampleRequests {
+  private static final byte TOPIC_RESOURCE = 2;
+
+  private SampleRequests() {}
+
+  static List<ApiMessage> of(ApiKeys api, int version, Topic topic) {
+    String name = topic.name();
+    return switch (api) {
+      case API_VERSIONS -> List.of(new ApiVersionsRequestData());
+      case DESCRIBE_CLUSTER -> List.of(new DescribeClusterRequestData());
+      case INIT_PRODUCER_ID -> List.of(new InitProducerIdRequestData().setTransactionalId(null));
+      case METADATA -> List.of(Requests.metadata(name));
+      case PRODUCE -> produce(topic);
+      case FETCH -> List.of(fetch(topic));
+      case LIST_OFFSETS -> List.of(Requests.listOffsets(name, -1), Requests.listOffsets(name, 5));
+      case OFFSET_FOR_LEADER_EPOCH -> List.of(endOfEpoch(name));
+      case DELETE_RECORDS -> List.of(deleteRecords(name));
+      case CREATE_TOPICS -> List.of(createTopic(name));
+      case DELETE_TOPICS -> List.of(deleteTopic(name, version));
+      case CREATE_PARTITIONS -> List.of(createPartitions(name));
+      case DESCRIBE_CONFIGS -> List.of(describeConfigs(name));
+      case INCREMENTAL_ALTER_CONFIGS -> List.of(alterConfigs(name));
+      default -> throw new IllegalArgumentException("write a sample of " + api);
+    };
+  }
+
+  private static List<ApiMessage> produce(Topic topic) {
+    var requests = new ArrayList<ApiMessage>();
+    for (CompressionType codec : CompressionType.values()) {
+      ProduceRequestData request =
+          Requests.produce(topic.name(), batch(Compression.of(codec).build(), "a", "b"));
+      request.topicData().iterator().next().setTopicId(Routing.idOf(topic));
+      requests.add(request);
+    }
+    return requests;
+  }
+
+  private static ApiMessage fetch(Topic topic) {
+    FetchRequestData request = Requests.fetch(topic.name(), 0).setMaxWaitMs(10).setSessionEpoch(0);
+    request.topics().getFirst().setTopicId(Routing.idOf(topic));
+    return request;
+  }
+
+  private static ApiMessage endOfEpoch(String name) {
+    var partitions = List.of(new OffsetForLeaderPartition().setLeaderEpoch(1));
+    var request = new OffsetForLeaderEpochRequestData();
+    request.topics().add(new OffsetForLeaderTopic().setTopic(name).setPartitions(partitions));
+    return request;
+  }
+
+  private static ApiMessage deleteRecords(String name) {
+    var partitions = List.of(new DeleteRecordsPartition());
+    return new DeleteRecordsRequestData()
+        .setTopics(List.of(new DeleteRecordsTopic().setName(name).setPartitions(partitions)));
+  }
+
+  private static ApiMessage createTopic(String name) {
+    var request = new CreateTopicsRequestData();
+    request.topics().add(new CreatableTopic().setName(name).setNumPartitions(1));
+    return request;
+  }
+
+  private static ApiMessage deleteTopic(String name, int version) {
+    return version < 6
+        ? new DeleteTopicsRequestData().setTopicNames(List.of(name))
+        : new DeleteTopicsRequestData().setTopics(List.of(new DeleteTopicState().setName(name)));
+  }
+
+  private static ApiMessage createPartitions(String name) {
+    var request = new CreatePartitionsRequestData();
+    request.topics().add(new CreatePartitionsTopic().setName(name).setCount(9));
+    return request;
+  }
+
+  private static ApiMessage describeConfigs(String name) {
+    var resource = new DescribeConfigsResource().setResourceType(TOPIC_RESOURCE).setResourceName(name);
+    return new DescribeConfigsRequestData().setResources(List.of(resource)).setIncludeSynonyms(true);
+  }
+
+  private static ApiMessage alterConfigs(String name) {
+    var resource = new AlterConfigsResource().setResourceType(TOPIC_RESOURCE).setResourceName(name);
+    resource.configs().add(new AlterableConfig().setName("retention.ms").setValue("1000"));
+    var request = new IncrementalAlterConfigsRequestData();
+    request.resources().add(resource);
+    return request;
+  }
+}

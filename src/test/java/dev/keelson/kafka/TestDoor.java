@@ -1,0 +1,179 @@
+package dev.keelson.kafka;
+
+import dev.keelson.cluster.Leader;
+import dev.keelson.cluster.ScriptedCluster;
+import dev.keelson.cluster.TopicSettings;
+import dev.keelson.loop.Nanos;
+import dev.keelson.sim.Scheduler;
+import dev.keelson.sim.SimLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** The door of node 1, on simulated time, over streams in memory. */
+final class TestDoor {
+  final Scheduler time = new Scheduler(1);
+  final SimLoop loop = new SimLoop(time);
+  final MemoryStreams streams = new MemoryStreams();
+  final ScriptedCluster cluster = new ScriptedCluster(loop);
+  final Queue<Runnable> background = new ArrayDeque<>();
+  final KafkaDoor door;
+
+  TestDoor() {
+    this(DoorSettings.DEFAULTS);
+  }
+
+  TestDoor(DoorSettings settings) {
+    door = new KafkaDoor(loop, streams, cluster, settings, background::add, loop);
+  }
+
+  /** Adds a topic whose partitions this node leads at epoch 1. */
+  List<MemoryStreams.Led> lead(String topic, int partitions) {
+    var tenures = new ArrayList<MemoryStreams.Led>();
+    for (long stream : cluster.addTopic(topic, partitions, TopicSettings.DEFAULT).streams()) {
+      tenures.add(streams.lead(stream, 1));
+      cluster.announce(stream, new Leader(1, 1));
+    }
+    return tenures;
+  }
+
+  MemoryStreams.Led lead(String topic) {
+    return lead(topic, 1).getFirst();
+  }
+
+  void runMillis(long millis) {
+    time.runFor(Nanos.millis(millis));
+  }
+
+  void runBackground() {
+    while (!background.isEmpty()) {
+      background.remove().run();
+      runMillis(0);
+    }
+  }
+
+  Wire connect() {
+    return new Wire();
+  }
+
+  static byte[] frame(ApiMessage request, int version, int correlationId) {
+    var header =
+        new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", correlationId);
+    ByteBuffer body =
+        RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
+    return ByteBuffer.allocate(4 + body.remaining()).putInt(body.remaining()).put(body).array();
+  }
+
+  /** A client's end of a connection. What the door will not read waits, as in a socket. */
+  final class Wire extends ChannelOutboundHandlerAdapter {
+    private record Sent(ApiKeys api, short version, int correlationId) {}
+
+    final EmbeddedChannel channel = new EmbeddedChannel(this);
+    int flushes;
+
+    private final Queue<Sent> unanswered = new ArrayDeque<>();
+    private final Queue<byte[]> unread = new ArrayDeque<>();
+    private int requests;
+    private boolean deaf;
+
+    private Wire() {
+      door.serve(channel);
+    }
+
+    /** Sends the requests in one packet. */
+    void send(int version, ApiMessage... messages) {
+      ByteBuf packet = Unpooled.buffer();
+      for (ApiMessage request : messages) {
+        packet.writeBytes(expect(request, version));
+      }
+      sendBytes(Arrays.copyOf(packet.array(), packet.readableBytes()));
+    }
+
+    /** Frames a request that the test will send itself. */
+    byte[] expect(ApiMessage request, int version) {
+      unanswered.add(new Sent(ApiKeys.forId(request.apiKey()), (short) version, ++requests));
+      return frame(request, version, requests);
+    }
+
+    void sendBytes(byte[] bytes) {
+      unread.add(bytes);
+      pump();
+    }
+
+    /** Gives the door as much as it will read. */
+    void pump() {
+      while (!unread.isEmpty() && isOpen() && channel.config().isAutoRead()) {
+        byte[] packet = unread.remove();
+        loop.deliver(() -> channel.writeInbound(Unpooled.wrappedBuffer(packet)));
+      }
+      runMillis(0);
+    }
+
+    <T extends ApiMessage> T ask(int version, ApiMessage request, Class<T> type) {
+      send(version, request);
+      return answer(type);
+    }
+
+    boolean hasAnswer() {
+      runMillis(0);
+      return !channel.outboundMessages().isEmpty();
+    }
+
+    /** The next answer, which must be to the oldest request that has had none. */
+    <T extends ApiMessage> T answer(Class<T> type) {
+      Sent sent = unanswered.remove();
+      var in = new ByteBufferAccessor(answerBytes());
+      var header = new ResponseHeaderData(in, sent.api().responseHeaderVersion(sent.version()));
+      ApiMessage response = sent.api().messageType.newResponse();
+      response.read(in, sent.version());
+      if (header.correlationId() != sent.correlationId() || in.remaining() > 0) {
+        throw new AssertionError("not the answer to " + sent + ": " + header + response);
+      }
+      return type.cast(response);
+    }
+
+    ByteBuffer answerBytes() {
+      runMillis(0);
+      ByteBuf frame = Objects.requireNonNull(channel.readOutbound(), "there is no answer");
+      var bytes = ByteBuffer.allocate(frame.readInt());
+      frame.readBytes(bytes).release();
+      return bytes.flip();
+    }
+
+    boolean isOpen() {
+      return channel.isOpen();
+    }
+
+    void stopReading() {
+      deaf = true;
+    }
+
+    void hangUp() {
+      channel.close();
+      runMillis(0);
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext context) {
+      flushes++;
+      if (!deaf) {
+        context.flush();
+      }
+    }
+  }
+}

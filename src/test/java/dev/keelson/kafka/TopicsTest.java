@@ -1,0 +1,89 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.kafka.Requests.metadata;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Leader;
+import dev.keelson.cluster.TopicSettings;
+import java.util.List;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+class TopicsTest {
+  private final TestDoor node = new TestDoor();
+  private final TestDoor.Wire client = node.connect();
+
+  private static CreatableTopic topic(String name, String config, String value) {
+    var topic = new CreatableTopic().setName(name).setNumPartitions(-1).setReplicationFactor((short) -1);
+    topic.configs().add(new CreatableTopicConfig().setName(config).setValue(value));
+    return topic;
+  }
+
+  @Test
+  void metadataNamesALiveReplicaInPlaceOfADeadLeader() {
+    MemoryStreams.Led scans = node.lead("scans");
+    scans.end();
+    node.cluster.announce(scans.stream(), new Leader(2, 4));
+    node.cluster.down.add(2);
+
+    var response = client.ask(12, metadata("scans"), MetadataResponseData.class);
+
+    MetadataResponsePartition partition = response.topics().find("scans").partitions().getFirst();
+    assertThat(response.brokers()).extracting(MetadataResponseBroker::nodeId).containsExactly(1, 3);
+    assertThat(partition.leaderId()).isEqualTo(1);
+    assertThat(partition.leaderEpoch()).isEqualTo(4);
+    assertThat(partition.offlineReplicas()).containsExactly(2);
+  }
+
+  @Test
+  void metadataCreatesNoTopic() {
+    client.send(12, metadata("typo").setAllowAutoTopicCreation(true));
+    node.runMillis(300);
+
+    assertThat(client.answer(MetadataResponseData.class).topics().find("typo").errorCode())
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+    assertThat(node.cluster.commands).isEmpty();
+  }
+
+  @Test
+  void createsOnlyTopicsWhoseSettingsCanBeHonoured() {
+    var request = new CreateTopicsRequestData();
+    request.topics().add(topic("kept", "retention.ms", "60000"));
+    request.topics().add(topic("safe", "min.insync.replicas", "2"));
+    request.topics().add(topic("compacted", "cleanup.policy", "compact"));
+    request.topics().add(topic("huge", "max.message.bytes", "100000000"));
+
+    var response = client.ask(7, request, CreateTopicsResponseData.class);
+
+    assertThat(response.topics())
+        .extracting(topic -> Errors.forCode(topic.errorCode()))
+        .containsExactly(Errors.NONE, Errors.NONE, Errors.INVALID_CONFIG, Errors.INVALID_CONFIG);
+    var created = ((Command.CreateTopics) node.cluster.commands.getFirst()).topics();
+    assertThat(created).extracting(Command.NewTopic::name).containsExactly("kept", "safe");
+    assertThat(created.getFirst().settings().retentionMillis()).isEqualTo(60_000);
+  }
+
+  @Test
+  void internalTopicIsNeitherWrittenNorDeleted() {
+    node.cluster.addTopic("offsets", 1, new TopicSettings(-1, -1, 1_000, true));
+    var delete = new DeleteTopicsRequestData().setTopicNames(List.of("offsets"));
+    var write = Requests.produce("offsets", Requests.batch("forged"));
+
+    client.ask(5, delete, DeleteTopicsResponseData.class);
+    client.ask(12, write, ProduceResponseData.class);
+
+    assertThat(node.cluster.commands).isEmpty();
+    assertThat(node.streams.publishes).isEmpty();
+  }
+}
