@@ -8,6 +8,7 @@ import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -32,6 +33,7 @@ final class TestDoor {
   final MemoryStreams streams = new MemoryStreams();
   final ScriptedCluster cluster = new ScriptedCluster(loop);
   final Queue<Runnable> background = new ArrayDeque<>();
+  final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true, true);
   final KafkaDoor door;
 
   TestDoor() {
@@ -92,6 +94,7 @@ final class TestDoor {
     private boolean deaf;
 
     private Wire() {
+      channel.config().setAllocator(buffers);
       door.serve(channel);
     }
 
@@ -119,7 +122,7 @@ final class TestDoor {
     void pump() {
       while (!unread.isEmpty() && isOpen() && channel.config().isAutoRead()) {
         byte[] packet = unread.remove();
-        loop.deliver(() -> channel.writeInbound(Unpooled.wrappedBuffer(packet)));
+        loop.deliver(() -> channel.writeInbound(buffers.ioBuffer(packet.length).writeBytes(packet)));
       }
       runMillis(0);
     }
