@@ -87,6 +87,11 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
+  public List<Integer> neighbours() {
+    return List.of(2, 3);
+  }
+
+  @Override
   public Fitness fitnessOf(int node) {
     return Fitness.values()[0];
   }
@@ -105,6 +110,7 @@ public final class ScriptedCluster implements Cluster {
   public void submit(Command command, Consumer<Result> done) {
     commands.add(command);
     loop.schedule(
-        0, () -> done.accept(new Result.Decided(Collections.nCopies(command.items(), Verdict.DONE))));
+        0,
+        () -> done.accept(new Result.Decided(Collections.nCopies(command.items(), Verdict.DONE))));
   }
 }

@@ -183,7 +183,12 @@ class ConnectionTest {
   @Test
   void apiVersionsFromTheFutureIsAnsweredInVersionZero() {
     client.sendBytes(
-        ByteBuffer.allocate(16).putInt(12).putShort((short) 18).putShort((short) 99).putInt(5).array());
+        ByteBuffer.allocate(16)
+            .putInt(12)
+            .putShort((short) 18)
+            .putShort((short) 99)
+            .putInt(5)
+            .array());
 
     ByteBuffer answer = client.answerBytes();
     assertThat(answer.getInt()).isEqualTo(5);

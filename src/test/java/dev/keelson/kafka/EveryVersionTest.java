@@ -53,7 +53,8 @@ class EveryVersionTest {
       client.send(sample.version(), sample.request());
       node.runBackground();
       node.runMillis(600);
-      var bytes = MessageUtil.toByteBufferAccessor(client.answer(ApiMessage.class), sample.version());
+      var bytes =
+          MessageUtil.toByteBufferAccessor(client.answer(ApiMessage.class), sample.version());
       check.accept(
           api, AbstractResponse.parseResponse(api, bytes, sample.version()).errorCounts().keySet());
       client.hangUp();

@@ -44,7 +44,8 @@ class FetchTest {
   }
 
   private FetchRequestData next(FetchPartition... moved) {
-    FetchRequestData request = fetch("scans").setSessionId(sessionId).setSessionEpoch(++sessionEpoch);
+    FetchRequestData request =
+        fetch("scans").setSessionId(sessionId).setSessionEpoch(++sessionEpoch);
     request.topics().getFirst().partitions().addAll(List.of(moved));
     return request;
   }

@@ -44,7 +44,8 @@ class OffsetsTest {
     var topic = new OffsetForLeaderTopic().setTopic("scans");
     topic
         .partitions()
-        .add(new OffsetForLeaderPartition().setLeaderEpoch(epoch).setCurrentLeaderEpoch(knownEpoch));
+        .add(
+            new OffsetForLeaderPartition().setLeaderEpoch(epoch).setCurrentLeaderEpoch(knownEpoch));
     var request = new OffsetForLeaderEpochRequestData();
     request.topics().add(topic);
     client.send(2, request);

@@ -48,19 +48,25 @@ final class Requests {
     int from = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
     var crc = new CRC32C();
     crc.update(batch.slice(from, batch.limit() - from));
-    return batch.putInt(8, batch.limit() - 12).putInt(DefaultRecordBatch.CRC_OFFSET, (int) crc.getValue());
+    return batch
+        .putInt(8, batch.limit() - 12)
+        .putInt(DefaultRecordBatch.CRC_OFFSET, (int) crc.getValue());
   }
 
   static List<String> values(BaseRecords records) {
     var values = new ArrayList<String>();
-    ((MemoryRecords) records).records().forEach(r -> values.add(UTF_8.decode(r.value()).toString()));
+    ((MemoryRecords) records)
+        .records()
+        .forEach(r -> values.add(UTF_8.decode(r.value()).toString()));
     return values;
   }
 
   static ProduceRequestData produce(String topic, ByteBuffer batch) {
     var partition = new PartitionProduceData().setRecords(MemoryRecords.readableRecords(batch));
     var request = new ProduceRequestData().setAcks((short) -1);
-    request.topicData().add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
+    request
+        .topicData()
+        .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
     return request;
   }
 
@@ -93,11 +99,13 @@ final class Requests {
   static ListOffsetsRequestData listOffsets(String topic, long timestamp) {
     var partition = new ListOffsetsPartition().setTimestamp(timestamp);
     return new ListOffsetsRequestData()
-        .setTopics(List.of(new ListOffsetsTopic().setName(topic).setPartitions(List.of(partition))));
+        .setTopics(
+            List.of(new ListOffsetsTopic().setName(topic).setPartitions(List.of(partition))));
   }
 
   static MetadataRequestData metadata(String... topics) {
     return new MetadataRequestData()
-        .setTopics(Arrays.stream(topics).map(name -> new MetadataRequestTopic().setName(name)).toList());
+        .setTopics(
+            Arrays.stream(topics).map(name -> new MetadataRequestTopic().setName(name)).toList());
   }
 }

@@ -108,8 +108,11 @@ final class SampleRequests {
   }
 
   private static ApiMessage describeConfigs(String name) {
-    var resource = new DescribeConfigsResource().setResourceType(TOPIC_RESOURCE).setResourceName(name);
-    return new DescribeConfigsRequestData().setResources(List.of(resource)).setIncludeSynonyms(true);
+    var resource =
+        new DescribeConfigsResource().setResourceType(TOPIC_RESOURCE).setResourceName(name);
+    return new DescribeConfigsRequestData()
+        .setResources(List.of(resource))
+        .setIncludeSynonyms(true);
   }
 
   private static ApiMessage alterConfigs(String name) {

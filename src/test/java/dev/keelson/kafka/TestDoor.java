@@ -122,7 +122,8 @@ final class TestDoor {
     void pump() {
       while (!unread.isEmpty() && isOpen() && channel.config().isAutoRead()) {
         byte[] packet = unread.remove();
-        loop.deliver(() -> channel.writeInbound(buffers.ioBuffer(packet.length).writeBytes(packet)));
+        loop.deliver(
+            () -> channel.writeInbound(buffers.ioBuffer(packet.length).writeBytes(packet)));
       }
       runMillis(0);
     }

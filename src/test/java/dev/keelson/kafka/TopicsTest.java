@@ -25,7 +25,8 @@ class TopicsTest {
   private final TestDoor.Wire client = node.connect();
 
   private static CreatableTopic topic(String name, String config, String value) {
-    var topic = new CreatableTopic().setName(name).setNumPartitions(-1).setReplicationFactor((short) -1);
+    var topic =
+        new CreatableTopic().setName(name).setNumPartitions(-1).setReplicationFactor((short) -1);
     topic.configs().add(new CreatableTopicConfig().setName(config).setValue(value));
     return topic;
   }
