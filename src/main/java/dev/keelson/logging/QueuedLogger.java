@@ -24,8 +24,12 @@ final class QueuedLogger extends LegacyAbstractLogger {
       String pattern,
       Object @Nullable [] arguments,
       @Nullable Throwable cause) {
-    queue.add(
-        level, name, String.valueOf(MessageFormatter.basicArrayFormat(pattern, arguments)), cause);
+    String message = String.valueOf(MessageFormatter.basicArrayFormat(pattern, arguments));
+    if (LogDiversion.CURRENT.isBound()) {
+      LogDiversion.CURRENT.get().add(level, message, cause);
+    } else {
+      queue.add(level, name, message, cause);
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ public final class Scheduler {
   private final SplittableRandom random;
   private long nanos;
   private long added;
+  private String runningNow = "";
 
   public Scheduler(long seed) {
     random = new SplittableRandom(seed);
@@ -58,6 +59,15 @@ public final class Scheduler {
   /** How many events have been added so far: a measure of work, and a fingerprint of a run. */
   public long eventCount() {
     return added;
+  }
+
+  /** The name of the loop whose cycle began last. */
+  String runningNow() {
+    return runningNow;
+  }
+
+  void nowRunning(String name) {
+    runningNow = name;
   }
 
   private static final class Event implements Loop.Timer, Comparable<Event> {

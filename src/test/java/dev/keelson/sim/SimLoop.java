@@ -16,6 +16,7 @@ public final class SimLoop implements Loop, Executor {
   /** The wall clock when the simulation starts. */
   public static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
+  private final String name;
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final long startNanos;
@@ -33,6 +34,11 @@ public final class SimLoop implements Loop, Executor {
   private boolean dead;
 
   public SimLoop(Scheduler scheduler) {
+    this(scheduler, "");
+  }
+
+  SimLoop(Scheduler scheduler, String name) {
+    this.name = name;
     this.scheduler = scheduler;
     this.random = scheduler.newRandom();
     this.startNanos = scheduler.nanos();
@@ -148,6 +154,7 @@ public final class SimLoop implements Loop, Executor {
       return;
     }
     inCycle = true;
+    scheduler.nowRunning(name);
     if (maxCycleNanos > 0) {
       busyUntilNanos = scheduler.nanos() + random.nextLong(maxCycleNanos);
     }

@@ -173,6 +173,14 @@ public final class SimDisk implements Disk {
     return backup;
   }
 
+  /** Copies only what has been synced: the least that a power cut now could leave. */
+  public Backup syncedOnly() {
+    settleFolder();
+    Backup backup = new Backup();
+    durable.forEach((name, file) -> backup.files.put(name, file.syncedOnly(lanes.nowNanos())));
+    return backup;
+  }
+
   /** Kills the process and puts back an older copy of the files. */
   public void restore(Backup backup) {
     lanes.kill();

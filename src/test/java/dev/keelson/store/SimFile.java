@@ -124,6 +124,14 @@ final class SimFile {
     visible = medium.copy(medium.size);
   }
 
+  SimFile syncedOnly(long nowNanos) {
+    SimFile copy = new SimFile();
+    copy.medium = medium.copy(medium.size);
+    cached.stream().filter(write -> write.durableAtNanos <= nowNanos).forEach(copy.medium::put);
+    copy.visible = copy.medium;
+    return copy;
+  }
+
   void flip(int position, int bit) {
     visible.array[position] ^= (byte) (1 << bit);
     if (position < medium.size) {

@@ -1,0 +1,223 @@
+package dev.keelson.sim;
+
+import static dev.keelson.sim.Invariant.DUPLICATE_MEANS_STORED;
+import static dev.keelson.sim.Invariant.EPOCHS_NEVER_FALL;
+import static dev.keelson.sim.Invariant.GAP_FREE_PREFIX;
+import static dev.keelson.sim.Invariant.NOTHING_VANISHES;
+import static dev.keelson.sim.Invariant.NO_DUPLICATE;
+import static dev.keelson.sim.Invariant.PRODUCER_ORDER;
+import static dev.keelson.sim.Invariant.REFUSED_MEANS_NOT_STORED;
+import static dev.keelson.sim.Invariant.SAVED_MEANS_COMMITTED;
+import static dev.keelson.sim.Invariant.SEQUENCE_ADVICE_IS_TRUE;
+
+import dev.keelson.sim.Publish.Sequence;
+import dev.keelson.stream.Outcome;
+import dev.keelson.stream.ReadResult;
+import dev.keelson.stream.Tenure;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Holds what clients are told of one stream against what is committed at that instant. */
+final class Answers {
+  private final StreamHistory stream;
+  private final Map<Sequence, Publish> stored = new HashMap<>();
+
+  /** What each producer must store next. */
+  private final Map<Long, Sequence> next = new HashMap<>();
+
+  private final Map<Long, Integer> highestEpochSent = new HashMap<>();
+  private final Map<Integer, Integer> leaderByEpoch = new HashMap<>();
+  private final TreeMap<Long, Integer> epochByTerm = new TreeMap<>();
+  private long trimmedBelow;
+  private long retentionBytes = Long.MAX_VALUE;
+
+  Answers(StreamHistory stream) {
+    this.stream = stream;
+  }
+
+  long endOffset() {
+    return stream.lastCommitted().endOffset;
+  }
+
+  void mayTrimBelow(long offset) {
+    trimmedBelow = Math.max(trimmedBelow, offset);
+  }
+
+  /** From now on, only the newest {@code bytes} need be kept. */
+  void mayKeepOnly(long bytes) {
+    retentionBytes = Math.min(retentionBytes, bytes);
+  }
+
+  void sent(Publish publish) {
+    if (publish.sequence != null) {
+      highestEpochSent.merge(publish.sequence.producer(), publish.sequence.epoch(), Math::max);
+      publish.savedBefore = savedInEpoch(publish.sequence);
+    }
+  }
+
+  void committed(Written entry) {
+    Publish publish = entry.publish;
+    if (publish == null) {
+      return;
+    }
+    Sequence sequence = publish.sequence;
+    if (publish.storedAt >= 0 || (sequence != null && stored.containsKey(sequence))) {
+      throw NO_DUPLICATE.broken("%s of %s was stored before".formatted(entry, stream));
+    }
+    if (isRefusal(publish.outcome()) || !publish.stream.equals(stream)) {
+      throw REFUSED_MEANS_NOT_STORED.broken(
+          "%s of %s was answered with %s".formatted(entry, stream, publish.outcome()));
+    }
+    publish.storedAt = entry.firstOffset();
+    if (sequence != null) {
+      Sequence expected = next.get(sequence.producer());
+      if (sequence.first() != savedInEpoch(sequence)
+          || (expected != null && sequence.epoch() < expected.epoch())) {
+        throw PRODUCER_ORDER.broken(
+            "%s of %s comes where %s should".formatted(entry, stream, expected));
+      }
+      stored.put(sequence, publish);
+      next.put(
+          sequence.producer(),
+          new Sequence(sequence.producer(), sequence.epoch(), sequence.first() + publish.records));
+    }
+  }
+
+  void check(Publish publish, Outcome outcome) {
+    Sequence sequence = publish.sequence;
+    Publish original = sequence == null ? publish : stored.get(sequence);
+    long storedAt = original == null ? -1 : original.storedAt;
+    Invariant broken =
+        switch (outcome) {
+          case Outcome.Saved(long offset) ->
+              storedAt >= 0 && offset == storedAt ? null : SAVED_MEANS_COMMITTED;
+          case Outcome.Duplicate(long offset) ->
+              sequence != null && storedAt >= 0 && (offset == storedAt || offset == -1)
+                  ? null
+                  : DUPLICATE_MEANS_STORED;
+          case Outcome.OutOfSequence(int expected) ->
+              sequence != null && isTrueAdvice(publish, sequence, expected)
+                  ? null
+                  : SEQUENCE_ADVICE_IS_TRUE;
+          case Outcome.Refused(Outcome.Reason reason) ->
+              reason != Outcome.Reason.FENCED || (sequence != null && isSuperseded(sequence))
+                  ? null
+                  : SEQUENCE_ADVICE_IS_TRUE;
+          case Outcome.Unknown _ -> null;
+        };
+    if (isRefusal(outcome) && publish.storedAt >= 0) {
+      broken = REFUSED_MEANS_NOT_STORED;
+    }
+    if (broken != null) {
+      throw broken.broken(
+          "%s to %s was answered with %s; it is stored at %d, and its producer is at %s"
+              .formatted(
+                  publish,
+                  stream,
+                  outcome,
+                  storedAt,
+                  sequence == null ? null : next.get(sequence.producer())));
+    }
+  }
+
+  /** The advice must have been true at some instant between the call and the answer. */
+  private boolean isTrueAdvice(Publish publish, Sequence sequence, int expected) {
+    return expected < sequence.first()
+        && expected >= publish.savedBefore
+        && (expected <= savedInEpoch(sequence) || isSuperseded(sequence));
+  }
+
+  private boolean isSuperseded(Sequence sequence) {
+    return highestEpochSent.getOrDefault(sequence.producer(), 0) > sequence.epoch();
+  }
+
+  private int savedInEpoch(Sequence sequence) {
+    Sequence expected = next.get(sequence.producer());
+    return expected != null && expected.epoch() == sequence.epoch() ? expected.first() : 0;
+  }
+
+  private static boolean isRefusal(@Nullable Outcome outcome) {
+    return outcome instanceof Outcome.Refused || outcome instanceof Outcome.OutOfSequence;
+  }
+
+  /** {@code endAtCall} is where the stream ended when the read was asked for. */
+  void checkRead(long offset, long endAtCall, ReadResult result) {
+    switch (result) {
+      case ReadResult.Batches(var batches, long startOffset, long endOffset) -> {
+        checkRange(startOffset, endOffset);
+        long nextOffset = offset;
+        for (ByteBuffer batch : batches) {
+          nextOffset = checkBatch(nextOffset, batch);
+        }
+      }
+      case ReadResult.OutOfRange(long startOffset, long endOffset) -> {
+        checkRange(startOffset, endOffset);
+        if (offset >= startOffset && offset <= endAtCall) {
+          throw NOTHING_VANISHES.broken(
+              "offset %d of %s, which ends at %d, got %s"
+                  .formatted(offset, stream, endAtCall, result));
+        }
+      }
+      case ReadResult.Unavailable _ -> {}
+    }
+  }
+
+  private long checkBatch(long offset, ByteBuffer batch) {
+    Written entry = stream.holding(offset);
+    if (offset >= endOffset()
+        || Batches.offsetOf(batch) != entry.firstOffset()
+        || (entry.publish != null && entry.publish.checksum != Batches.checksum(batch))) {
+      throw GAP_FREE_PREFIX.broken(
+          "offset %d of %s is in %s, but the batch read differs, and says that it is at %d"
+              .formatted(offset, stream, entry, Batches.offsetOf(batch)));
+    }
+    checkEpoch(entry.term, Batches.epochOf(batch));
+    return entry.endOffset;
+  }
+
+  private void checkRange(long startOffset, long endOffset) {
+    if (endOffset > endOffset() || startOffset > endOffset) {
+      throw GAP_FREE_PREFIX.broken(
+          "%s ends at %d, but was said to span %d to %d"
+              .formatted(stream, endOffset(), startOffset, endOffset));
+    }
+    if (startOffset > trimmedBelow && !hasBytesFrom(startOffset)) {
+      throw NOTHING_VANISHES.broken("%s was said to start at %d".formatted(stream, startOffset));
+    }
+  }
+
+  /** The store counts each entry's header too, so this errs on the side of more. */
+  private boolean hasBytesFrom(long startOffset) {
+    long bytes = 0;
+    Written at = stream.lastCommitted();
+    for (; at.endOffset >= startOffset && at.index > 0; at = at.previous()) {
+      bytes += at.payloadBytes + 64;
+    }
+    return bytes >= retentionBytes;
+  }
+
+  /** A tenure begins inside the commit of its leader's first entry. */
+  void tenureBegan(SimNode node, Tenure tenure, long term) {
+    Integer leader = leaderByEpoch.putIfAbsent(tenure.epoch(), node.id());
+    if (leader != null && leader != node.id()) {
+      throw EPOCHS_NEVER_FALL.broken(
+          "n%d and %s both led epoch %d of %s".formatted(leader, node, tenure.epoch(), stream));
+    }
+    checkEpoch(term, tenure.epoch());
+  }
+
+  private void checkEpoch(long term, int epoch) {
+    var before = epochByTerm.floorEntry(term);
+    var after = epochByTerm.ceilingEntry(term);
+    if ((before != null && before.getValue() > epoch)
+        || (after != null && after.getValue() < epoch)) {
+      throw EPOCHS_NEVER_FALL.broken(
+          "term %d of %s has epoch %d, between %s and %s"
+              .formatted(term, stream, epoch, before, after));
+    }
+    epochByTerm.put(term, epoch);
+  }
+}

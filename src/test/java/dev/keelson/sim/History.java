@@ -1,0 +1,84 @@
+package dev.keelson.sim;
+
+import dev.keelson.cluster.Placement;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The truth about a whole run, gathered from every node and kept beyond their crashes. */
+final class History {
+  private final Map<Long, StreamHistory> streams = new TreeMap<>();
+  private final Map<Long, Publish> publishes = new HashMap<>();
+  private final Map<Integer, Long> ceilings = new HashMap<>();
+  private final List<Moment.Listener> listeners = new ArrayList<>();
+  private final Collection<SimNode> nodes;
+
+  /** {@code nodes} is a live view. */
+  History(Collection<SimNode> nodes) {
+    this.nodes = nodes;
+  }
+
+  StreamHistory of(long stream) {
+    StreamHistory known = streams.get(stream);
+    if (known == null) {
+      known = new StreamHistory(stream, this);
+      streams.put(stream, known);
+    }
+    return known;
+  }
+
+  Collection<StreamHistory> streams() {
+    return streams.values();
+  }
+
+  /** Gives a publish the number that its batch carries. */
+  long register(Publish publish) {
+    long id = Batches.FIRST_ID + publishes.size();
+    publishes.put(id, publish);
+    return id;
+  }
+
+  int publishCount() {
+    return publishes.size();
+  }
+
+  /** Null for a batch that no simulated client made, such as the controller's. */
+  @Nullable Publish publishIn(ByteBuffer batch) {
+    return publishes.get(Batches.idOf(batch));
+  }
+
+  /** Empty if no running node knows of the stream. */
+  List<Long> foundersOf(long stream) {
+    for (SimNode node : nodes) {
+      Placement placement = node.isRunning() ? node.metadata().placement(stream) : null;
+      if (placement != null) {
+        return placement.founders();
+      }
+    }
+    return List.of();
+  }
+
+  /** The highest term ceiling that was ever durable on a node. */
+  long ceilingOf(int node) {
+    return ceilings.getOrDefault(node, 0L);
+  }
+
+  void ceilingFsynced(int node, long ceiling) {
+    ceilings.merge(node, ceiling, Math::max);
+  }
+
+  void onMoment(Moment.Listener listener) {
+    listeners.add(listener);
+  }
+
+  void reached(Moment moment, SimNode node, long stream) {
+    for (Moment.Listener listener : listeners) {
+      listener.reached(moment, node, stream);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.keelson.sim;
+
+/** What every simulation is held to, whether it is a story or a random run. */
+public enum Invariant {
+  ONE_LEADER_PER_TERM,
+  /** Two logs that hold an entry of one index and term are the same up to it. */
+  LOGS_MATCH,
+  /** A new leader has everything that was committed in an earlier term. */
+  LEADER_HAS_ALL_COMMITTED,
+  /** A leader's majority had durable term ceilings of its term or more. */
+  VOTES_STAY_UNDER_CEILINGS,
+  COMMITTED_NEVER_CHANGES,
+  /** At the instant of a commit, the entry is of the leader's term and fsynced on a majority. */
+  COMMITTED_IS_DURABLE_ON_MAJORITY,
+  /** One voter at a time, after the last change and an entry of this term have committed. */
+  MEMBERSHIP_CHANGES_SINGLY,
+  /** What a store calls durable is found by recovery from the synced bytes alone. */
+  DURABLE_SURVIVES_POWER_CUT,
+  /** Recovery yields a prefix of some leader's log, and calls nothing committed that is not. */
+  RECOVERY_YIELDS_A_PREFIX,
+  /** A node keeps its incarnation unless its disk was tampered with. */
+  NO_FALSE_AMNESIA,
+  /** A node whose disk went back in time finds out, when a peer can tell it. */
+  ROLLBACK_IS_NOTICED,
+  DAMAGE_IS_NEVER_SERVED,
+  SAVED_MEANS_COMMITTED,
+  DUPLICATE_MEANS_STORED,
+  REFUSED_MEANS_NOT_STORED,
+  /** A producer that is told what comes next, or that it is fenced, is told the truth. */
+  SEQUENCE_ADVICE_IS_TRUE,
+  NO_DUPLICATE,
+  PRODUCER_ORDER,
+  ANSWERED_ONCE_IN_TIME,
+  /** Readers get consecutive committed batches, exactly as they were published. */
+  GAP_FREE_PREFIX,
+  /** Nothing is out of range unless it is beyond the end, trimmed, or let go by retention. */
+  NOTHING_VANISHES,
+  CONFIRMED_END_IS_CURRENT,
+  /** An epoch has one leader, and epochs never fall along a stream. */
+  EPOCHS_NEVER_FALL,
+  /** Every node has the same metadata at the same version, and it reflects every answer. */
+  METADATA_AGREES,
+  MEMORY_IS_BOUNDED,
+  /** No code throws, and no node leaves service unless its disk failed. */
+  NO_UNEXPECTED_FAILURE,
+  /** A stream with a healthy, connected majority saves messages. */
+  PROGRESS,
+  /** Once all is healed, every replica is whole and where it should be. */
+  CONVERGENCE,
+  /** A cluster with nothing to do sends only heartbeats. */
+  QUIET;
+
+  /** An error, so that no handler in the code under test can take it for bad input. */
+  public static final class Violation extends AssertionError {
+    private Violation(Invariant invariant, String detail) {
+      super(invariant + ": " + detail);
+    }
+  }
+
+  Violation broken(String detail) {
+    return new Violation(this, detail);
+  }
+}

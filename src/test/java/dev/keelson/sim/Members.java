@@ -1,0 +1,33 @@
+package dev.keelson.sim;
+
+import dev.keelson.raft.Membership;
+import dev.keelson.stream.Assignment.Seat;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Raft's names for replicas, counted and made readable. */
+final class Members {
+  private Members() {}
+
+  static boolean isMajority(List<Long> voters, LongPredicate counts) {
+    int count = 0;
+    for (long voter : voters) {
+      count += counts.test(voter) ? 1 : 0;
+    }
+    return count > voters.size() / 2;
+  }
+
+  static String describe(List<Long> members) {
+    return members.stream()
+        .map(member -> "n%d.%03x".formatted(Seat.nodeOf(member), member & 0xfff))
+        .toList()
+        .toString();
+  }
+
+  static String describe(@Nullable Membership membership) {
+    return membership == null
+        ? "the founders"
+        : describe(membership.voters()) + " + " + describe(membership.learners());
+  }
+}

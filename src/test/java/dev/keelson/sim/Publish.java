@@ -1,0 +1,112 @@
+package dev.keelson.sim;
+
+import dev.keelson.stream.Outcome;
+import dev.keelson.stream.Streams;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to publish a batch through one node, and what became of it. */
+public final class Publish {
+  /** An idempotent producer's number for the first record of a batch. */
+  public record Sequence(long producer, int epoch, int first) {
+    @Override
+    public String toString() {
+      return "p%d/%d#%d".formatted(producer, epoch, first);
+    }
+  }
+
+  final StreamHistory stream;
+  final @Nullable Sequence sequence;
+  final int records;
+  int checksum;
+
+  /** Where this very attempt is committed, or -1. */
+  long storedAt = -1;
+
+  /** How many of its producer's records were committed, in its epoch, when it was sent. */
+  int savedBefore;
+
+  private final Simulation simulation;
+  private final long id;
+  private final long sentNanos;
+  private @Nullable Consumer<Outcome> listener;
+  private @Nullable Outcome outcome;
+  private long answeredNanos;
+
+  Publish(Simulation simulation, long stream, @Nullable Sequence sequence, int records) {
+    this.simulation = simulation;
+    this.stream = simulation.history.of(stream);
+    this.sequence = sequence;
+    this.records = records;
+    this.sentNanos = simulation.nanos();
+    this.id = simulation.history.register(this);
+  }
+
+  /** Null until it is answered. If its node dies first, the answer is {@code Unknown}. */
+  public @Nullable Outcome outcome() {
+    return outcome;
+  }
+
+  public boolean isAnswered() {
+    return outcome != null;
+  }
+
+  /** Whether the answer was {@code Saved} or {@code Duplicate}. */
+  public boolean isSaved() {
+    return outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate;
+  }
+
+  public long sentNanos() {
+    return sentNanos;
+  }
+
+  /** How long the answer took, or has so far taken. */
+  public long waitNanos() {
+    return (outcome == null ? simulation.nanos() : answeredNanos) - sentNanos;
+  }
+
+  /** Tells {@code done} of the answer, outside any node's cycle. */
+  public void whenAnswered(Consumer<Outcome> done) {
+    listener = done;
+    if (outcome != null) {
+      tell(outcome);
+    }
+  }
+
+  void send(SimNode node, List<byte[]> values) {
+    ByteBuffer batch = Batches.build(id, simulation.wallMillis(), sequence, values);
+    checksum = Batches.checksum(batch);
+    stream.answers.sent(this);
+    simulation.trace.add(node, () -> "is asked to publish " + this + " to " + stream);
+    long producerKey = sequence == null ? Streams.NO_PRODUCER : sequence.producer();
+    Outcome ifDead =
+        node.isRunning() ? new Outcome.Unknown() : new Outcome.Refused(Outcome.Reason.NO_LEADER);
+    node.<Outcome>request(
+        (core, reply) -> core.streams().publish(stream.stream, producerKey, batch, reply),
+        ifDead,
+        answer -> answered(node, answer));
+  }
+
+  private void answered(SimNode node, Outcome answer) {
+    simulation.trace.add(node, () -> "answers " + this + " with " + answer);
+    outcome = answer;
+    answeredNanos = simulation.nanos();
+    stream.answers.check(this, answer);
+    tell(answer);
+  }
+
+  private void tell(Outcome answer) {
+    Consumer<Outcome> told = listener;
+    listener = null;
+    if (told != null) {
+      simulation.after(0, () -> told.accept(answer));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "b" + (id - Batches.FIRST_ID) + (sequence == null ? "" : "=" + sequence + "+" + records);
+  }
+}

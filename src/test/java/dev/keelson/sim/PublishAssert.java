@@ -1,0 +1,49 @@
+package dev.keelson.sim;
+
+import dev.keelson.stream.Outcome;
+import org.assertj.core.api.AbstractAssert;
+import org.assertj.core.api.Assertions;
+
+/** Assertions on what became of a publish. */
+public final class PublishAssert extends AbstractAssert<PublishAssert, Publish> {
+  private PublishAssert(Publish publish) {
+    super(publish, PublishAssert.class);
+  }
+
+  public static PublishAssert assertThat(Publish publish) {
+    return new PublishAssert(publish);
+  }
+
+  public PublishAssert isSaved() {
+    Assertions.assertThat(actual.outcome()).as("%s", actual).isInstanceOf(Outcome.Saved.class);
+    return this;
+  }
+
+  public PublishAssert isSavedAt(long offset) {
+    return hasOutcome(new Outcome.Saved(offset));
+  }
+
+  public PublishAssert isDuplicateOf(long offset) {
+    return hasOutcome(new Outcome.Duplicate(offset));
+  }
+
+  public PublishAssert isRefused(Outcome.Reason reason) {
+    return hasOutcome(new Outcome.Refused(reason));
+  }
+
+  /** It is still waiting, or was answered with anything but success. */
+  public PublishAssert isNotAcknowledged() {
+    Assertions.assertThat(actual.isSaved()).as("%s: %s", actual, actual.outcome()).isFalse();
+    return this;
+  }
+
+  public PublishAssert hasOutcome(Outcome outcome) {
+    Assertions.assertThat(actual.outcome()).as("%s", actual).isEqualTo(outcome);
+    return this;
+  }
+
+  public PublishAssert tookAtMost(long nanos) {
+    Assertions.assertThat(actual.waitNanos()).as("%s's wait", actual).isLessThanOrEqualTo(nanos);
+    return this;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.keelson.sim;
+
+import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.store.SimDisk;
+import dev.keelson.store.StoreSettings;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shape of a simulated cluster. Nodes are numbered from 1, and the first ones are the seeds.
+ */
+public final class Setup {
+  final int nodes;
+  long seed = 1;
+  int seedNodes;
+  int racks;
+  IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
+  long unansweredBytes = 1 << 20;
+  long rebuildAfterNanos = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS;
+  long maxCycleNanos;
+  @Nullable Consumer<String> trace;
+
+  Setup(int nodes) {
+    this.nodes = nodes;
+    this.seedNodes = Math.min(nodes, 3);
+  }
+
+  public Setup seed(long value) {
+    seed = value;
+    return this;
+  }
+
+  /** How many nodes found the cluster; three unless this is called. */
+  public Setup seedNodes(int count) {
+    seedNodes = count;
+    return this;
+  }
+
+  /** Deals the nodes out to this many racks. */
+  public Setup racks(int count) {
+    racks = count;
+    return this;
+  }
+
+  /** Each node's store, given its id. The default has tiny files and 1 MiB of memory. */
+  public Setup store(IntFunction<StoreSettings> settings) {
+    store = settings;
+    return this;
+  }
+
+  public Setup unansweredBytes(long bytes) {
+    unansweredBytes = bytes;
+    return this;
+  }
+
+  public Setup rebuildAfterNanos(long nanos) {
+    rebuildAfterNanos = nanos;
+    return this;
+  }
+
+  /** See {@link SimLoop#setMaxCycleNanos}. By default a cycle takes no time. */
+  public Setup maxCycleNanos(long nanos) {
+    maxCycleNanos = nanos;
+    return this;
+  }
+
+  /** Tells {@code lines} of every fault, entry and answer: try {@code System.out::println}. */
+  public Setup trace(@Nullable Consumer<String> lines) {
+    trace = lines;
+    return this;
+  }
+
+  /** Starts the nodes, and runs until all of them are ready. */
+  public Simulation start() {
+    return startUnformed().awaitReady();
+  }
+
+  /** Starts the nodes, and lets no time pass. */
+  public Simulation startUnformed() {
+    return new Simulation(this);
+  }
+}

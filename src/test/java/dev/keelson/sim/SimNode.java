@@ -1,0 +1,382 @@
+package dev.keelson.sim;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.sim.Invariant.ANSWERED_ONCE_IN_TIME;
+import static dev.keelson.sim.Invariant.MEMORY_IS_BOUNDED;
+import static dev.keelson.sim.Invariant.NO_FALSE_AMNESIA;
+import static dev.keelson.sim.Invariant.NO_UNEXPECTED_FAILURE;
+
+import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.cluster.Metadata;
+import dev.keelson.node.Core;
+import dev.keelson.peer.Address;
+import dev.keelson.store.DiskStore;
+import dev.keelson.store.SimDisk;
+import dev.keelson.store.Store;
+import dev.keelson.stream.StreamEvent;
+import dev.keelson.stream.Tenure;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One machine, with its disk, and the production node that may be running on it. */
+public final class SimNode {
+  private static final long ANSWER_WITHIN_NANOS = seconds(31);
+
+  /** What elections, notes and one overdrawn entry for each peer may add to a full buffer. */
+  private static final long OVERSHOOT_BYTES = 256 << 10;
+
+  private record Process(SimLoop loop, DiskStore disk, WatchedStore store, Core core) {}
+
+  private record Request(long sentNanos, long number, Runnable abandon) {}
+
+  final Simulation simulation;
+  private final int id;
+  private final SimDisk disk;
+  private final SimNetwork.Host host;
+  private final Set<Request> requests = new LinkedHashSet<>();
+  private final List<StreamEvent> events = new ArrayList<>();
+  private @Nullable Process process;
+
+  /** The last process's store, whose promises the next must keep. */
+  private @Nullable WatchedStore promised;
+
+  private @Nullable String exitReason;
+  private long processId;
+  private long requestCount;
+  private long resumedNanos;
+  private boolean tamperedWith;
+  private boolean rolledBack;
+
+  SimNode(Simulation simulation, int id) {
+    this.simulation = simulation;
+    this.id = id;
+    this.disk = new SimDisk(simulation.world);
+    this.host = simulation.network().host(address(id, 9093));
+  }
+
+  public int id() {
+    return id;
+  }
+
+  /** Freeze it, slow it or fill it at will, but call {@link #tamper} to change its contents. */
+  public SimDisk disk() {
+    return disk;
+  }
+
+  /** Its place on the network, for partitions. */
+  public SimNetwork.Host host() {
+    return host;
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  public Core core() {
+    return running().core;
+  }
+
+  public SimLoop loop() {
+    return running().loop;
+  }
+
+  public Store store() {
+    return running().store;
+  }
+
+  public Metadata metadata() {
+    return core().cluster().metadata();
+  }
+
+  /** Every event from every process that has run here. */
+  public List<StreamEvent> events() {
+    return events;
+  }
+
+  /** Why the node stopped of its own accord, or could not start; null if it did not. */
+  public @Nullable String exitReason() {
+    return exitReason;
+  }
+
+  /** Its tenure as a stream's leader, or null. */
+  public @Nullable Tenure tenure(long stream) {
+    return process == null ? null : process.core.streams().tenure(stream);
+  }
+
+  /** Starts a process, unless one is running. If the disk fails it, see {@link #exitReason}. */
+  public void start() {
+    if (process == null) {
+      simulation.observed(this::boot);
+    }
+  }
+
+  /** As kill -9: the page cache survives, and peers see the sockets close. */
+  public void crash() {
+    trace(() -> "CRASHES");
+    host.killProcess();
+    disk.crash();
+    endProcess();
+  }
+
+  /** What was not fsynced may be lost or torn, and peers hear nothing. */
+  public void cutPower() {
+    trace(() -> "LOSES POWER");
+    host.losePower();
+    disk.cutPower();
+    endProcess();
+  }
+
+  public void restart() {
+    crash();
+    start();
+  }
+
+  /** As SIGTERM: hands off its streams, closes its store, and then is no longer running. */
+  public void leave() {
+    trace(() -> "LEAVES");
+    Process leaving = running();
+    Runnable exit = () -> exitSoon(leaving.loop, null);
+    leaving.loop.execute(() -> leaving.core.hosting().leave(() -> leaving.disk.close(exit)));
+  }
+
+  public void pause() {
+    trace(() -> "IS PAUSED");
+    loop().pause();
+  }
+
+  public void resume() {
+    if (process != null && process.loop.isPaused()) {
+      trace(() -> "IS RESUMED");
+      resumedNanos = simulation.nanos();
+      process.loop.resume();
+    }
+  }
+
+  /** Changes what the disk holds, which excuses the node from keeping its memory. */
+  public void tamper(Consumer<SimDisk> how) {
+    tamperedWith = true;
+    rolledBack |= process == null;
+    how.accept(disk);
+  }
+
+  /** Crashes the node and empties its disk. */
+  public void wipe() {
+    crash();
+    trace(() -> "IS WIPED");
+    tamper(SimDisk::wipe);
+  }
+
+  /**
+   * Calls the node as a client would. {@code done} is called exactly once: with the reply, or with
+   * {@code ifDead} if the process is gone first.
+   */
+  public <T> void request(BiConsumer<Core, Consumer<T>> call, T ifDead, Consumer<T> done) {
+    Process asked = process;
+    if (asked == null) {
+      simulation.after(0, () -> done.accept(ifDead));
+      return;
+    }
+    var request = new Request(simulation.nanos(), requestCount++, () -> done.accept(ifDead));
+    requests.add(request);
+    Consumer<T> reply =
+        answer -> {
+          if (!requests.remove(request)) {
+            throw ANSWERED_ONCE_IN_TIME.broken(this + " answers again, with " + answer);
+          }
+          done.accept(answer);
+        };
+    asked.loop.execute(() -> call.accept(asked.core, reply));
+  }
+
+  /** Recovers a copy of what the disk has synced, and holds it to all the store has promised. */
+  public void audit() {
+    WatchedStore store = running().store;
+    var elsewhere = new SimLoop(new Scheduler(0));
+    var copy = new SimDisk(elsewhere);
+    copy.restore(disk.syncedOnly());
+    try {
+      var settings = simulation.setup.store.apply(id);
+      requireKept(store, DiskStore.open(elsewhere, copy, copy.lanes(elsewhere), settings, _ -> {}));
+    } catch (IOException e) {
+      throw Invariant.DURABLE_SURVIVES_POWER_CUT.broken(this + " could not start again: " + e);
+    }
+  }
+
+  private void boot() {
+    trace(() -> "STARTS");
+    Setup setup = simulation.setup;
+    var loop = new SimLoop(simulation.scheduler, toString());
+    loop.setMaxCycleNanos(setup.maxCycleNanos);
+    simulation.scheduler.nowRunning(toString());
+    exitReason = null;
+    DiskStore opened;
+    try {
+      opened =
+          DiskStore.open(
+              loop, disk, disk.lanes(loop), setup.store.apply(id), e -> diskFailed(loop, e));
+    } catch (IOException e) {
+      loop.kill();
+      disk.crash();
+      exitReason = e.toString();
+      trace(() -> "cannot start: " + e);
+      return;
+    }
+    if (promised != null && !rolledBack) {
+      requireKept(promised, opened);
+    }
+    rolledBack = false;
+    processId = simulation.nextProcessId();
+    var store = new WatchedStore(opened, this);
+    promised = store;
+    var core = new Core(loop, host.start(loop), store, settings(setup, loop));
+    process = new Process(loop, opened, store, core);
+    core.streams().onTenure(this::tenureBegan);
+    core.hosting().onEvent(this::happened);
+    loop.afterEachCycle(this::checkBounds);
+    simulation.started(this);
+    reached(Moment.START, -1);
+  }
+
+  private Core.Settings settings(Setup setup, SimLoop loop) {
+    var seeds = new ArrayList<Address>();
+    for (int seed = 1; seed <= setup.seedNodes; seed++) {
+      seeds.add(address(seed, 9093));
+    }
+    var cluster =
+        new ClusterSettings(
+            setup.racks == 0 ? "" : "rack" + id % setup.racks,
+            address(id, 9092),
+            address(id, 8080),
+            address(id, 9093),
+            setup.rebuildAfterNanos);
+    return new Core.Settings(id, seeds, cluster, setup.unansweredBytes, why -> exitSoon(loop, why));
+  }
+
+  private void requireKept(WatchedStore before, Store recovered) {
+    if (recovered.incarnation() == before.incarnation()) {
+      before.requireKeptBy(recovered);
+    } else if (!before.isRenewing()) {
+      requireTamperedWith();
+    }
+  }
+
+  void requireTamperedWith() {
+    if (!tamperedWith) {
+      throw NO_FALSE_AMNESIA.broken(this + " gives up its incarnation, but its disk is sound");
+    }
+  }
+
+  private void diskFailed(SimLoop loop, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      throw new AssertionError(NO_UNEXPECTED_FAILURE + ": a disk thread of " + this, cause);
+    }
+    exitSoon(loop, cause.toString());
+  }
+
+  private void exitSoon(SimLoop loop, @Nullable String reason) {
+    simulation.after(
+        0,
+        () -> {
+          if (!loop.isDead()) {
+            trace(() -> "exits" + (reason == null ? "" : ": " + reason));
+            crash();
+            exitReason = reason;
+          }
+        });
+  }
+
+  private void endProcess() {
+    if (process != null) {
+      process.store.watchedLogs().forEach(WatchedLog::durable);
+      process.loop.kill();
+      process = null;
+    }
+    var abandoned = List.copyOf(requests);
+    requests.clear();
+    abandoned.forEach(request -> request.abandon.run());
+  }
+
+  private void tenureBegan(Tenure tenure) {
+    trace(() -> "leads s" + tenure.stream() + " in epoch " + tenure.epoch());
+    WatchedLog log = Objects.requireNonNull(log(tenure.stream()));
+    log.history.answers.tenureBegan(this, tenure, log.last().term);
+  }
+
+  private void happened(StreamEvent event) {
+    trace(event::toString);
+    events.add(event);
+    if (event.kind().name().startsWith("HANDED")) {
+      reached(Moment.HAND_OFF, event.stream());
+    }
+  }
+
+  private void checkBounds() {
+    Store store = store();
+    long unsyncedBytes = store.appendedPosition() - store.durablePosition();
+    long unansweredBytes = core().hosting().unansweredBytes();
+    if (unsyncedBytes > store.capacityBytes() + OVERSHOOT_BYTES
+        || unansweredBytes > 2 * simulation.setup.unansweredBytes + OVERSHOOT_BYTES
+        || unansweredBytes < 0) {
+      throw MEMORY_IS_BOUNDED.broken(
+          "%s holds %d bytes unsynced and %d unanswered"
+              .formatted(this, unsyncedBytes, unansweredBytes));
+    }
+    if (!requests.isEmpty()) {
+      long sinceNanos = Math.max(requests.iterator().next().sentNanos, resumedNanos);
+      if (simulation.nanos() - sinceNanos > ANSWER_WITHIN_NANOS) {
+        throw ANSWERED_ONCE_IN_TIME.broken(
+            "%s has not answered a request of %.6f".formatted(this, sinceNanos / 1e9));
+      }
+    }
+  }
+
+  boolean hasRequests() {
+    return !requests.isEmpty();
+  }
+
+  /** Null if the node is down, or has no replica of the stream. */
+  @Nullable WatchedLog log(long stream) {
+    return process == null ? null : process.store.log(stream);
+  }
+
+  /** The incarnation of the last process that ran here, or null if none has. */
+  @Nullable Integer incarnation() {
+    return promised == null ? null : promised.incarnation();
+  }
+
+  long processId() {
+    return processId;
+  }
+
+  void trace(Supplier<String> what) {
+    simulation.trace.add(this, what);
+  }
+
+  void reached(Moment moment, long stream) {
+    simulation.history.reached(moment, this, stream);
+  }
+
+  private Process running() {
+    if (process == null) {
+      throw new IllegalStateException(this + " is not running");
+    }
+    return process;
+  }
+
+  private static Address address(int node, int port) {
+    return new Address("n" + node, port);
+  }
+
+  @Override
+  public String toString() {
+    return "n" + id;
+  }
+}

@@ -1,0 +1,360 @@
+package dev.keelson.sim;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Metadata;
+import dev.keelson.cluster.Result;
+import dev.keelson.cluster.Topic;
+import dev.keelson.cluster.TopicSettings;
+import dev.keelson.cluster.Verdict;
+import dev.keelson.logging.LogDiversion;
+import dev.keelson.stream.ReadResult;
+import dev.keelson.stream.Tenure;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of production nodes for a test to tell a story with. Every {@link Invariant} is checked
+ * all along. A stream is named by its topic, which has one partition.
+ */
+public final class Simulation {
+  static final long LONGEST_CLOCK_JUMP_MILLIS = 86_400_000;
+
+  /** How long anything that must happen is waited for. */
+  private static final long PATIENCE_NANOS = seconds(180);
+
+  final Setup setup;
+  final Scheduler scheduler;
+  final SimLoop world;
+  final Trace trace;
+  final History history;
+  private final SimNetwork network;
+  private final List<SimNode> nodes = new ArrayList<>();
+  private final Map<String, Long> streams = new HashMap<>();
+  private final List<Consumer<SimNode>> startListeners = new ArrayList<>();
+  private long processes;
+  private long producers;
+
+  Simulation(Setup setup) {
+    this.setup = setup;
+    scheduler = new Scheduler(setup.seed);
+    world = new SimLoop(scheduler);
+    trace = new Trace(scheduler, setup.trace);
+    history = new History(nodes);
+    network = new SimNetwork(scheduler);
+    while (nodes.size() < setup.nodes) {
+      addNode();
+    }
+  }
+
+  /** A cluster that has formed, with every default. */
+  public static Simulation ofNodes(int count) {
+    return setup(count).start();
+  }
+
+  public static Setup setup(int nodes) {
+    return new Setup(nodes);
+  }
+
+  /** Creates a stream with three replicas, or one on each node if there are fewer. */
+  public Simulation withStream(String name) {
+    return withTopics(List.of(NewTopic.named(name)));
+  }
+
+  public Simulation withStream(String name, int replicas) {
+    return withTopics(List.of(new NewTopic(name, 1, replicas, TopicSettings.DEFAULT)));
+  }
+
+  /** Creates the streams {@code prefix0}, {@code prefix1} and so on. */
+  public Simulation withStreams(String prefix, int count) {
+    var topics = new ArrayList<NewTopic>();
+    while (topics.size() < count) {
+      topics.add(NewTopic.named(prefix + topics.size()));
+    }
+    return withTopics(topics);
+  }
+
+  /** Creates topics, and runs until every node that is running knows who leads each partition. */
+  public Simulation withTopics(List<NewTopic> topics) {
+    SimNode via = anyNode();
+    Result result = submit(via, new Command.CreateTopics(topics));
+    if (!result.equals(new Result.Decided(Collections.nCopies(topics.size(), Verdict.DONE)))) {
+      throw new AssertionError("the topics were not created: " + result);
+    }
+    for (NewTopic wanted : topics) {
+      Topic topic = Objects.requireNonNull(via.metadata().topic(wanted.name()));
+      streams.put(topic.name(), topic.stream(0));
+      for (long stream : topic.streams()) {
+        for (SimNode node : nodes) {
+          if (!knowsLeader(node, stream)) {
+            await(node + " to hear who leads s" + stream, () -> knowsLeader(node, stream));
+          }
+        }
+      }
+    }
+    return this;
+  }
+
+  private static boolean knowsLeader(SimNode node, long stream) {
+    if (!node.isRunning()) {
+      return true;
+    }
+    var leader = node.core().cluster().leaderOf(stream);
+    return leader != null && leader.epoch() > 0;
+  }
+
+  /** Runs until every node that is running is ready, and knows of all the others. */
+  public Simulation awaitReady() {
+    for (SimNode node : nodes) {
+      await(
+          node + " to be ready",
+          () ->
+              !node.isRunning()
+                  || (node.core().cluster().isReady()
+                      && node.metadata().nodes().size() >= nodes.size()));
+    }
+    return this;
+  }
+
+  /** Starts a node with an empty disk and the next id. */
+  public SimNode addNode() {
+    var node = new SimNode(this, nodes.size() + 1);
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  public SimNode node(int id) {
+    return nodes.get(id - 1);
+  }
+
+  public List<SimNode> nodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  public SimNetwork network() {
+    return network;
+  }
+
+  /** The id of a topic's first partition. */
+  public long streamOf(String name) {
+    return streams.computeIfAbsent(
+        name, _ -> Objects.requireNonNull(metadata().topic(name), "no such topic").stream(0));
+  }
+
+  /** The newest metadata that any running node has. */
+  public Metadata metadata() {
+    Metadata newest = anyNode().metadata();
+    for (SimNode node : nodes) {
+      if (node.isRunning() && node.metadata().version() > newest.version()) {
+        newest = node.metadata();
+      }
+    }
+    return newest;
+  }
+
+  /** The node that leads the stream. If none does, runs until one does. */
+  public SimNode leaderOf(String name) {
+    return leaderOf(streamOf(name));
+  }
+
+  public SimNode leaderOf(long stream) {
+    await("s" + stream + " to have a leader", () -> currentLeaderOf(stream) != null);
+    return Objects.requireNonNull(currentLeaderOf(stream));
+  }
+
+  /** The running node with the newest tenure, or null. No time passes. */
+  public @Nullable SimNode currentLeaderOf(long stream) {
+    SimNode leader = null;
+    int epoch = 0;
+    for (SimNode node : nodes) {
+      Tenure tenure = node.tenure(stream);
+      if (tenure != null && tenure.epoch() > epoch) {
+        leader = node;
+        epoch = tenure.epoch();
+      }
+    }
+    return leader;
+  }
+
+  /** The nodes that have a seat, the preferred leader first. */
+  public List<SimNode> replicasOf(String name) {
+    var placement = Objects.requireNonNull(metadata().placement(streamOf(name)));
+    return placement.replicas().stream().map(this::node).toList();
+  }
+
+  public List<SimNode> followersOf(String name) {
+    SimNode leader = leaderOf(name);
+    return replicasOf(name).stream().filter(node -> !node.equals(leader)).toList();
+  }
+
+  /** How many terms have had a leader, counting the first, and a leader that re-elects itself. */
+  public int electionsOf(String name) {
+    return history.of(streamOf(name)).elections();
+  }
+
+  /** Publishes with no producer ID, at the leader or, if there is none, at any node. */
+  public Publish publish(String name, String text) {
+    return publish(entranceTo(streamOf(name)), name, null, text);
+  }
+
+  public Publish publish(SimNode via, String name, String text) {
+    return publish(via, name, null, text);
+  }
+
+  public Publish publish(
+      SimNode via, String name, Publish.@Nullable Sequence sequence, String text) {
+    var publish = new Publish(this, streamOf(name), sequence, 1);
+    publish.send(via, List.of(text.getBytes(UTF_8)));
+    return publish;
+  }
+
+  /** An idempotent producer that retries until its messages are saved. */
+  public Producer producer(String name) {
+    return producer(streamOf(name));
+  }
+
+  public Producer producer(long stream) {
+    return new Producer(this, stream, ++producers);
+  }
+
+  /** Reads at the leader all that is saved and still kept. It takes a little simulated time. */
+  public List<String> readAll(String name) {
+    var texts = new ArrayList<String>();
+    var reader = new Reader(this, streamOf(name), batch -> texts.addAll(Batches.texts(batch)));
+    reader.start();
+    await("a reader to reach the end of " + name, reader::isAtEnd);
+    reader.stop();
+    return texts;
+  }
+
+  /** Reads once through a node, and checks the answer before {@code done} gets it. */
+  public void read(
+      SimNode via,
+      long stream,
+      long offset,
+      int maxBytes,
+      long waitNanos,
+      Consumer<ReadResult> done) {
+    Answers answers = history.of(stream).answers;
+    long endAtCall = answers.endOffset();
+    via.<ReadResult>request(
+        (core, reply) -> core.streams().read(stream, offset, maxBytes, waitNanos, reply),
+        new ReadResult.Unavailable(),
+        result -> {
+          answers.checkRead(offset, endAtCall, result);
+          done.accept(result);
+        });
+  }
+
+  /** Asks the stream's leader to move its start forward. */
+  public void trimBefore(long stream, long offset) {
+    SimNode leader = currentLeaderOf(stream);
+    Tenure tenure = leader == null ? null : leader.tenure(stream);
+    if (leader != null && tenure != null) {
+      history.of(stream).answers.mayTrimBelow(offset);
+      leader.loop().execute(() -> tenure.trimBefore(offset, _ -> {}));
+    }
+  }
+
+  /** Has the controller carry out a command, and runs until there is an answer. */
+  public Result submit(Command command) {
+    return submit(anyNode(), command);
+  }
+
+  public Result submit(SimNode via, Command command) {
+    var results = new ArrayList<Result>();
+    via.<Result>request(
+        (core, reply) -> core.cluster().submit(command, reply), new Result.Unknown(), results::add);
+    await("an answer from the controller", () -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  public long nanos() {
+    return scheduler.nanos();
+  }
+
+  public void runFor(long durationNanos) {
+    runUntil(() -> false, durationNanos);
+  }
+
+  /** Asks {@code done} after every event, so it should be cheap. False if the time ran out. */
+  public boolean runUntil(BooleanSupplier done, long limitNanos) {
+    return ScopedValue.where(LogDiversion.CURRENT, trace)
+        .call(() -> scheduler.runUntil(done, limitNanos));
+  }
+
+  /** Runs until {@code done}, which is asked each millisecond, or fails after some minutes. */
+  public void await(String what, BooleanSupplier done) {
+    long deadlineNanos = nanos() + PATIENCE_NANOS;
+    while (!done.getAsBoolean()) {
+      if (nanos() >= deadlineNanos) {
+        throw new AssertionError("waited in vain for " + what);
+      }
+      runFor(millis(1));
+    }
+  }
+
+  /** Runs {@code task} later, outside any node's cycle. */
+  public void after(long delayNanos, Runnable task) {
+    scheduler.after(delayNanos, task);
+  }
+
+  /** Tells {@code listener} of each process that is running now, and of each that starts later. */
+  public void onEachProcess(Consumer<SimNode> listener) {
+    startListeners.add(listener);
+    observed(() -> nodes.stream().filter(SimNode::isRunning).forEach(listener));
+  }
+
+  public void onMoment(Moment.Listener listener) {
+    history.onMoment(listener);
+  }
+
+  /** Equal for two runs only if every frame of theirs was the same, and sent at the same time. */
+  public long fingerprint() {
+    return 31 * network.fingerprint() + scheduler.eventCount();
+  }
+
+  /** Where a well-informed client would go. */
+  SimNode entranceTo(long stream) {
+    SimNode leader = currentLeaderOf(stream);
+    return leader != null ? leader : anyNode();
+  }
+
+  SimNode anyNode() {
+    for (SimNode node : nodes) {
+      if (node.isRunning() && !node.loop().isPaused()) {
+        return node;
+      }
+    }
+    return nodes.stream().filter(SimNode::isRunning).findFirst().orElse(nodes.getFirst());
+  }
+
+  long wallMillis() {
+    return world.wallMillis();
+  }
+
+  long nextProcessId() {
+    return ++processes;
+  }
+
+  void started(SimNode node) {
+    startListeners.forEach(listener -> listener.accept(node));
+  }
+
+  /** Runs production code that is called directly, not from an event. */
+  void observed(Runnable code) {
+    ScopedValue.where(LogDiversion.CURRENT, trace).run(code);
+  }
+}

@@ -1,0 +1,220 @@
+package dev.keelson.sim;
+
+import static dev.keelson.sim.Invariant.COMMITTED_IS_DURABLE_ON_MAJORITY;
+import static dev.keelson.sim.Invariant.COMMITTED_NEVER_CHANGES;
+import static dev.keelson.sim.Invariant.LEADER_HAS_ALL_COMMITTED;
+import static dev.keelson.sim.Invariant.LOGS_MATCH;
+import static dev.keelson.sim.Invariant.MEMBERSHIP_CHANGES_SINGLY;
+import static dev.keelson.sim.Invariant.ONE_LEADER_PER_TERM;
+import static dev.keelson.sim.Invariant.VOTES_STAY_UNDER_CEILINGS;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.stream.Assignment.Seat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that any replica of one stream has written, held to Raft's invariants as it comes. */
+final class StreamHistory {
+  final long stream;
+  final Answers answers = new Answers(this);
+  private final History history;
+  private final List<Written> byIndex = new ArrayList<>();
+  private final List<Written> committed = new ArrayList<>();
+  private final Set<Long> termsLed = new HashSet<>();
+  private final List<Written> membershipChanges = new ArrayList<>();
+
+  /** The last entry that each member has fsynced. It outlives the member, as its word may. */
+  private final Map<Long, Written> durable = new HashMap<>();
+
+  private List<Long> founders = List.of();
+
+  StreamHistory(long stream, History history) {
+    this.stream = stream;
+    this.history = history;
+    byIndex.add(new Written());
+    committed.add(byIndex.getFirst());
+  }
+
+  @Nullable Written find(long index, long term) {
+    Written at = index < byIndex.size() ? byIndex.get((int) index) : null;
+    while (at != null && at.term != term) {
+      at = at.rival;
+    }
+    return at;
+  }
+
+  Written lastCommitted() {
+    return committed.getLast();
+  }
+
+  @Nullable Written committedAt(long index) {
+    return index < committed.size() ? committed.get((int) index) : null;
+  }
+
+  /** The committed entry that holds an offset below the end. */
+  Written holding(long offset) {
+    int low = 0;
+    int high = committed.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (committed.get(middle).endOffset > offset) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return committed.get(low);
+  }
+
+  int elections() {
+    return termsLed.size();
+  }
+
+  List<Long> votersAt(Written entry) {
+    if (entry.membership != null) {
+      return entry.membership.voters();
+    }
+    if (founders.isEmpty()) {
+      founders = history.foundersOf(stream);
+    }
+    return founders;
+  }
+
+  /** The committed voters, and those of every change that could still be committed. */
+  List<List<Long>> votersInPlay() {
+    membershipChanges.removeIf(change -> change.isCommitted() || !change.includes(lastCommitted()));
+    var all = new ArrayList<List<Long>>();
+    all.add(votersAt(lastCommitted()));
+    membershipChanges.forEach(change -> all.add(votersAt(change)));
+    return all;
+  }
+
+  /** A replica appends an entry after {@code previous}. The first to do so must be the leader. */
+  Written append(Written previous, Entry entry, SimNode node) {
+    Written known = find(entry.index(), entry.term());
+    if (known == null) {
+      return originate(new Written(entry, previous, node.processId()), entry, node);
+    }
+    if (!known.previous().equals(previous) || !known.hasContentOf(entry)) {
+      throw LOGS_MATCH.broken("%s has another %s of %s".formatted(node, known, this));
+    }
+    return known;
+  }
+
+  private Written originate(Written written, Entry entry, SimNode node) {
+    if (written.index == byIndex.size()) {
+      byIndex.add(written);
+    } else {
+      written.rival = byIndex.set((int) written.index, written);
+    }
+    Written previous = written.previous();
+    boolean opensTerm = previous.term != written.term;
+    if (opensTerm ? !termsLed.add(written.term) : previous.author != written.author) {
+      throw ONE_LEADER_PER_TERM.broken("%s wrote %s of %s".formatted(node, written, this));
+    }
+    if (opensTerm) {
+      checkElection(written, node);
+      history.reached(Moment.ELECTION, node, stream);
+    } else if (written.kind == Entry.Kind.MEMBERSHIP) {
+      checkMembershipChange(written);
+      membershipChanges.add(written);
+      history.reached(Moment.MEMBERSHIP_CHANGE, node, stream);
+    } else if (written.kind == Entry.Kind.DATA) {
+      written.publish = history.publishIn(entry.payload());
+    }
+    return written;
+  }
+
+  private void checkElection(Written opening, SimNode leader) {
+    Written owed = lastCommitted();
+    while (owed.committedInTerm > opening.term) {
+      owed = owed.previous();
+    }
+    if (opening.term < opening.previous().term || !opening.includes(owed)) {
+      throw LEADER_HAS_ALL_COMMITTED.broken(
+          "%s leads %s from %s, without %s".formatted(leader, this, opening, owed));
+    }
+    List<Long> voters = votersAt(opening);
+    if (!voters.isEmpty()
+        && !Members.isMajority(
+            voters, voter -> history.ceilingOf(Seat.nodeOf(voter)) >= opening.term)) {
+      throw VOTES_STAY_UNDER_CEILINGS.broken(
+          "%s leads %s from %s".formatted(leader, this, opening));
+    }
+  }
+
+  private void checkMembershipChange(Written change) {
+    Written previous = change.previous();
+    List<Long> before = votersAt(previous);
+    List<Long> after = votersAt(change);
+    long differences =
+        before.stream().filter(voter -> !after.contains(voter)).count()
+            + after.stream().filter(voter -> !before.contains(voter)).count();
+    Written lastCommittedHere = previous;
+    while (!lastCommittedHere.isCommitted()) {
+      lastCommittedHere = lastCommittedHere.previous();
+    }
+    if ((differences > 1 && !before.isEmpty())
+        || lastCommittedHere.term != change.term
+        || (previous.membership != null && previous.membership.index() > lastCommittedHere.index)) {
+      throw MEMBERSHIP_CHANGES_SINGLY.broken(
+          "%s of %s follows %s, with %s committed"
+              .formatted(change, this, Members.describe(before), lastCommittedHere));
+    }
+  }
+
+  void fsynced(long member, Written upTo) {
+    durable.put(member, upTo);
+  }
+
+  /** A replica whose log ends at {@code last} learns, or decides, that an entry is committed. */
+  void commit(Written entry, Written last, SimNode node) {
+    if (entry.isCommitted()) {
+      return;
+    }
+    if (!entry.includes(lastCommitted()) || entry.index <= lastCommitted().index) {
+      throw COMMITTED_NEVER_CHANGES.broken(
+          "%s commits %s of %s, but %s is committed".formatted(node, entry, this, lastCommitted()));
+    }
+    List<Long> voters = votersAt(last);
+    if (entry.term != last.term
+        || last.author != node.processId()
+        || (!voters.isEmpty() && !Members.isMajority(voters, voter -> holds(voter, entry)))) {
+      throw COMMITTED_IS_DURABLE_ON_MAJORITY.broken(
+          "%s, whose log ends at %s, commits %s of %s, which %s of %s have fsynced"
+              .formatted(
+                  node,
+                  last,
+                  entry,
+                  this,
+                  Members.describe(voters.stream().filter(voter -> holds(voter, entry)).toList()),
+                  Members.describe(voters)));
+    }
+    boolean first = lastCommitted().term != entry.term;
+    var fresh = new ArrayList<Written>();
+    for (Written at = entry; !at.isCommitted(); at = at.previous()) {
+      fresh.add(at);
+    }
+    for (Written next : fresh.reversed()) {
+      next.committedInTerm = entry.term;
+      committed.add(next);
+      answers.committed(next);
+    }
+    history.reached(first ? Moment.FIRST_COMMIT : Moment.COMMIT, node, stream);
+  }
+
+  private boolean holds(long member, Written entry) {
+    Written upTo = durable.get(member);
+    return upTo != null && upTo.includes(entry);
+  }
+
+  @Override
+  public String toString() {
+    return "s" + stream;
+  }
+}

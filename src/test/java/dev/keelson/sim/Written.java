@@ -1,0 +1,111 @@
+package dev.keelson.sim;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.raft.Membership;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** An entry that some leader wrote. Those of a stream form a tree, and each log is a path in it. */
+final class Written {
+  final long index;
+  final long term;
+  final Entry.Kind kind;
+  final int records;
+  final int payloadBytes;
+
+  /** The offset after this entry's records. */
+  final long endOffset;
+
+  /** The process that wrote it. */
+  final long author;
+
+  /** The newest membership up to here, or null while the founders rule. */
+  final @Nullable Membership membership;
+
+  /** Another entry with the same index. */
+  @Nullable Written rival;
+
+  /** What a simulated client published, if this is that. */
+  @Nullable Publish publish;
+
+  /** The term of the leader that committed it, or 0. */
+  long committedInTerm;
+
+  private final @Nullable Written previous;
+  private final int checksum;
+
+  /** What comes before a stream's first entry. */
+  Written() {
+    index = 0;
+    term = 0;
+    kind = Entry.Kind.LEADER;
+    records = 0;
+    payloadBytes = 0;
+    endOffset = 0;
+    author = 0;
+    membership = null;
+    previous = null;
+    checksum = 0;
+  }
+
+  Written(Entry entry, Written previous, long author) {
+    this.previous = previous;
+    this.author = author;
+    index = entry.index();
+    term = entry.term();
+    kind = entry.kind();
+    records = entry.records();
+    payloadBytes = entry.payload().remaining();
+    endOffset = previous.endOffset + records;
+    checksum = checksum(entry.payload().duplicate());
+    membership =
+        kind == Entry.Kind.MEMBERSHIP
+            ? Membership.decode(entry.payload().duplicate())
+            : previous.membership;
+  }
+
+  long firstOffset() {
+    return endOffset - records;
+  }
+
+  boolean isCommitted() {
+    return committedInTerm > 0 || index == 0;
+  }
+
+  boolean hasContentOf(Entry entry) {
+    return entry.term() == term
+        && entry.kind() == kind
+        && entry.records() == records
+        && checksum(entry.payload().duplicate()) == checksum;
+  }
+
+  /** The entry on the way here whose index is {@code atMost}, or this one if that is lower. */
+  Written upTo(long atMost) {
+    Written at = this;
+    while (at.index > atMost && at.previous != null) {
+      at = at.previous;
+    }
+    return at;
+  }
+
+  Written previous() {
+    return upTo(index - 1);
+  }
+
+  boolean includes(Written earlier) {
+    return upTo(earlier.index).equals(earlier);
+  }
+
+  static int checksum(ByteBuffer bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  @Override
+  public String toString() {
+    Object detail = kind == Entry.Kind.MEMBERSHIP ? Members.describe(membership) : publish;
+    return "%d@%d %s%s".formatted(index, term, kind, detail == null ? "" : " " + detail);
+  }
+}
