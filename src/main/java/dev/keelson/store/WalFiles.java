@@ -106,7 +106,8 @@ final class WalFiles {
           });
       return;
     }
-    long to = Math.min(settings.walFileBytes(), from + CHUNKS_PER_SYNC * settings.chunkBytes());
+    long to =
+        Math.min(settings.walFileBytes(), from + (long) CHUNKS_PER_SYNC * settings.chunkBytes());
     upkeep.run(
         () -> {
           fill(disk, number, from, to, settings.chunkBytes());
