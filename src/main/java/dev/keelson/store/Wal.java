@@ -1,6 +1,7 @@
 package dev.keelson.store;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.WalFrame.Place;
 import java.nio.ByteBuffer;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The write-ahead log as the loop sees it: records go in, and are durable some time later. */
 final class Wal {
@@ -21,10 +23,23 @@ final class Wal {
     void announce();
   }
 
+  private static final long MAX_GAP_NANOS = Nanos.millis(2);
+
   private record Waiter(long position, Runnable task) {}
 
+  /** One write and sync. It counts only once all earlier ones have succeeded too. */
+  private static final class Turn {
+    final long queuedAtNanos;
+    WalWriter.@Nullable Synced synced;
+    long tookNanos;
+
+    Turn(long queuedAtNanos) {
+      this.queuedAtNanos = queuedAtNanos;
+    }
+  }
+
   private final Loop loop;
-  private final Workers.Worker worker;
+  private final List<Workers.Worker> workers;
   private final WalMemory memory;
   private final WalFiles files;
   private final WalWriter writer;
@@ -32,17 +47,20 @@ final class Wal {
   private final ByteBuffer header =
       ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
   private final Runnable publish = this::publish;
-  private final Deque<Long> turnsQueuedAtNanos = new ArrayDeque<>();
+  private final Deque<Turn> turns = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final List<LongConsumer> syncListeners = new ArrayList<>();
   private final List<Writer> writing = new ArrayList<>();
   private final List<Writer> advanced = new ArrayList<>();
+  private int nextThread;
+  private long nextTurnNanos;
+  private long gapNanos;
   private boolean publishScheduled;
   private Place durable;
 
   Wal(Loop loop, Disk disk, StoreSettings settings, Workers workers, Recovery.Result start) {
     this.loop = loop;
-    this.worker = workers.wal;
+    this.workers = workers.wal;
     this.salt = start.salt();
     this.durable = start.place();
     this.memory = new WalMemory(disk, settings, durable.position());
@@ -106,13 +124,21 @@ final class Wal {
 
   /** A turn is queued by the first write that the turn before it does not take. */
   long oldestPendingWriteNanos() {
-    return turnsQueuedAtNanos.isEmpty() || durable.position() == end()
+    return turns.isEmpty() || durable.position() == end()
         ? 0
-        : loop.nanos() - turnsQueuedAtNanos.getFirst();
+        : loop.nanos() - turns.getFirst().queuedAtNanos;
   }
 
   void close(Runnable done) {
-    worker.run(writer::close, done);
+    closeFrom(0, done);
+  }
+
+  private void closeFrom(int thread, Runnable done) {
+    if (thread == workers.size()) {
+      done.run();
+    } else {
+      workers.get(thread).run(() -> writer.close(thread), () -> closeFrom(thread + 1, done));
+    }
   }
 
   private void schedulePublish() {
@@ -125,18 +151,50 @@ final class Wal {
   private void publish() {
     publishScheduled = false;
     if (writer.publish(memory.end())) {
-      turnsQueuedAtNanos.add(loop.nanos());
-      worker.time(writer::takeTurn, this::onTurn);
+      Turn turn = new Turn(loop.nanos());
+      turns.add(turn);
+      if (loop.nanos() >= nextTurnNanos) {
+        submit(turn);
+      } else {
+        loop.schedule(nextTurnNanos - loop.nanos(), () -> submit(turn));
+      }
+    }
+  }
+
+  /** Overlapping syncs help only if they are spread evenly. Left alone, they start in a bunch. */
+  private void submit(Turn turn) {
+    int thread = nextThread;
+    nextThread = (thread + 1) % workers.size();
+    nextTurnNanos = loop.nanos() + gapNanos;
+    workers
+        .get(thread)
+        .time(
+            () -> writer.takeTurn(thread),
+            (synced, tookNanos) -> {
+              turn.synced = synced;
+              turn.tookNanos = tookNanos;
+              if (workers.size() > 1) {
+                gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / workers.size()) - gapNanos) / 8;
+              }
+              acceptInOrder();
+            });
+  }
+
+  private void acceptInOrder() {
+    for (Turn first = turns.peek(); first != null && first.synced != null; first = turns.peek()) {
+      turns.remove();
+      onTurn(first.synced, first.tookNanos);
     }
   }
 
   private void onTurn(WalWriter.Synced synced, long tookNanos) {
-    turnsQueuedAtNanos.removeFirst();
+
     long position = synced.next().position();
     if (position == durable.position()) {
       return;
     }
     durable = synced.next();
+    writer.confirm(position);
     files.entered(synced.enteredFiles());
     advanced.addAll(writing);
     writing.clear();

@@ -21,7 +21,8 @@ final class WalWriter {
   private final ByteBuffer buffer;
   private volatile boolean turnQueued;
   private volatile long published;
-  private Disk.@Nullable File file;
+  private volatile long confirmed;
+  private final List<Handle> handles = new ArrayList<>();
   private Place place;
 
   WalWriter(
@@ -34,7 +35,11 @@ final class WalWriter {
     this.rollOffset = settings.walFileBytes() - settings.walFileBytes() / 16;
     this.buffer = disk.allocate(WalFrame.size(frameBytes));
     this.published = start.position();
+    this.confirmed = start.position();
     this.place = start;
+    while (handles.size() < settings.overlappingSyncs()) {
+      handles.add(new Handle());
+    }
   }
 
   /**
@@ -50,26 +55,32 @@ final class WalWriter {
     return true;
   }
 
-  Synced takeTurn() throws IOException {
+  /** Called on the loop, once this position and all before it are known to be durable. */
+  void confirm(long position) {
+    confirmed = position;
+  }
+
+  /** Turns write one at a time, but their syncs may overlap. */
+  Synced takeTurn(int thread) throws IOException {
+    Handle handle = handles.get(thread);
+    Synced synced = write(handle);
+    handle.sync();
+    return synced;
+  }
+
+  private synchronized Synced write(Handle handle) throws IOException {
     // In this order, the loop either finds the flag clear or has its position read here.
     turnQueued = false;
     long end = published;
     WalMemory.View view = memory.view();
     List<Integer> entered = new ArrayList<>(0);
-    long durable = place.position();
     while (place.position() < end) {
-      if (file == null) {
-        file = disk.openOrCreate(WalFiles.name(place.file()));
-      }
+      Disk.File file = handle.forWriting(place.file());
+      long durable = handles.size() == 1 && !handle.unsynced ? place.position() : confirmed;
+      handle.unsynced = true;
       WalFrame frame = writeFrame(file, view, frameLength(view, end), durable);
       place = frame.placeOfNext(place);
-      boolean leavesFile = frame.nextFile() != WalFrame.SAME_FILE;
-      if (leavesFile || place.position() == end) {
-        file.sync();
-        durable = place.position();
-      }
-      if (leavesFile) {
-        close();
+      if (frame.nextFile() != WalFrame.SAME_FILE) {
         entered.add(place.file());
       }
     }
@@ -106,10 +117,42 @@ final class WalWriter {
     return frame;
   }
 
-  void close() throws IOException {
-    if (file != null) {
-      file.close();
-      file = null;
+  /** No turn may be under way on that thread. */
+  void close(int thread) throws IOException {
+    handles.get(thread).close();
+  }
+
+  /**
+   * One thread's own descriptor. The kernel reports a failed write once to each, so with a shared
+   * one a sync could succeed because another had taken its error.
+   */
+  private final class Handle {
+    private Disk.@Nullable File file;
+    private int number;
+    private boolean unsynced;
+
+    Disk.File forWriting(int wanted) throws IOException {
+      if (file == null || number != wanted) {
+        sync();
+        close();
+        file = disk.openOrCreate(WalFiles.name(wanted));
+        number = wanted;
+      }
+      return file;
+    }
+
+    void sync() throws IOException {
+      if (file != null && unsynced) {
+        file.sync();
+        unsynced = false;
+      }
+    }
+
+    void close() throws IOException {
+      if (file != null) {
+        file.close();
+        file = null;
+      }
     }
   }
 }

@@ -1,6 +1,8 @@
 package dev.keelson.store;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The store's disk threads. The first job that fails stops them all: nothing is ever retried. */
@@ -20,8 +22,8 @@ final class Workers {
     void accept(T result, long tookNanos);
   }
 
-  /** Writes and syncs the write-ahead log, and nothing else. */
-  final Worker wal;
+  /** These write and sync the write-ahead log, and nothing else. */
+  final List<Worker> wal = new ArrayList<>();
 
   /** Copies from memory to files. It never syncs, so memory is freed at the page cache's speed. */
   final Worker spill;
@@ -36,9 +38,11 @@ final class Workers {
   private volatile boolean stopped;
   private boolean reported;
 
-  Workers(Lane.Source lanes, Consumer<Throwable> onFatal) {
+  Workers(Lane.Source lanes, StoreSettings settings, Consumer<Throwable> onFatal) {
     this.onFatal = onFatal;
-    this.wal = new Worker(lanes.open("wal"));
+    while (wal.size() < settings.overlappingSyncs()) {
+      wal.add(new Worker(lanes.open("wal" + wal.size())));
+    }
     this.spill = new Worker(lanes.open("spill"));
     this.upkeep = new Worker(lanes.open("upkeep"));
     this.urgentReads = new Worker(lanes.open("urgent"));

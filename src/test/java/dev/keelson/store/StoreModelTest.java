@@ -6,7 +6,9 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.SimDisk.Kind;
 import dev.keelson.store.StoredLog.Snapshot;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -37,13 +39,14 @@ class StoreModelTest {
     private final RandomGenerator random;
     private final boolean damagesSegments;
     private StoreModel model = new StoreModel();
-    private long durableBeforeLastSync;
-    private long durable;
+    private final Deque<Long> lastDurable = new ArrayDeque<>();
 
     Run(long seed) {
       rig = new StoreRig(seed);
       random = rig.scheduler.newRandom();
       damagesSegments = random.nextInt(3) == 0;
+      rig.settings = SimDisk.settings(1, StoreRig.MEMORY_BYTES, 1 + (int) (seed % 3));
+      rig.cutPowerAndStart();
     }
 
     void run() {
@@ -59,12 +62,16 @@ class StoreModelTest {
     }
 
     private void work(RandomWorkload workload) {
-      durable = rig.store.durablePosition();
-      durableBeforeLastSync = durable;
+      lastDurable.clear();
+      lastDurable.add(rig.store.durablePosition());
+      // A write vouches only for what the loop knew to be durable, and turns may await the loop.
+      int unvouched = rig.settings.overlappingSyncs() == 1 ? 1 : 64;
       rig.store.onSync(
           _ -> {
-            durableBeforeLastSync = durable;
-            durable = rig.store.durablePosition();
+            if (lastDurable.size() > unvouched) {
+              lastDurable.removeFirst();
+            }
+            lastDurable.add(rig.store.durablePosition());
           });
       long syncNanos = Nanos.micros(50L << random.nextInt(10));
       rig.disk.setSyncNanos(() -> random.nextLong(2 * syncNanos));
@@ -127,7 +134,8 @@ class StoreModelTest {
         assertThat(damagesWal || damagesSegments).as("a reason for a new incarnation").isTrue();
       } else {
         // Damage to the very last write looks like a tear. Only the peers' marks can tell.
-        assertThat(recovered).isGreaterThanOrEqualTo(damagesWal ? durableBeforeLastSync : durable);
+        assertThat(recovered)
+            .isGreaterThanOrEqualTo(damagesWal ? lastDurable.getFirst() : lastDurable.getLast());
       }
       changes.stream()
           .filter(change -> change.position() <= recovered)
