@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -53,6 +54,12 @@ final class Desk {
           startRequests();
           coordinator.startSweeping();
         });
+  }
+
+  void addPositions(List<Position> positions, int most) {
+    if (loaded) {
+      ledger.table().addPositions(positions, most);
+    }
   }
 
   void close() {

@@ -119,6 +119,13 @@ public final class Groups {
     }
   }
 
+  /** The offsets that groups coordinated here have committed, up to {@code most} of them. */
+  public List<Position> positions(int most) {
+    var positions = new ArrayList<Position>();
+    desks.values().forEach(desk -> desk.addPositions(positions, most));
+    return positions;
+  }
+
   /** Lists the groups in one stream. */
   public void list(long stream, short version, Reply<ListGroupsResponseData> reply) {
     var request = new ListGroupsRequestData();

@@ -80,6 +80,18 @@ final class Table {
     return List.copyOf(facts.subMap(Key.offset(group, "", 0), Key.summary(group + '\0')).keySet());
   }
 
+  void addPositions(List<Position> positions, int most) {
+    for (var fact : facts.entrySet()) {
+      if (positions.size() >= most) {
+        return;
+      }
+      if (fact.getValue() instanceof Offset at) {
+        var key = fact.getKey();
+        positions.add(new Position(key.group(), key.name(), key.partition(), at.offset()));
+      }
+    }
+  }
+
   /** The next fact, or with null the first: a way to walk the table while it changes. */
   Map.@Nullable Entry<Key, Fact> after(@Nullable Key key) {
     return key == null ? facts.firstEntry() : facts.higherEntry(key);

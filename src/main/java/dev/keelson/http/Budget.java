@@ -10,7 +10,12 @@ final class Budget {
   }
 
   boolean isSpent() {
-    return usedBytes >= capacityBytes;
+    return isSpentByOthers(0);
+  }
+
+  /** For one who holds some already, and must not be stopped by that alone. */
+  boolean isSpentByOthers(long ownBytes) {
+    return usedBytes - ownBytes >= capacityBytes;
   }
 
   void take(long bytes) {

@@ -201,7 +201,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     int bytes = content.content().readableBytes();
     checkSize(awaited.request(), (long) awaited.body().size() + bytes);
     if (route.carriesMessages()) {
-      if (shared.bodies().isSpent()) {
+      if (shared.bodies().isSpentByOthers(bodyBytesHeld)) {
         throw Problem.unavailable("This node is receiving too much at once. Nothing was stored.");
       }
       shared.bodies().take(bytes);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.keelson.stream.Streams;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -13,11 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,8 @@ final class Page {
 
   /** Bounds the time spent on the messages that come before the one asked for. */
   private static final long MAX_UNPACKED_BYTES = 256 << 20;
+
+  private static final int MAX_HEADERS = 10_000;
 
   private final long fromOffset;
   private final int limit;
@@ -45,7 +51,7 @@ final class Page {
   static Page of(ByteBuffer batches, long fromOffset, int limit) {
     var page = new Page(fromOffset, limit);
     for (RecordBatch batch : MemoryRecords.readableRecords(batches).batches()) {
-      if (page.isFull() || !page.add(batch)) {
+      if (page.isFull() || !page.add((DefaultRecordBatch) batch)) {
         break;
       }
     }
@@ -91,14 +97,21 @@ final class Page {
   }
 
   /** False if the batch cannot be read: the page ends there, and the next one reports it. */
-  private boolean add(RecordBatch batch) {
-    try (var records =
-        batch.streamingIterator(BufferSupplier.NO_CACHING, Streams.MAX_BATCH_BYTES)) {
-      while (!isFull() && records.hasNext()) {
-        add(records.next());
+  private boolean add(DefaultRecordBatch batch) {
+    try (InputStream in = batch.recordInputStream(BufferSupplier.NO_CACHING)) {
+      for (long offset = batch.baseOffset(); offset < batch.nextOffset() && !isFull(); offset++) {
+        ByteBuffer record = unpack(in);
+        if (offset > nextOffset()) {
+          throw new IllegalStateException("Offset " + offset + " came for " + nextOffset());
+        }
+        if (offset == nextOffset()) {
+          byte[] json = render(offset, parse(record, batch));
+          messages.add(json);
+          bytes += json.length;
+        }
       }
       return true;
-    } catch (KafkaException e) {
+    } catch (IOException | KafkaException e) {
       if (!messages.isEmpty()) {
         return false;
       }
@@ -111,26 +124,43 @@ final class Page {
     }
   }
 
-  private void add(Record record) {
-    unpackedBytes += record.sizeInBytes();
-    if (unpackedBytes > MAX_UNPACKED_BYTES) {
-      throw new KafkaException("too much to skip");
+  /** The next record, with the length in front of it. */
+  private ByteBuffer unpack(InputStream in) throws IOException {
+    int length = ByteUtils.readVarint(in);
+    unpackedBytes += length;
+    if (length < 0 || length > Streams.MAX_BATCH_BYTES || unpackedBytes > MAX_UNPACKED_BYTES) {
+      throw new IOException("too long");
     }
-    if (record.offset() > nextOffset()) {
-      throw new IllegalStateException("Offset " + record.offset() + " came for " + nextOffset());
-    }
-    if (record.offset() == nextOffset()) {
-      byte[] json = render(record);
-      messages.add(json);
-      bytes += json.length;
-    }
+    var record = ByteBuffer.allocate(ByteUtils.sizeOfVarint(length) + length);
+    ByteUtils.writeVarint(length, record);
+    return record.put(in.readNBytes(length)).flip();
   }
 
-  private static byte[] render(Record record) {
+  /** A header can be two bytes stored and hundreds parsed, so they are counted beforehand. */
+  private static Record parse(ByteBuffer record, DefaultRecordBatch batch) throws IOException {
+    ByteBuffer fields = record.duplicate();
+    ByteUtils.readVarint(fields); // The length,
+    fields.get(); // attributes,
+    ByteUtils.readVarlong(fields); // time
+    ByteUtils.readVarint(fields); // and offset.
+    skipBytes(fields);
+    skipBytes(fields);
+    if (ByteUtils.readVarint(fields) > MAX_HEADERS) {
+      throw new IOException("too many headers");
+    }
+    return DefaultRecord.readFrom(record, 0, batch.baseTimestamp(), 0, null);
+  }
+
+  private static void skipBytes(ByteBuffer fields) {
+    int length = Math.max(0, ByteUtils.readVarint(fields));
+    fields.position(fields.position() + length);
+  }
+
+  private static byte[] render(long offset, Record record) {
     var out = new ByteArrayOutputStream(record.sizeInBytes() + 64);
     try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
       json.writeStartObject();
-      json.writeNumberField("offset", record.offset());
+      json.writeNumberField("offset", offset);
       json.writeNumberField("timestamp", record.timestamp());
       if (record.hasKey()) {
         writeBytes(json, "key", Utils.toArray(record.key()));

@@ -4,6 +4,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.http.Gate;
 import dev.keelson.http.HttpDoor;
 import dev.keelson.http.PasswordGate;
+import dev.keelson.http.status.LagMetrics;
 import dev.keelson.http.status.Metrics;
 import dev.keelson.kafka.DoorSettings;
 import dev.keelson.kafka.KafkaDoor;
@@ -39,7 +40,8 @@ final class Doors {
             memory.kafkaDoorBytes(),
             DoorSettings.DEFAULTS.fetchIntervalNanos());
     kafka = new KafkaDoor(loop, core.streams(), core.cluster(), limits, workers, loop);
-    GroupApis.register(kafka, new Groups(loop, core.peers(), core.streams(), core.cluster()));
+    var groups = new Groups(loop, core.peers(), core.streams(), core.cluster());
+    GroupApis.register(kafka, groups);
 
     if (accounts == null) {
       gate = Gate.OPEN;
@@ -54,6 +56,7 @@ final class Doors {
     kafka.onPublish(http.monitor()::published);
 
     Metrics metrics = http.metrics();
+    LagMetrics.register(metrics, http.monitor(), core.cluster(), groups);
     var cycles = new LongestCycle(loop);
     metrics.gauge(
         "loop_longest_cycle_seconds",

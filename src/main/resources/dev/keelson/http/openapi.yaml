@@ -76,7 +76,7 @@ paths:
             application/problem+json:
               schema: {$ref: "#/components/schemas/Problem"}
         "422":
-          description: A compressed batch holds a message of more than 8 MiB, or is more than 256 MiB in all. `next` follows it.
+          description: "A batch unpacks to more than 256 MiB, or has a message of more than 8 MiB or 10,000 headers. `next` follows it."
           content: *problem
         default: {$ref: "#/components/responses/Problem"}
 
@@ -480,9 +480,8 @@ components:
       type: object
       properties:
         fitness: {enum: [fit, recovering, slow, full, leaving]}
-        syncMillis: {type: number, description: How long a write has lately waited to be durable.}
         pendingMillis: {type: number, description: The age of the oldest write that still waits.}
-        latencyMillis: {type: number, description: The greater of those two.}
+        latencyMillis: {type: number, description: "How long a sync has lately taken, or the present one has, if that is more."}
         freeBytes: {type: integer}
     Traffic:
       type: object

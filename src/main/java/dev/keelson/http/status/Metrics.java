@@ -15,10 +15,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -34,6 +36,8 @@ public final class Metrics {
   private interface Meter {
     Supplier<MetricSnapshot> read();
   }
+
+  record Series(Labels labels, double value) {}
 
   private final List<Meter> meters = new ArrayList<>();
   private final Map<String, LongSupplier> bufferUse = new LinkedHashMap<>();
@@ -58,28 +62,40 @@ public final class Metrics {
   }
 
   /** A series for each key. The map must not change after it is supplied. */
-  public void gauge(
-      String name, String help, String label, Supplier<Map<?, ? extends Number>> values) {
+  void gauge(String name, String help, String label, Supplier<Map<?, ? extends Number>> values) {
+    gauges(
+        name,
+        help,
+        () -> values.get().entrySet(),
+        entry -> new Series(labels(label, entry.getKey()), entry.getValue().doubleValue()));
+  }
+
+  /** {@code rows} is called on the loop, and {@code series} off it. */
+  <T> void gauges(
+      String name,
+      String help,
+      Supplier<Collection<? extends T>> rows,
+      Function<T, Series> series) {
     meters.add(
         () -> {
-          Map<?, ? extends Number> now = values.get();
+          Collection<? extends T> now = rows.get();
           return () -> {
             var gauge = GaugeSnapshot.builder().name("keelson_" + name).help(help);
-            now.forEach(
-                (key, value) ->
-                    gauge.dataPoint(
-                        new GaugeDataPointSnapshot(value.doubleValue(), labels(label, key), null)));
+            for (T row : now) {
+              Series one = series.apply(row);
+              gauge.dataPoint(new GaugeDataPointSnapshot(one.value(), one.labels(), null));
+            }
             return gauge.build();
           };
         });
   }
 
   /** The name gets the suffix {@code _total}. */
-  public void counter(String name, String help, LongSupplier value) {
+  void counter(String name, String help, LongSupplier value) {
     counter(name, help, "", () -> Map.of("", value.getAsLong()));
   }
 
-  public void counter(String name, String help, String label, Supplier<Map<String, Long>> values) {
+  void counter(String name, String help, String label, Supplier<Map<String, Long>> values) {
     meters.add(
         () -> {
           Map<String, Long> now = values.get();

@@ -9,6 +9,7 @@ import dev.keelson.store.Store;
 import dev.keelson.stream.Hosting;
 import dev.keelson.stream.Outcome;
 import dev.keelson.stream.ReplicaStatus;
+import dev.keelson.stream.StreamEvent;
 import dev.keelson.stream.Streams;
 import java.util.List;
 import java.util.TreeMap;
@@ -25,7 +26,7 @@ public final class Monitor {
   private final Hosting hosting;
   private final Cluster cluster;
   private final Publishes publishes = new Publishes();
-  private final Latencies syncs = new Latencies();
+  private final SyncTimes syncs = new SyncTimes();
   private final Timeline timeline;
   private Event.Kind diskState = Event.Kind.DISK_RECOVERED;
   private long secondBeganNanos;
@@ -43,12 +44,8 @@ public final class Monitor {
     timeline = new Timeline(cluster.self());
     timeline.add(Event.Kind.STARTED, -1, loop.nanos());
     secondBeganNanos = loop.nanos();
-    store.onSync(syncs::record);
-    hosting.onEvent(
-        event -> {
-          noteDisk();
-          timeline.add(Event.Kind.of(event.kind()), event.node(), loop.nanos());
-        });
+    store.onSync(durationNanos -> syncs.record(durationNanos, loop.nanos()));
+    hosting.onEvent(this::note);
     loop.every(Nanos.seconds(1), this::endSecond);
   }
 
@@ -91,7 +88,7 @@ public final class Monitor {
   }
 
   Latencies syncs() {
-    return syncs.copy();
+    return syncs.sinceStart();
   }
 
   Timeline timeline() {
@@ -101,7 +98,18 @@ public final class Monitor {
   private void endSecond() {
     publishes.endSecond(Math.max(1, loop.nanos() - secondBeganNanos));
     secondBeganNanos = loop.nanos();
+    syncs.endSecond();
     noteDisk();
+  }
+
+  /** The controller's stream is in no count of streams, but damage to it matters like any other. */
+  private void note(StreamEvent event) {
+    Event.Kind kind = Event.Kind.of(event.kind());
+    boolean damage = kind == Event.Kind.DAMAGE_FOUND || kind == Event.Kind.REPAIRED;
+    if (event.stream() != Cluster.CONTROLLER_STREAM || damage) {
+      noteDisk();
+      timeline.add(kind, event.node(), loop.nanos());
+    }
   }
 
   /** Also before each event, so that a cause is never shown after its effect. */
@@ -133,14 +141,9 @@ public final class Monitor {
         leaderless += replica.leader() < 0 ? 1 : 0;
       }
     }
-    DiskReport disk = hosting.disk();
     return new NodeStatus(
         cluster.self(),
-        NodeStatus.Disk.of(
-            disk.fitness(),
-            millis(disk.typicalSyncNanos()),
-            millis(disk.pendingNanos()),
-            store.freeBytes()),
+        disk(),
         leads,
         follows,
         leaderless,
@@ -149,6 +152,13 @@ public final class Monitor {
         lag,
         publishes.traffic(),
         timeline.events(loop.nanos()));
+  }
+
+  private NodeStatus.Disk disk() {
+    long pendingNanos = store.oldestPendingWriteNanos();
+    long syncNanos = Math.max(syncs.typicalNanos(), syncs.runningNanos(pendingNanos, loop.nanos()));
+    return new NodeStatus.Disk(
+        hosting.disk().fitness(), millis(syncNanos), millis(pendingNanos), store.freeBytes());
   }
 
   private boolean isUnderReplicated(ReplicaStatus led) {

@@ -26,20 +26,8 @@ public record NodeStatus(
   /**
    * A node's disk.
    *
-   * @param syncMillis how long a write has lately waited to be durable
+   * @param latencyMillis how long a sync has lately taken, or the present one has, if that is more
    * @param pendingMillis the age of the oldest write that is still not durable
-   * @param latencyMillis the greater of those two: what a write would wait now
    */
-  public record Disk(
-      Fitness fitness,
-      double syncMillis,
-      double pendingMillis,
-      double latencyMillis,
-      long freeBytes) {
-
-    static Disk of(Fitness fitness, double syncMillis, double pendingMillis, long freeBytes) {
-      return new Disk(
-          fitness, syncMillis, pendingMillis, Math.max(syncMillis, pendingMillis), freeBytes);
-    }
-  }
+  public record Disk(Fitness fitness, double latencyMillis, double pendingMillis, long freeBytes) {}
 }

@@ -23,9 +23,14 @@ final class Publishes {
   private Latencies lastSecond = new Latencies();
   private Traffic traffic = Traffic.of(0, 0, 0, lastSecond);
 
-  /** A publish that failed counts in the latencies too: its client waited as long. */
+  /**
+   * A publish that failed counts in the latencies too, since its client waited as long. One that
+   * skipped a sequence number does not: the leader held it on purpose, in case the gap was filled.
+   */
   void record(Outcome outcome, int batchMessages, int batchBytes, long latencyNanos) {
-    thisSecond.record(latencyNanos);
+    if (!(outcome instanceof Outcome.OutOfSequence)) {
+      thisSecond.record(latencyNanos);
+    }
     switch (outcome) {
       case Outcome.Saved _ -> {
         outcomes[0]++;

@@ -16,7 +16,7 @@ record Report(NodeStatus status, Latencies latencies) {
         ByteBuffer.allocate(256 + 12 * status.lagByFollower().size() + 25 * status.events().size());
     NodeStatus.Disk disk = status.disk();
     out.putInt(status.node()).put((byte) disk.fitness().ordinal());
-    out.putDouble(disk.syncMillis()).putDouble(disk.pendingMillis()).putLong(disk.freeBytes());
+    out.putDouble(disk.latencyMillis()).putDouble(disk.pendingMillis()).putLong(disk.freeBytes());
     out.putInt(status.leads()).putInt(status.follows());
     out.putInt(status.leaderless()).putInt(status.underReplicated());
     out.put((byte) (status.leadsController() ? 1 : 0));
@@ -37,7 +37,7 @@ record Report(NodeStatus status, Latencies latencies) {
   static Report decode(ByteBuffer in) {
     int node = in.getInt();
     var disk =
-        NodeStatus.Disk.of(
+        new NodeStatus.Disk(
             Fitness.values()[in.get()], in.getDouble(), in.getDouble(), in.getLong());
     int leads = in.getInt();
     int follows = in.getInt();

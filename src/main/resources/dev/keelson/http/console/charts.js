@@ -3,7 +3,8 @@
 
 import { byId, latency, number, size } from './page.js';
 
-const WINDOW_MILLIS = 120_000;
+/** The time axis is the shortest of these that holds the history. */
+const SPANS_SECONDS = [30, 60, 120];
 const GAP_MILLIS = 5000;
 const PROMISE_MILLIS = 20;
 const MARGIN = { left: 46, top: 10, bottom: 20 };
@@ -24,7 +25,7 @@ export function showCharts(status, now) {
     rate: traffic.messagesPerSecond,
     troubled: heard.some(node => node.disk.fitness === 'slow'),
   };
-  history = [...history.filter(old => now - old.at <= WINDOW_MILLIS), sample];
+  history = [...history.filter(old => now - old.at <= 1000 * SPANS_SECONDS.at(-1)), sample];
 
   const highest = field => Math.max(0, ...history.map(each => each[field] ?? 0));
   draw('disk-chart', {
@@ -96,7 +97,9 @@ function draw(id, { figure, tone, note, scale, traces, limit }) {
   const svg = chart.querySelector('svg');
   const right = svg.clientWidth - 2;
   const floor = svg.clientHeight - MARGIN.bottom;
-  const x = at => right - ((history.at(-1).at - at) / WINDOW_MILLIS) * (right - MARGIN.left);
+  const secondsAgo = at => (history.at(-1).at - at) / 1000;
+  const spanSeconds = SPANS_SECONDS.find(span => span >= secondsAgo(history[0].at));
+  const x = at => right - (secondsAgo(at) / spanSeconds) * (right - MARGIN.left);
   const y = value => floor - scale.share(value) * (floor - MARGIN.top);
   const rule = (value, kind) => shape('line', { class: kind, x1: MARGIN.left, x2: right, y1: y(value), y2: y(value) });
 
@@ -110,7 +113,7 @@ function draw(id, { figure, tone, note, scale, traces, limit }) {
   }
   if (limit) shapes.push(rule(limit, 'limit'));
   shapes.push(
-    shape('text', { x: MARGIN.left, y: floor + 16 }, '2 min ago'),
+    shape('text', { x: MARGIN.left, y: floor + 16 }, `${spanSeconds} s ago`),
     shape('text', { x: right, y: floor + 16, 'text-anchor': 'end' }, 'now'),
   );
   for (const [field, colour] of Object.entries(traces)) {

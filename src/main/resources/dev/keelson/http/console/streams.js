@@ -104,11 +104,14 @@ async function refreshMessages() {
 }
 
 function messageLine({ offset, timestamp, key, value, valueBase64 }) {
-  const text = valueBase64 === undefined
-    ? (value ?? '(no value)').slice(0, MAX_MESSAGE_CHARS)
-    : `(${count(atob(valueBase64).length, 'byte')}, not text)`;
+  const text = valueBase64 === undefined ? (value ?? '(no value)').slice(0, MAX_MESSAGE_CHARS) : binary(atob(valueBase64));
   return element('li', {},
     element('span', { className: 'quiet' }, `offset ${number(offset)}${key ? ` · ${key.slice(0, 40)}` : ''}`),
     element('time', { className: 'quiet' }, clock(timestamp)),
     element('code', { title: text }, text));
+}
+
+function binary(bytes) {
+  const hex = [...bytes.slice(0, MAX_MESSAGE_CHARS / 3)].map(byte => byte.charCodeAt(0).toString(16).padStart(2, '0'));
+  return `${count(bytes.length, 'byte')}: ${hex.join(' ')}`;
 }
