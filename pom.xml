@@ -17,8 +17,9 @@
     <!-- Test JVMs that run at once. bin/check raises these with the number of cores. -->
     <unit.forks>1</unit.forks>
     <process.forks>1</process.forks>
+    <test.heap>2g</test.heap>
     <test.jvm.options>
-      -Xmx2g -XX:ParallelGCThreads=2 --add-opens java.base/jdk.internal.misc=ALL-UNNAMED
+      -Xmx${test.heap} -XX:ParallelGCThreads=2 --add-opens java.base/jdk.internal.misc=ALL-UNNAMED
       --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
     </test.jvm.options>
   </properties>

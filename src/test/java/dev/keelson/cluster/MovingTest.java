@@ -1,0 +1,129 @@
+package dev.keelson.cluster;
+
+import static dev.keelson.cluster.Stories.DONE;
+import static dev.keelson.cluster.Stories.awaitCalm;
+import static dev.keelson.cluster.Stories.ledBy;
+import static dev.keelson.cluster.Stories.load;
+import static dev.keelson.cluster.Stories.stopAndExpectAllSaved;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MovingTest {
+  @Test
+  void aBalancedHealthyClusterMovesNothingThroughARollingRestart() {
+    var cluster = Simulation.ofNodes(6).withStreams("s", 50);
+    List<Placement> before = cluster.metadata().placements();
+
+    for (SimNode node : cluster.nodes()) {
+      node.crash();
+      cluster.runFor(seconds(5));
+      node.start();
+      cluster.runFor(seconds(5));
+    }
+    awaitCalm(cluster);
+
+    assertThat(cluster.metadata().placements()).isEqualTo(before);
+  }
+
+  @Test
+  void aNewNodeTakesItsShareUnderLoadWithNoFailedPublish() {
+    var cluster = Simulation.ofNodes(5).withStreams("s", 60);
+    var producers = load(cluster, 5);
+    cluster.runFor(seconds(2));
+
+    SimNode newcomer = cluster.addNode();
+    awaitCalm(cluster);
+
+    assertThat(cluster.metadata().streamsOn(newcomer.id())).isEqualTo(30);
+    assertThat(ledBy(cluster, newcomer)).isBetween(9L, 11L);
+    stopAndExpectAllSaved(cluster, producers);
+    assertThat(producers).allMatch(producer -> producer.errors() == 0);
+  }
+
+  @Test
+  void theControllersOwnNodeIsDrainedAndRemovedUnderLoad() {
+    var cluster = Simulation.ofNodes(6).withStreams("s", 60);
+    var producers = load(cluster, 5);
+    cluster.runFor(seconds(2));
+    SimNode leaver = Stories.controllerOf(cluster);
+
+    assertThat(cluster.submit(new Command.DrainNode(leaver.id()))).isEqualTo(DONE);
+    awaitCalm(cluster);
+
+    assertThat(leaver.store().logs()).isEmpty();
+    assertThat(cluster.submit(new Command.RemoveNode(leaver.id()))).isEqualTo(DONE);
+    cluster.runFor(seconds(5));
+    assertThat(cluster.metadata().nodes()).hasSize(5);
+    stopAndExpectAllSaved(cluster, producers);
+    assertThat(producers).allMatch(producer -> producer.errors() == 0);
+  }
+
+  @Test
+  void aNodeThatStaysAwayIsRebuiltElsewhereAndTakesItsShareOnReturn() {
+    var cluster = Simulation.setup(6).rebuildAfterNanos(seconds(8)).start().withStreams("s", 60);
+    var producers = load(cluster, 3);
+    cluster.runFor(seconds(2));
+    SimNode absentee = cluster.node(2);
+
+    absentee.cutPower();
+    cluster.runFor(seconds(8));
+    assertThat(cluster.metadata().placements()).noneMatch(Placement::isMoving);
+    awaitCalm(cluster);
+    assertThat(cluster.metadata().streamsOn(absentee.id())).isZero();
+
+    absentee.start();
+    awaitCalm(cluster);
+    assertThat(absentee.store().logs()).hasSize(30);
+    stopAndExpectAllSaved(cluster, producers);
+  }
+
+  @Test
+  void aMoveToANodeThatDiesIsMadeAgainElsewhere() {
+    var cluster = Simulation.setup(4).rebuildAfterNanos(seconds(5)).start().withStreams("s", 20);
+    var producers = load(cluster, 5);
+    SimNode newcomer = cluster.addNode();
+    cluster.await("a move", () -> cluster.metadata().streamsOn(newcomer.id()) > 0);
+
+    newcomer.cutPower();
+    awaitCalm(cluster);
+
+    assertThat(cluster.metadata().streamsOn(newcomer.id())).isZero();
+    stopAndExpectAllSaved(cluster, producers);
+  }
+
+  @Test
+  void aDrainThatIsUndoneHalfwayLosesNothing() {
+    var cluster = Simulation.ofNodes(4).withStreams("s", 24);
+    var producers = load(cluster, 5);
+    cluster.node(4).disk().freeze();
+    cluster.submit(new Command.DrainNode(4));
+    cluster.await("some to move", () -> cluster.metadata().streamsOn(4) < 12);
+
+    cluster.submit(new Command.ResumeNode(4));
+    cluster.runFor(seconds(8));
+    cluster.node(4).cutPower();
+    cluster.node(4).disk().thaw();
+    cluster.node(4).start();
+    awaitCalm(cluster);
+
+    assertThat(cluster.node(4).store().logs()).hasSize(18);
+    stopAndExpectAllSaved(cluster, producers);
+  }
+
+  @Test
+  void aClusterFoundedByOneNodeGrowsAControllerThatSurvivesIt() {
+    var cluster = Simulation.setup(4).seedNodes(1).start();
+    awaitCalm(cluster);
+    assertThat(requireNonNull(cluster.metadata().placement(0)).seats()).hasSize(3);
+
+    cluster.node(1).cutPower();
+
+    assertThat(cluster.submit(Stories.create("scans"))).isEqualTo(DONE);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.keelson.cluster;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.sim.Producer;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** What the simulator stories of this package have in common. */
+final class Stories {
+  static final Result DONE = new Result.Decided(List.of(Verdict.DONE));
+
+  private Stories() {}
+
+  static Command create(String name) {
+    return new Command.CreateTopics(List.of(NewTopic.named(name)));
+  }
+
+  /** The list gets the answer when there is one. */
+  static List<Result> submitAndCarryOn(SimNode via, Command command) {
+    var results = new ArrayList<Result>();
+    via.<Result>request(
+        (core, reply) -> core.cluster().submit(command, reply), new Result.Unknown(), results::add);
+    return results;
+  }
+
+  static SimNode controllerOf(Simulation cluster) {
+    return cluster.leaderOf(Cluster.CONTROLLER_STREAM);
+  }
+
+  static List<SimNode> running(Simulation cluster) {
+    return cluster.nodes().stream().filter(SimNode::isRunning).toList();
+  }
+
+  static List<Placement> streamsOf(Simulation cluster) {
+    List<Placement> all = cluster.metadata().placements();
+    return all.subList(1, all.size());
+  }
+
+  static long ledBy(Simulation cluster, SimNode node) {
+    return streamsOf(cluster).stream().filter(p -> node.tenure(p.stream()) != null).count();
+  }
+
+  static List<Producer> load(Simulation cluster, double perSecondEach) {
+    return streamsOf(cluster).stream()
+        .map(placement -> cluster.producer(placement.stream()).sendSteadily(perSecondEach, 100))
+        .toList();
+  }
+
+  static void stopAndExpectAllSaved(Simulation cluster, List<Producer> producers) {
+    producers.forEach(Producer::stop);
+    cluster.runFor(seconds(1));
+    assertThat(producers).allMatch(p -> p.unsaved() == 0 && !p.timings().isEmpty());
+  }
+
+  /** Runs until the metadata has stood still for ten seconds, with no move under way. */
+  static void awaitCalm(Simulation cluster) {
+    awaitCoarsely(
+        cluster,
+        "the moves to end",
+        () -> {
+          long version = cluster.metadata().version();
+          cluster.runFor(seconds(10));
+          return version == cluster.metadata().version()
+              && cluster.metadata().placements().stream().noneMatch(Placement::isMoving);
+        });
+  }
+
+  /** For conditions that cost too much to ask each millisecond. */
+  static void awaitCoarsely(Simulation cluster, String what, BooleanSupplier done) {
+    cluster.await(
+        what,
+        () -> {
+          cluster.runFor(millis(49));
+          return done.getAsBoolean();
+        });
+  }
+}
