@@ -1,0 +1,85 @@
+package dev.keelson.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.local.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** The classes behind Kafka's {@code bin/kafka-*.sh}, each run as those scripts run it. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class KafkaToolsIT {
+  @AutoClose private final LocalCluster cluster = LocalCluster.ofNodes(3).start();
+
+  @Test
+  void topicsAreCreatedGrownDescribedAndDeleted() throws Exception {
+    topics("--create --topic depots --partitions 2 --config retention.ms=3600000");
+    topics("--alter --topic depots --partitions 3");
+
+    assertThat(topics("--describe --topic depots"))
+        .contains("PartitionCount: 3", "ReplicationFactor: 3", "retention.ms=3600000");
+
+    topics("--delete --topic depots");
+    assertThat(topics("--list")).doesNotContain("depots");
+  }
+
+  @Test
+  void consoleToolsCarryMessagesAndTheGroupToolManagesTheirOffsets() throws Exception {
+    topics("--create --topic scans");
+    run("ConsoleProducer", "--topic scans", "loaded", "departed", "delivered");
+
+    assertThat(consume("--from-beginning --max-messages 3"))
+        .contains("loaded\ndeparted\ndelivered");
+    assertThat(groups("--list --state")).containsPattern("dispatch +Empty");
+    assertThat(groups("--describe --group dispatch"))
+        .containsPattern("dispatch +scans +0 +3 +3 +0");
+
+    groups("--reset-offsets --group dispatch --topic scans --to-offset 2 --execute");
+    assertThat(consume("--max-messages 1")).contains("delivered").doesNotContain("loaded");
+
+    assertThat(groups("--delete-offsets --group dispatch --topic scans")).contains("Successful");
+    assertThat(groups("--delete --group dispatch")).contains("was successful");
+    assertThat(groups("--list")).doesNotContain("dispatch");
+  }
+
+  @Test
+  void producerPerformanceTestRunsToItsEnd() throws Exception {
+    topics("--create --topic perf --partitions 3");
+
+    assertThat(
+            run(
+                "ProducerPerformance",
+                "--topic perf --num-records 5000 --record-size 1024 --throughput -1"))
+        .contains("5000 records sent");
+  }
+
+  private String topics(String options) throws Exception {
+    return run("TopicCommand", options);
+  }
+
+  private String groups(String options) throws Exception {
+    return run("consumer.group.ConsumerGroupCommand", options);
+  }
+
+  private String consume(String options) throws Exception {
+    return run("consumer.ConsoleConsumer", "--topic scans --group dispatch " + options);
+  }
+
+  private String run(String tool, String options, String... input) throws Exception {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add("org.apache.kafka.tools." + tool);
+    command.addAll(List.of("--bootstrap-server", cluster.bootstrapServers()));
+    command.addAll(List.of(options.split(" ")));
+    String output = Program.run(command, List.of(input));
+    // Some tools report a failure, and exit with 0 all the same.
+    assertThat(output).doesNotContain("Exception", "ERROR");
+    return output;
+  }
+}
