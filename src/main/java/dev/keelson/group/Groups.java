@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's part in consumer groups: it coordinates some, and takes requests for all. */
 public final class Groups {
-  /** Created when the first consumer looks for its group. */
-  public static final String TOPIC = "__consumer_groups";
+  /** Created on first use. It has the name that Kafka's tools know, but a format of its own. */
+  public static final String TOPIC = "__consumer_offsets";
 
   /** Fixed, because a group's stream follows from its name. */
   private static final int STREAMS = 8;
