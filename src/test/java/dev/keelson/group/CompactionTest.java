@@ -1,0 +1,78 @@
+package dev.keelson.group;
+
+import static dev.keelson.loop.Nanos.micros;
+import static dev.keelson.loop.Nanos.millis;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command.AddPartitions;
+import dev.keelson.sim.SimNode;
+import dev.keelson.stream.Tenure;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CompactionTest {
+  /** With their metadata, enough for a compaction of several pieces. */
+  private static final int PARTITIONS = 32;
+
+  private static final String METADATA = "x".repeat(4000);
+
+  private final long[] sent = new long[PARTITIONS];
+  private final long[] acknowledged = new long[PARTITIONS];
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("seeds", 8));
+  }
+
+  /** Most partitions are committed once, so only the copies that compaction makes can keep them. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void streamStaysShortAndPowerCutsAtAnyPointLoseNothing(long seed) {
+    var random = new SplittableRandom(seed);
+    var depot = new Depot(seed);
+    var topic = requireNonNull(depot.cluster.metadata().topic(Depot.TOPIC));
+    Reader reader = depot.reader();
+    depot.cluster.submit(reader.via, new AddPartitions(topic.id(), PARTITIONS));
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      assertThat(depot.await(reader.commit(partition, 0, METADATA))).isEqualTo(Errors.NONE);
+    }
+
+    for (int round = 0; round < 8; round++) {
+      reader.via = depot.cluster.node(random.nextInt(1, 4));
+      for (int commits = random.nextInt(100, 400); commits > 0; commits--) {
+        commit(reader, random.nextInt(2));
+        depot.cluster.runFor(random.nextLong(micros(100), millis(1)));
+      }
+      var victims = random.nextBoolean() ? depot.cluster.nodes() : List.of(depot.coordinator());
+      victims.forEach(SimNode::cutPower);
+      victims.forEach(SimNode::start);
+      depot.cluster.awaitReady();
+
+      for (int partition = 0; partition < PARTITIONS; partition++) {
+        long atLeast = acknowledged[partition];
+        assertThat(depot.await(reader.fetch(partition))).isBetween(atLeast, sent[partition]);
+      }
+    }
+
+    Tenure tenure = requireNonNull(depot.coordinator().tenure(depot.stream));
+    assertThat(tenure.endOffset()).isGreaterThan(1500);
+    assertThat(tenure.endOffset() - tenure.startOffset()).isLessThan(500);
+  }
+
+  private void commit(Reader reader, int partition) {
+    long offset = ++sent[partition];
+    var _ =
+        reader
+            .commit(partition, offset, METADATA)
+            .thenAccept(
+                error -> {
+                  if (error == Errors.NONE) {
+                    acknowledged[partition] = Math.max(acknowledged[partition], offset);
+                  }
+                });
+  }
+}

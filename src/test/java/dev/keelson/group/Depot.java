@@ -1,0 +1,104 @@
+package dev.keelson.group;
+
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.TopicSettings;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Three simulated nodes, the topic "scans", and the stream of the group "dispatch". */
+final class Depot {
+  static final String GROUP = "dispatch";
+  static final String TOPIC = "scans";
+  static final int PARTITIONS = 4;
+
+  final Simulation cluster;
+  final long stream;
+  private final Map<Integer, Groups> groupsByNode = new HashMap<>();
+
+  Depot() {
+    this(1);
+  }
+
+  Depot(long seed) {
+    cluster = Simulation.setup(3).seed(seed).start();
+    cluster.onEachProcess(
+        node -> {
+          var core = node.core();
+          groupsByNode.put(
+              node.id(), new Groups(node.loop(), core.peers(), core.streams(), core.cluster()));
+        });
+    createTopic();
+    SimNode first = cluster.node(1);
+    first.loop().execute(() -> groupsOn(first).prepare(() -> {}));
+    cluster.await(
+        "the groups' topic",
+        () -> groupsByNode.values().stream().allMatch(groups -> groups.streamOf(GROUP) >= 0));
+    stream = groupsOn(first).streamOf(GROUP);
+  }
+
+  void createTopic() {
+    cluster.withTopics(List.of(new NewTopic(TOPIC, PARTITIONS, 3, TopicSettings.DEFAULT)));
+  }
+
+  SimNode coordinator() {
+    return cluster.leaderOf(stream);
+  }
+
+  List<SimNode> otherNodes() {
+    SimNode coordinator = coordinator();
+    return cluster.nodes().stream().filter(node -> !node.equals(coordinator)).toList();
+  }
+
+  /** A consumer that is connected to the present coordinator. */
+  Reader reader() {
+    return new Reader(this, coordinator());
+  }
+
+  /** Has the readers join together, and sync. */
+  void form(Reader... readers) {
+    List.of(readers).stream().map(Reader::join).toList().forEach(this::await);
+    List.of(readers).stream().map(Reader::sync).toList().forEach(this::await);
+  }
+
+  DescribedGroup describe() {
+    var request = new DescribeGroupsRequestData().setGroups(List.of(GROUP));
+    return await(call(coordinator(), request, 5, Depot::<DescribeGroupsResponseData>fail))
+        .groups()
+        .getFirst();
+  }
+
+  /** Never completes if the node's process ends first. */
+  <R extends ApiMessage> CompletableFuture<R> call(
+      SimNode via, ApiMessage request, int version, Function<Errors, R> failure) {
+    var answer = new CompletableFuture<R>();
+    Groups groups = groupsOn(via);
+    var caller = new Caller("reader", "/10.0.0.1");
+    Reply<R> reply = Reply.to(answer::complete, failure);
+    via.loop().execute(() -> groups.call(GROUP, caller, request, (short) version, reply));
+    return answer;
+  }
+
+  <T> T await(CompletableFuture<T> answer) {
+    cluster.await("an answer", answer::isDone);
+    return answer.join();
+  }
+
+  static <R> R fail(Errors error) {
+    throw new AssertionError("refused with " + error);
+  }
+
+  private Groups groupsOn(SimNode node) {
+    return Objects.requireNonNull(groupsByNode.get(node.id()));
+  }
+}
