@@ -89,8 +89,9 @@ final class ControllerClient {
       return NOBODY;
     }
     // The seats in an old copy of the metadata may all be gone.
-    boolean askSeat = peers.up().isEmpty() || loop.random().nextInt(3) == 0;
-    List<Integer> nodes = askSeat ? controller.replicas() : peers.up();
+    List<Integer> living = peers.up().isEmpty() ? peers.seeds() : peers.up();
+    boolean askSeat = living.isEmpty() || (justFailed != NOBODY && loop.random().nextBoolean());
+    List<Integer> nodes = askSeat ? controller.replicas() : living;
     return nodes.get(loop.random().nextInt(nodes.size()));
   }
 

@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,17 @@ final class Formation {
 
   boolean isFounded() {
     return durable;
+  }
+
+  /** Where each seed that has answered from this node's own cluster listens. */
+  SortedMap<Integer, Address> seeds() {
+    var seeds = new TreeMap<Integer, Address>();
+    for (Hello hello : answers.values()) {
+      if (founding != null && founding.equals(hello.founding())) {
+        seeds.put(hello.node(), hello.address());
+      }
+    }
+    return seeds;
   }
 
   int seedsHash() {

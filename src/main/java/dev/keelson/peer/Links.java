@@ -120,6 +120,13 @@ public final class Links implements Peers {
   }
 
   @Override
+  public List<Integer> seeds() {
+    Map<Integer, Address> seeds = formation.seeds();
+    addresses.putAll(seeds);
+    return List.copyOf(seeds.keySet());
+  }
+
+  @Override
   public void locate(int node, Address address) {
     addresses.put(node, address);
   }

@@ -56,6 +56,9 @@ public interface Peers {
   /** Calls back once, as soon as this node durably belongs to a cluster. No link is up before. */
   void whenFounded(Consumer<Founding> callback);
 
+  /** The seeds that have answered this node, which need not be founders. They are located. */
+  List<Integer> seeds();
+
   /** Says where a node listens. Founders, and nodes that have called, are known already. */
   void locate(int node, Address address);
 

@@ -126,4 +126,23 @@ class MovingTest {
 
     assertThat(cluster.submit(Stories.create("scans"))).isEqualTo(DONE);
   }
+
+  @Test
+  void aClusterOutlivesAllItsFoundersAndStillTakesNewNodes() {
+    var cluster = Simulation.ofNodes(6).withStreams("s", 12);
+    var producers = load(cluster, 5);
+    List<SimNode> founders = List.copyOf(cluster.nodes().subList(0, 3));
+    founders.forEach(node -> cluster.submit(new Command.DrainNode(node.id())));
+    awaitCalm(cluster);
+    for (SimNode node : founders) {
+      assertThat(cluster.submit(new Command.RemoveNode(node.id()))).isEqualTo(DONE);
+      node.cutPower();
+    }
+
+    cluster.useSeedsFrom(4);
+    SimNode newcomer = cluster.addNode();
+
+    assertThat(cluster.runUntil(newcomer.core().cluster()::isReady, seconds(1))).isTrue();
+    stopAndExpectAllSaved(cluster, producers);
+  }
 }

@@ -14,6 +14,7 @@ public final class Setup {
   final int nodes;
   long seed = 1;
   int seedNodes;
+  int firstSeed = 1;
   int racks;
   IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
   long unansweredBytes = 1 << 20;

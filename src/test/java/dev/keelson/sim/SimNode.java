@@ -247,7 +247,7 @@ public final class SimNode {
 
   private Core.Settings settings(Setup setup, SimLoop loop) {
     var seeds = new ArrayList<Address>();
-    for (int seed = 1; seed <= setup.seedNodes; seed++) {
+    for (int seed = setup.firstSeed; seed < setup.firstSeed + setup.seedNodes; seed++) {
       seeds.add(address(seed, 9093));
     }
     var cluster =

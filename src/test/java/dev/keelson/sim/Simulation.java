@@ -135,6 +135,11 @@ public final class Simulation {
     return node;
   }
 
+  /** Processes that start from now on have as many seeds as before, but from this id on. */
+  public void useSeedsFrom(int id) {
+    setup.firstSeed = id;
+  }
+
   public SimNode node(int id) {
     return nodes.get(id - 1);
   }
