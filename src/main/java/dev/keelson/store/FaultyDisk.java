@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 
 /**
  * Makes a real disk slow, on command from any thread. It has no getters: the rest of the server
@@ -42,13 +42,13 @@ public final class FaultyDisk implements Disk {
     fault = NONE;
   }
 
-  private void beforeCall() {
+  private void beforeCall() throws IOException {
     while (fault.stalled()) {
-      LockSupport.parkNanos(POLL_NANOS);
+      sleep(POLL_NANOS);
     }
   }
 
-  private void beforeSync() {
+  private void beforeSync() throws IOException {
     long startNanos = System.nanoTime();
     double draw = ThreadLocalRandom.current().nextDouble(100);
     while (true) {
@@ -59,7 +59,17 @@ public final class FaultyDisk implements Disk {
         beforeCall();
         return;
       }
-      LockSupport.parkNanos(Math.min(leftNanos, POLL_NANOS));
+      sleep(Math.min(leftNanos, POLL_NANOS));
+    }
+  }
+
+  /** A park would be woken by each job queued for the thread, which a real sync is not. */
+  private static void sleep(long nanos) throws IOException {
+    try {
+      Thread.sleep(Duration.ofNanos(nanos));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException(e);
     }
   }
 

@@ -29,7 +29,8 @@ public final class StoreBenchmark {
   private final Histogram waitMicros = new Histogram(3);
   private final Histogram syncMicros = new Histogram(3);
   private final ByteBuffer payload = ByteBuffer.allocate(1024);
-  private long appended;
+  private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+private long appended;
   private long leastRoomBytes = Long.MAX_VALUE;
 
   private StoreBenchmark() {}
@@ -73,7 +74,7 @@ public final class StoreBenchmark {
       loop.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS);
       waitMicros.reset();
       syncMicros.reset();
-      long cpuNanos = cpuNanos();
+      long cpuNanos = system.getProcessCpuTime();
       loop.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS + measuredNanos);
       System.out.printf(
           "%d entries/s; until durable p50 %.2f, p99 %.2f, max %.1f ms; %d syncs/s; %.0f%% of a core; least room %d MB%n",
@@ -82,7 +83,7 @@ public final class StoreBenchmark {
           waitMicros.getValueAtPercentile(99) / 1e3,
           waitMicros.getMaxValue() / 1e3,
           syncMicros.getTotalCount() * Nanos.seconds(1) / measuredNanos,
-          100.0 * (cpuNanos() - cpuNanos) / measuredNanos,
+          100.0 * (system.getProcessCpuTime() - cpuNanos) / measuredNanos,
           leastRoomBytes >> 20);
     }
     // Lets the jobs that had begun end, as the death of a process would.
@@ -118,9 +119,7 @@ public final class StoreBenchmark {
     }
   }
 
-  private static long cpuNanos() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
-  }
+  
 
   private final class Replica implements Owner {
     final StoredLog log;
