@@ -109,12 +109,14 @@ final class Tail {
   }
 
   void dropThrough(long index) {
-    while (count > 0 && firstIndex <= index) {
-      copies[head] = null;
-      head = slot(firstIndex + 1);
-      firstIndex++;
-      count--;
+    int dropped = Math.clamp(index - firstIndex + 1, 0, count);
+    // Those on the heap are the oldest, so the usual cost does not depend on how many are dropped.
+    for (int i = 0; i < dropped && copies[slot(firstIndex + i)] != null; i++) {
+      copies[slot(firstIndex + i)] = null;
     }
+    head = slot(firstIndex + dropped);
+    firstIndex += dropped;
+    count -= dropped;
     if (positions.length > MIN_CAPACITY && count < positions.length / 8) {
       resize();
     }

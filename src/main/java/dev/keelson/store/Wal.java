@@ -63,7 +63,7 @@ final class Wal {
     this.workers = workers.wal;
     this.salt = start.salt();
     this.durable = start.place();
-    this.memory = new WalMemory(disk, settings, durable.position());
+    this.memory = new WalMemory(disk, settings, workers, durable.position());
     this.files = new WalFiles(disk, settings, workers, durable.file());
     this.writer = new WalWriter(disk, settings, memory, files, salt, durable);
   }

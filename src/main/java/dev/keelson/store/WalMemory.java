@@ -57,16 +57,19 @@ final class WalMemory {
     }
   }
 
-  private final Disk disk;
+  private static final int READY_CHUNKS = 3;
+
+private final Disk disk;
+private final Workers.Worker worker;
   private final int chunkBytes;
   private final long maxChunks;
   private final Deque<ByteBuffer> free = new ArrayDeque<>();
   private volatile View view;
-  private long start;
+  private int ordered;
+private long start;
   private long end;
 
-  WalMemory(Disk disk, StoreSettings settings, long position) {
-    this.disk = disk;
+  WalMemory(Disk disk, StoreSettings settings, Workers workers, long position) { this.disk = disk; this.worker = workers.memory;
     this.chunkBytes = settings.chunkBytes();
     this.maxChunks = settings.memoryBytes() / chunkBytes + 1;
     int shift = Integer.numberOfTrailingZeros(chunkBytes);
@@ -101,12 +104,19 @@ final class WalMemory {
     }
   }
 
-  /** Chunks are made only when needed, so a light load never touches the whole budget. */
+  /**
+   * Chunks are made only just ahead of need, so a light load never touches the whole budget. Their
+   * page faults can take milliseconds, so the loop makes one itself only if none is ready.
+   */
   private View grow(View old) {
     ByteBuffer[] chunks = Arrays.copyOf(old.chunks, old.chunks.length + 1);
     chunks[old.chunks.length] = free.isEmpty() ? disk.allocate(chunkBytes) : free.pop();
     View grown = new View(old.shift, old.firstChunk, chunks);
     view = grown;
+    while (free.size() + ordered < Math.min(READY_CHUNKS, maxChunks - chunks.length)) {
+      ordered++;
+      worker.call(() -> disk.allocate(chunkBytes), chunk -> { ordered--; free.push(chunk); });
+    }
     return grown;
   }
 

@@ -31,6 +31,9 @@ final class Workers {
   /** Syncs, deletes, scrubs and repairs. Their order keeps a deleted file from being recreated. */
   final Worker upkeep;
 
+  /** Touches new memory for the first time. It uses no file, so it works while the disk is stalled. */
+  final Worker memory;
+
   final Worker urgentReads;
   final Worker backgroundReads;
 
@@ -45,7 +48,8 @@ final class Workers {
     }
     this.spill = new Worker(lanes.open("spill"));
     this.upkeep = new Worker(lanes.open("upkeep"));
-    this.urgentReads = new Worker(lanes.open("urgent"));
+    this.memory = new Worker(lanes.open("memory"));
+this.urgentReads = new Worker(lanes.open("urgent"));
     this.backgroundReads = new Worker(lanes.open("read"));
   }
 
