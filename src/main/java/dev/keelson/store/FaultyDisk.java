@@ -2,9 +2,9 @@ package dev.keelson.store;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.time.Duration;
 
 /**
  * Makes a real disk slow, on command from any thread. It has no getters: the rest of the server

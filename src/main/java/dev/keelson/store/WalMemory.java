@@ -59,17 +59,19 @@ final class WalMemory {
 
   private static final int READY_CHUNKS = 3;
 
-private final Disk disk;
-private final Workers.Worker worker;
+  private final Disk disk;
+  private final Workers.Worker worker;
   private final int chunkBytes;
   private final long maxChunks;
   private final Deque<ByteBuffer> free = new ArrayDeque<>();
   private volatile View view;
   private int ordered;
-private long start;
+  private long start;
   private long end;
 
-  WalMemory(Disk disk, StoreSettings settings, Workers workers, long position) { this.disk = disk; this.worker = workers.memory;
+  WalMemory(Disk disk, StoreSettings settings, Workers workers, long position) {
+    this.disk = disk;
+    this.worker = workers.memory;
     this.chunkBytes = settings.chunkBytes();
     this.maxChunks = settings.memoryBytes() / chunkBytes + 1;
     int shift = Integer.numberOfTrailingZeros(chunkBytes);
@@ -115,7 +117,12 @@ private long start;
     view = grown;
     while (free.size() + ordered < Math.min(READY_CHUNKS, maxChunks - chunks.length)) {
       ordered++;
-      worker.call(() -> disk.allocate(chunkBytes), chunk -> { ordered--; free.push(chunk); });
+      worker.call(
+          () -> disk.allocate(chunkBytes),
+          chunk -> {
+            ordered--;
+            free.push(chunk);
+          });
     }
     return grown;
   }

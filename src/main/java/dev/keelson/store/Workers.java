@@ -31,7 +31,9 @@ final class Workers {
   /** Syncs, deletes, scrubs and repairs. Their order keeps a deleted file from being recreated. */
   final Worker upkeep;
 
-  /** Touches new memory for the first time. It uses no file, so it works while the disk is stalled. */
+  /**
+   * Touches new memory for the first time. It uses no file, so it works while the disk is stalled.
+   */
   final Worker memory;
 
   final Worker urgentReads;
@@ -49,7 +51,7 @@ final class Workers {
     this.spill = new Worker(lanes.open("spill"));
     this.upkeep = new Worker(lanes.open("upkeep"));
     this.memory = new Worker(lanes.open("memory"));
-this.urgentReads = new Worker(lanes.open("urgent"));
+    this.urgentReads = new Worker(lanes.open("urgent"));
     this.backgroundReads = new Worker(lanes.open("read"));
   }
 

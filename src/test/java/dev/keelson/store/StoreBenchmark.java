@@ -29,8 +29,9 @@ public final class StoreBenchmark {
   private final Histogram waitMicros = new Histogram(3);
   private final Histogram syncMicros = new Histogram(3);
   private final ByteBuffer payload = ByteBuffer.allocate(1024);
-  private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-private long appended;
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private long appended;
   private long leastRoomBytes = Long.MAX_VALUE;
 
   private StoreBenchmark() {}
@@ -118,8 +119,6 @@ private long appended;
           store.logs().stream().mapToLong(StoredLog::sizeBytes).sum() >> 20);
     }
   }
-
-  
 
   private final class Replica implements Owner {
     final StoredLog log;
