@@ -10,6 +10,7 @@ import static dev.keelson.sim.Invariant.REFUSED_MEANS_NOT_STORED;
 import static dev.keelson.sim.Invariant.SAVED_MEANS_COMMITTED;
 import static dev.keelson.sim.Invariant.SEQUENCE_ADVICE_IS_TRUE;
 
+import dev.keelson.raft.Entry;
 import dev.keelson.sim.Publish.Sequence;
 import dev.keelson.stream.Outcome;
 import dev.keelson.stream.ReadResult;
@@ -32,6 +33,7 @@ final class Answers {
   private final Map<Integer, Integer> leaderByEpoch = new HashMap<>();
   private final TreeMap<Long, Integer> epochByTerm = new TreeMap<>();
   private long trimmedBelow;
+  private long longestLogBytes;
   private long retentionBytes = Long.MAX_VALUE;
 
   Answers(StreamHistory stream) {
@@ -42,8 +44,12 @@ final class Answers {
     return stream.lastCommitted().endOffset;
   }
 
-  void mayTrimBelow(long offset) {
-    trimmedBelow = Math.max(trimmedBelow, offset);
+  /** A leader has written a new entry. */
+  void written(Written written, ByteBuffer payload) {
+    longestLogBytes = Math.max(longestLogBytes, written.endBytes);
+    if (written.kind == Entry.Kind.TRIM) {
+      trimmedBelow = Math.max(trimmedBelow, payload.getLong(payload.position()));
+    }
   }
 
   /** From now on, only the newest {@code bytes} need be kept. */
@@ -165,6 +171,20 @@ final class Answers {
     }
   }
 
+  /** A search by time must skip no batch that is late enough and still kept. */
+  void checkSearch(long timeMillis, long endAtCall, ReadResult result) {
+    if (result instanceof ReadResult.Batches(var batches, long startOffset, _)) {
+      long found = batches.isEmpty() ? endAtCall : Batches.offsetOf(batches.getFirst());
+      checkRead(found, endAtCall, result);
+      for (long offset = startOffset; offset < found; offset = stream.holding(offset).endOffset) {
+        if (stream.holding(offset).timeMillis >= timeMillis) {
+          throw NOTHING_VANISHES.broken(
+              "a search of %s by time finds %d, and skips %d".formatted(stream, found, offset));
+        }
+      }
+    }
+  }
+
   private long checkBatch(long offset, ByteBuffer batch) {
     Written entry = stream.holding(offset);
     if (offset >= endOffset()
@@ -184,19 +204,11 @@ final class Answers {
           "%s ends at %d, but was said to span %d to %d"
               .formatted(stream, endOffset(), startOffset, endOffset));
     }
-    if (startOffset > trimmedBelow && !hasBytesFrom(startOffset)) {
+    // As in Kafka, what is not yet committed counts towards a limit on size.
+    if (startOffset > trimmedBelow
+        && longestLogBytes - stream.holding(startOffset - 1).endBytes < retentionBytes) {
       throw NOTHING_VANISHES.broken("%s was said to start at %d".formatted(stream, startOffset));
     }
-  }
-
-  /** The store counts each entry's header too, so this errs on the side of more. */
-  private boolean hasBytesFrom(long startOffset) {
-    long bytes = 0;
-    Written at = stream.lastCommitted();
-    for (; at.endOffset >= startOffset && at.index > 0; at = at.previous()) {
-      bytes += at.payloadBytes + 64;
-    }
-    return bytes >= retentionBytes;
   }
 
   /** A tenure begins inside the commit of its leader's first entry. */

@@ -1,9 +1,11 @@
 package dev.keelson.sim;
 
+import dev.keelson.cluster.Placement;
 import dev.keelson.raft.Membership;
 import dev.keelson.stream.Assignment.Seat;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Raft's names for replicas, counted and made readable. */
@@ -16,6 +18,14 @@ final class Members {
       count += counts.test(voter) ? 1 : 0;
     }
     return count > voters.size() / 2;
+  }
+
+  /** Whether the member's node still has its seat, and the memory that it had then. */
+  static boolean exists(long member, Placement placement, Simulation simulation) {
+    Integer incarnation = simulation.node(Seat.nodeOf(member)).incarnation();
+    return incarnation != null
+        && Stream.concat(placement.seats().stream(), placement.leaving().stream())
+            .anyMatch(seat -> seat.member(incarnation) == member);
   }
 
   static String describe(List<Long> members) {

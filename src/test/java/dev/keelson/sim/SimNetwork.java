@@ -5,8 +5,8 @@ import static dev.keelson.loop.Nanos.millis;
 
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,6 +28,8 @@ public final class SimNetwork {
   private long latencyNanos = micros(100);
   private long jitterNanos = micros(50);
   private long fingerprint;
+  private int lastFrameBytes;
+  private long monotonousSinceNanos;
 
   public SimNetwork(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -57,6 +59,11 @@ public final class SimNetwork {
   /** A digest of the time and content of every frame sent so far. */
   public long fingerprint() {
     return fingerprint;
+  }
+
+  /** For how long every frame has had the same length, as heartbeats do. */
+  long monotonousForNanos() {
+    return scheduler.nanos() - monotonousSinceNanos;
   }
 
   long delayNanos(Host from, Host to) {
@@ -168,9 +175,14 @@ public final class SimNetwork {
     }
 
     void countSent(byte[] frame) {
+      if (frame.length != lastFrameBytes) {
+        lastFrameBytes = frame.length;
+        monotonousSinceNanos = scheduler.nanos();
+      }
       sentFrames++;
       sentBytes += frame.length;
-      fingerprint = 31 * (31 * fingerprint + scheduler.nanos()) + Arrays.hashCode(frame);
+      fingerprint =
+          31 * (31 * fingerprint + scheduler.nanos()) + Written.checksum(ByteBuffer.wrap(frame));
     }
 
     private void retransmit() {

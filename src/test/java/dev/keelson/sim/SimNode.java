@@ -44,6 +44,7 @@ public final class SimNode {
   private final Set<Request> requests = new LinkedHashSet<>();
   private final List<StreamEvent> events = new ArrayList<>();
   private @Nullable Process process;
+  private @Nullable SimLoop lastLoop;
 
   /** The last process's store, whose promises the next must keep. */
   private @Nullable WatchedStore promised;
@@ -118,6 +119,22 @@ public final class SimNode {
     }
   }
 
+  /** Starts a process that loses power, or is killed, after so many calls to its disk. */
+  public void startAndFail(int diskCalls, boolean losesPower) {
+    disk.interruptAfter(diskCalls);
+    try {
+      start();
+    } catch (SimDisk.Interrupted _) {
+      trace(() -> "is stopped while it recovers");
+    }
+    disk.interruptAfter(-1);
+    if (losesPower) {
+      cutPower();
+    } else {
+      crash();
+    }
+  }
+
   /** As kill -9: the page cache survives, and peers see the sockets close. */
   public void crash() {
     trace(() -> "CRASHES");
@@ -160,10 +177,15 @@ public final class SimNode {
     }
   }
 
-  /** Changes what the disk holds, which excuses the node from keeping its memory. */
+  /** Changes what the disk of a stopped node holds. Its next start is excused what it has lost. */
   public void tamper(Consumer<SimDisk> how) {
+    rolledBack = true;
+    rot(how);
+  }
+
+  /** Damages segments, at any time. The node must keep all its promises, or know that it cannot. */
+  public void rot(Consumer<SimDisk> how) {
     tamperedWith = true;
-    rolledBack |= process == null;
     how.accept(disk);
   }
 
@@ -214,6 +236,7 @@ public final class SimNode {
     trace(() -> "STARTS");
     Setup setup = simulation.setup;
     var loop = new SimLoop(simulation.scheduler, toString());
+    lastLoop = loop;
     loop.setMaxCycleNanos(setup.maxCycleNanos);
     simulation.scheduler.nowRunning(toString());
     exitReason = null;
@@ -296,8 +319,10 @@ public final class SimNode {
   private void endProcess() {
     if (process != null) {
       process.store.watchedLogs().forEach(WatchedLog::durable);
-      process.loop.kill();
       process = null;
+    }
+    if (lastLoop != null) {
+      lastLoop.kill();
     }
     var abandoned = List.copyOf(requests);
     requests.clear();
@@ -347,9 +372,9 @@ public final class SimNode {
     return process == null ? null : process.store.log(stream);
   }
 
-  /** The incarnation of the last process that ran here, or null if none has. */
+  /** The incarnation of its disk, or null if that is about to change, or may be. */
   @Nullable Integer incarnation() {
-    return promised == null ? null : promised.incarnation();
+    return promised == null || rolledBack || promised.isRenewing() ? null : promised.incarnation();
   }
 
   long processId() {

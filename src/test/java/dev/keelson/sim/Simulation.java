@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * all along. A stream is named by its topic, which has one partition.
  */
 public final class Simulation {
-  static final long LONGEST_CLOCK_JUMP_MILLIS = 86_400_000;
+  /** No wall clock is ever further out than this. */
+  static final long MAX_CLOCK_ERROR_MILLIS = 86_400_000;
 
   /** How long anything that must happen is waited for. */
   private static final long PATIENCE_NANOS = seconds(180);
@@ -268,7 +269,6 @@ public final class Simulation {
     SimNode leader = currentLeaderOf(stream);
     Tenure tenure = leader == null ? null : leader.tenure(stream);
     if (leader != null && tenure != null) {
-      history.of(stream).answers.mayTrimBelow(offset);
       leader.loop().execute(() -> tenure.trimBefore(offset, _ -> {}));
     }
   }

@@ -112,6 +112,7 @@ final class StreamHistory {
     } else {
       written.rival = byIndex.set((int) written.index, written);
     }
+    answers.written(written, entry.payload());
     Written previous = written.previous();
     boolean opensTerm = previous.term != written.term;
     if (opensTerm ? !termsLed.add(written.term) : previous.author != written.author) {

@@ -267,7 +267,7 @@ final class WatchedLog implements StoredLog {
   @Override
   public void retain(long ageMillis, long bytes, long startOffset) {
     // Wall clocks jump, so nothing can be demanded of a stream that is kept by age.
-    if (ageMillis >= 0 && ageMillis < Simulation.LONGEST_CLOCK_JUMP_MILLIS) {
+    if (ageMillis >= 0 && ageMillis < Simulation.MAX_CLOCK_ERROR_MILLIS) {
       history.answers.mayKeepOnly(0);
     } else if (bytes >= 0) {
       history.answers.mayKeepOnly(bytes);

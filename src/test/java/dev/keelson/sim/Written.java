@@ -8,11 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry that some leader wrote. Those of a stream form a tree, and each log is a path in it. */
 final class Written {
+  private static final int MAX_HEADER_BYTES = 48;
+
   final long index;
   final long term;
   final Entry.Kind kind;
   final int records;
-  final int payloadBytes;
+  final long timeMillis;
+
+  /** No less than what a store needs for the log up to here. */
+  final long endBytes;
 
   /** The offset after this entry's records. */
   final long endOffset;
@@ -41,7 +46,8 @@ final class Written {
     term = 0;
     kind = Entry.Kind.LEADER;
     records = 0;
-    payloadBytes = 0;
+    endBytes = 0;
+    timeMillis = 0;
     endOffset = 0;
     author = 0;
     membership = null;
@@ -56,7 +62,8 @@ final class Written {
     term = entry.term();
     kind = entry.kind();
     records = entry.records();
-    payloadBytes = entry.payload().remaining();
+    endBytes = previous.endBytes + MAX_HEADER_BYTES + entry.payload().remaining();
+    timeMillis = entry.timeMillis();
     endOffset = previous.endOffset + records;
     checksum = checksum(entry.payload().duplicate());
     membership =

@@ -1,0 +1,278 @@
+package dev.keelson.sim;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.sim.Invariant.CONVERGENCE;
+import static dev.keelson.sim.Invariant.PROGRESS;
+import static dev.keelson.sim.Invariant.QUIET;
+
+import dev.keelson.cluster.Metadata;
+import dev.keelson.cluster.Node;
+import dev.keelson.cluster.Placement;
+import dev.keelson.cluster.Topic;
+import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.store.StoredLog;
+import dev.keelson.stream.Assignment.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The end of a random run, where safety is no longer enough. */
+final class Ending {
+  private static final long PROGRESS_WITHIN_NANOS = seconds(10);
+  private static final long CONVERGE_WITHIN_NANOS = seconds(90);
+
+  /** Hold-downs double with each relapse of a disk. */
+  private static final long HAND_BACK_WITHIN_NANOS = seconds(400);
+
+  private static final long QUIET_FOR_NANOS = millis(1_100);
+  private static final long POLL_NANOS = millis(50);
+  private static final List<Fault> LASTING =
+      List.of(
+          Fault.CRASH,
+          Fault.POWER_CUT,
+          Fault.PAUSE,
+          Fault.FROZEN_DISK,
+          Fault.SLOW_DISK,
+          Fault.FULL_DISK,
+          Fault.ISOLATION,
+          Fault.BROKEN_LINK,
+          Fault.ONE_WAY_PARTITION);
+
+  private final Simulation simulation;
+  private final Nemesis nemesis;
+  private final Administrator administrator;
+  private final Workload workload;
+  private final Dice dice;
+
+  Ending(Simulation simulation, Nemesis nemesis, Administrator administrator, Workload workload) {
+    this.simulation = simulation;
+    this.nemesis = nemesis;
+    this.administrator = administrator;
+    this.workload = workload;
+    this.dice = new Dice(simulation.scheduler.newRandom());
+  }
+
+  /** Heals all but a few nodes. Every stream whose majority is among the healthy must then work. */
+  void demandProgress() {
+    var healthy = new ArrayList<>(simulation.nodes());
+    simulation.network().heal();
+    for (int broken = dice.below(healthy.size() / 2 + 1); broken > 0; broken--) {
+      nemesis.inflictForGood(dice.pick(LASTING), healthy.remove(dice.below(healthy.size())));
+    }
+    healthy.forEach(nemesis::heal);
+    simulation.trace.add("", () -> "=== these are healthy, and must make progress: " + healthy);
+    var probes = new ArrayList<Supplier<@Nullable String>>();
+    for (Topic topic : simulation.metadata().topics()) {
+      long stream = topic.stream(0);
+      if (!administrator.isCondemned(topic.name()) && hasMajorityIn(healthy, stream)) {
+        Producer probe = simulation.producer(stream).via(() -> dice.pick(healthy));
+        probe.patience(seconds(1), millis(50)).send("still there?");
+        probes.add(
+            () ->
+                probe.unsaved() > 0 && hasMajorityIn(healthy, stream)
+                    ? "s%d saves nothing, though %s are healthy".formatted(stream, healthy)
+                    : null);
+      }
+    }
+    probes.forEach(probe -> demand(PROGRESS, PROGRESS_WITHIN_NANOS, probe));
+  }
+
+  private boolean hasMajorityIn(List<SimNode> healthy, long stream) {
+    Placement placement = simulation.metadata().placement(stream);
+    return placement != null
+        && healthy.stream().anyMatch(n -> n.isRunning() && n.metadata().placement(stream) != null)
+        && simulation.history.of(stream).votersInPlay().stream()
+            .allMatch(
+                voters ->
+                    Members.isMajority(
+                        voters,
+                        voter ->
+                            healthy.contains(simulation.node(Seat.nodeOf(voter)))
+                                && Members.exists(voter, placement, simulation)));
+  }
+
+  /** Heals everything. All that was begun must finish, and every copy must be whole. */
+  void demandConvergence() {
+    simulation.trace.add("", () -> "=== all is healed, and must converge");
+    simulation.network().heal();
+    simulation.nodes().forEach(nemesis::heal);
+    workload.stop();
+    workload.clients().forEach(clients -> clients.readers().forEach(Reader::stop));
+    demand(CONVERGENCE, CONVERGE_WITHIN_NANOS, this::unfinished);
+    for (Placement placement : simulation.metadata().placements()) {
+      Reader reader = new Reader(simulation, placement.stream(), _ -> {}).start();
+      demand(
+          CONVERGENCE,
+          CONVERGE_WITHIN_NANOS,
+          () ->
+              reader.isAtEnd() || simulation.metadata().placement(placement.stream()) == null
+                  ? null
+                  : "s%d cannot be read at %d".formatted(placement.stream(), reader.offset()));
+      reader.stop();
+      placement.replicas().forEach(id -> readEveryEntry(simulation.node(id), placement.stream()));
+    }
+  }
+
+  void demandQuiet() {
+    simulation.trace.add("", () -> "=== all has converged, and must fall quiet");
+    if (dice.chance(0.2)) {
+      demand(CONVERGENCE, HAND_BACK_WITHIN_NANOS, this::misplacedLeader);
+    }
+    demand(
+        QUIET,
+        CONVERGE_WITHIN_NANOS,
+        () ->
+            simulation.network().monotonousForNanos() < QUIET_FOR_NANOS
+                ? "nodes keep sending more than heartbeats"
+                : unfinished());
+    simulation.nodes().stream().filter(SimNode::isRunning).forEach(SimNode::audit);
+  }
+
+  private @Nullable String unfinished() {
+    if (!simulation.nodes().stream().allMatch(SimNode::isRunning)) {
+      return "a node will not stay up";
+    }
+    Metadata metadata = simulation.metadata();
+    for (Workload.Clients clients : workload.clients()) {
+      if (metadata.placement(clients.stream()) == null
+          && metadata.version() >= simulation.history.of(0).answers.endOffset() - 1) {
+        clients.producers().forEach(Producer::abandon);
+      } else if (clients.producers().stream().anyMatch(producer -> producer.unsaved() > 0)) {
+        return "a producer cannot finish on s" + clients.stream();
+      }
+    }
+    for (SimNode node : simulation.nodes()) {
+      String problem = unfinished(node, metadata);
+      if (problem != null) {
+        return node + " " + problem;
+      }
+    }
+    for (Placement placement : metadata.placements()) {
+      String problem = unfinished(placement);
+      if (problem != null) {
+        return "s" + placement.stream() + " " + problem;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String unfinished(SimNode node, Metadata metadata) {
+    Node known = metadata.node(node.id());
+    if (nemesis.isDoomed(node)) {
+      return "neither stops nor serves";
+    } else if (node.hasRequests() || node.core().hosting().unansweredBytes() != 0) {
+      return "owes answers";
+    } else if (known == null) {
+      return administrator.isDismissed(node) ? null : "has not joined";
+    } else if (!node.core().cluster().isReady()
+        || node.metadata().version() != metadata.version()) {
+      return "is not up to date";
+    } else if (known.state() == Node.State.DRAINING && metadata.streamsOn(node.id()) > 0) {
+      return "is not drained";
+    }
+    return node.store().logs().size() == metadata.streamsOn(node.id()) ? null : "has stray logs";
+  }
+
+  private @Nullable String unfinished(Placement placement) {
+    StreamHistory history = simulation.history.of(placement.stream());
+    Written end = history.lastCommitted();
+    SimNode leader = simulation.currentLeaderOf(placement.stream());
+    if (leader == null || placement.isMoving()) {
+      return leader == null ? "has no leader" : "is still moving";
+    }
+    var members = new ArrayList<Long>();
+    for (int id : placement.replicas()) {
+      WatchedLog log = simulation.node(id).log(placement.stream());
+      if (log == null || !log.durable().equals(end) || log.commitIndex() != end.index) {
+        return "is not level on n" + id;
+      }
+      members.add(log.member());
+    }
+    if (!Set.copyOf(members).equals(Set.copyOf(history.votersAt(end)))
+        || (end.membership != null && !end.membership.learners().isEmpty())) {
+      return "has members " + Members.describe(end.membership);
+    }
+    for (Node node : simulation.metadata().nodes()) {
+      var believed = simulation.node(node.id()).core().cluster().leaderOf(placement.stream());
+      if (believed == null || believed.node() != leader.id()) {
+        return "is led by %s, but n%d believes %s".formatted(leader, node.id(), believed);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String misplacedLeader() {
+    for (Placement placement : simulation.metadata().placements()) {
+      SimNode preferred = simulation.node(placement.preferredLeader());
+      if (preferred.tenure(placement.stream()) == null) {
+        Fitness fitness = preferred.core().hosting().disk().fitness();
+        return "s%d has not gone back to %s, which is %s"
+            .formatted(placement.stream(), preferred, fitness);
+      }
+    }
+    return null;
+  }
+
+  /** The log checks what it reads, and the node must mend what it finds damaged. */
+  private void readEveryEntry(SimNode node, long stream) {
+    var scan =
+        new Object() {
+          long next;
+          boolean reading;
+        };
+    demand(
+        CONVERGENCE,
+        CONVERGE_WITHIN_NANOS,
+        () -> {
+          WatchedLog log = node.log(stream);
+          scan.next = Math.max(scan.next, highestBase(stream) + 1);
+          if (log == null || scan.next > log.commitIndex()) {
+            return null;
+          }
+          if (!scan.reading) {
+            scan.reading = true;
+            node.<StoredLog.Read>request(
+                (_, reply) ->
+                    log.readFromIndex(scan.next, 1 << 20, StoredLog.Priority.URGENT, reply),
+                new StoredLog.Read.Gone(),
+                read -> {
+                  scan.reading = false;
+                  if (read instanceof StoredLog.Read.Entries(_, var entries)) {
+                    scan.next = entries.getLast().index() + 1;
+                  }
+                });
+          }
+          return "%s cannot read entry %d of s%d".formatted(node, scan.next, stream);
+        },
+        millis(2));
+  }
+
+  /** What retention has taken from one replica may be gone from all that could lend a copy. */
+  private long highestBase(long stream) {
+    long base = 0;
+    for (SimNode node : simulation.nodes()) {
+      WatchedLog log = node.log(stream);
+      base = Math.max(base, log == null ? 0 : log.baseIndex());
+    }
+    return base;
+  }
+
+  private void demand(Invariant invariant, long withinNanos, Supplier<@Nullable String> problem) {
+    demand(invariant, withinNanos, problem, POLL_NANOS);
+  }
+
+  /** Runs until there is no problem. */
+  private void demand(
+      Invariant invariant, long withinNanos, Supplier<@Nullable String> problem, long pollNanos) {
+    long deadlineNanos = simulation.nanos() + withinNanos;
+    for (String found = problem.get(); found != null; found = problem.get()) {
+      if (simulation.nanos() >= deadlineNanos) {
+        throw invariant.broken(found);
+      }
+      simulation.runFor(pollNanos);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.keelson.sim;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One random run: a cluster, its clients and its faults, all decided by a seed. */
+final class SeededRun {
+  /** What a run that passed did. */
+  record Summary(long fingerprint, long simulatedNanos, int faults, long elections, long entries) {}
+
+  private static final int AUDITS_AT_COMMITS = 6;
+
+  private SeededRun() {}
+
+  /** Throws if an invariant breaks. */
+  static Summary run(long seed, @Nullable Consumer<String> trace) {
+    var dice = new Dice(new SplittableRandom(~seed));
+    Plan plan = Plan.draw(dice);
+    Simulation simulation = plan.setup(seed).trace(trace).startUnformed();
+    simulation.trace.add("", () -> "seed " + seed + ": " + plan);
+    var nemesis = new Nemesis(simulation, plan);
+    var workload = new Workload(simulation, plan);
+    var administrator = new Administrator(simulation, plan, workload::attach);
+    auditAtSomeCommits(simulation, plan, dice);
+
+    if (dice.chance(0.85)) {
+      simulation.awaitReady();
+    }
+    administrator.start();
+    simulation.runFor(dice.scaled(millis(1), millis(500)));
+    nemesis.start();
+    simulation.runFor(plan.chaosNanos());
+    simulation.runUntil(() -> !nemesis.isHolding(), seconds(10));
+    nemesis.stop();
+    administrator.stop();
+
+    var ending = new Ending(simulation, nemesis, administrator, workload);
+    ending.demandProgress();
+    ending.demandConvergence();
+    ending.demandQuiet();
+    var streams = simulation.history.streams();
+    return new Summary(
+        simulation.fingerprint(),
+        simulation.nanos(),
+        nemesis.inflicted(),
+        streams.stream().mapToLong(StreamHistory::elections).sum(),
+        streams.stream().mapToLong(stream -> stream.lastCommitted().index).sum());
+  }
+
+  /**
+   * Every commit is checked against what the stores call durable. That in turn is checked against
+   * the disks at every start, and here, at the very instant of a commit. It costs a recovery.
+   */
+  private static void auditAtSomeCommits(Simulation simulation, Plan plan, Dice dice) {
+    double chance =
+        AUDITS_AT_COMMITS * (double) plan.messageGapNanos() / (double) plan.chaosNanos();
+    simulation.onMoment(
+        (moment, _, stream) -> {
+          if (moment == Moment.FIRST_COMMIT
+              ? dice.chance(0.1)
+              : moment == Moment.COMMIT && dice.chance(chance)) {
+            List<SimNode> nodes = simulation.nodes();
+            nodes.stream().filter(node -> node.log(stream) != null).forEach(SimNode::audit);
+          }
+        });
+  }
+}

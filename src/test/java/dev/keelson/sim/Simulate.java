@@ -1,0 +1,129 @@
+package dev.keelson.sim;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command behind {@code bin/simulate}. */
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "Runs random clusters under random faults, and checks every invariant.")
+public final class Simulate implements Callable<Integer> {
+  private static final int PROGRESS_EVERY = 1_000;
+
+  @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run.")
+  long count = 1_000;
+
+  @Option(names = "--from", paramLabel = "S", description = "The first seed.")
+  long first = 1;
+
+  @Option(names = "--seed", paramLabel = "S", description = "Replay one seed, and write its trace.")
+  @Nullable Long replayed;
+
+  @Option(names = "--threads", paramLabel = "T", description = "How many seeds run at once.")
+  int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--max-failures", paramLabel = "N", description = "Stop after so many.")
+  long maxFailures = 20;
+
+  private final LongSummaryStatistics simulatedNanos = new LongSummaryStatistics();
+  private long faults;
+  private long elections;
+  private long entries;
+  private long failures;
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Simulate()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    return replayed != null ? replay(replayed) : runMany();
+  }
+
+  private static int replay(long seed) throws IOException {
+    Path file = Files.createDirectories(Path.of("target", "simulate")).resolve(seed + ".trace");
+    System.out.println("The trace is in " + file);
+    try (var out = new PrintWriter(Files.newBufferedWriter(file))) {
+      try {
+        System.out.println("seed " + seed + " passes: " + SeededRun.run(seed, out::println));
+        return 0;
+      } catch (RuntimeException | AssertionError failure) {
+        failure.printStackTrace(out);
+        failure.printStackTrace(System.out);
+        return 1;
+      }
+    }
+  }
+
+  private int runMany() {
+    long startNanos = System.nanoTime();
+    var next = new AtomicLong(first);
+    try (var pool = Executors.newFixedThreadPool(threads)) {
+      for (int i = 0; i < threads; i++) {
+        pool.execute(() -> work(next));
+      }
+    }
+    long passed = simulatedNanos.getCount();
+    var system =
+        (com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    System.out.printf(
+        "%d seeds passed and %d failed in %d s, at %.3f s of CPU a seed. Those that passed had"
+            + " %.1f simulated hours, %d faults, %d elections and %d committed entries.%n",
+        passed,
+        failures,
+        Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+        system.getProcessCpuTime() / 1e9 / (double) (passed + failures),
+        simulatedNanos.getSum() / 3.6e12,
+        faults,
+        elections,
+        entries);
+    return failures == 0 && passed == count ? 0 : 1;
+  }
+
+  private void work(AtomicLong next) {
+    for (long seed = next.getAndIncrement(); goesOn(seed); seed = next.getAndIncrement()) {
+      try {
+        passed(SeededRun.run(seed, null));
+      } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+        failed(seed, failure);
+      }
+    }
+  }
+
+  private synchronized boolean goesOn(long seed) {
+    return seed < first + count && failures < maxFailures;
+  }
+
+  private synchronized void passed(SeededRun.Summary summary) {
+    simulatedNanos.accept(summary.simulatedNanos());
+    faults += summary.faults();
+    elections += summary.elections();
+    entries += summary.entries();
+    if (simulatedNanos.getCount() % PROGRESS_EVERY == 0) {
+      System.out.println(simulatedNanos.getCount() + " passed");
+    }
+  }
+
+  private synchronized void failed(long seed, Throwable failure) {
+    failures++;
+    String what =
+        failure instanceof Invariant.Violation ? failure.getMessage() : failure.toString();
+    System.out.printf(
+        "FAILED, replay with bin/simulate --seed %d: %s%n",
+        seed, String.valueOf(what).lines().findFirst().orElse(""));
+  }
+}

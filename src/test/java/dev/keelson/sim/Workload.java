@@ -1,0 +1,169 @@
+package dev.keelson.sim;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.sim.Invariant.CONFIRMED_END_IS_CURRENT;
+
+import dev.keelson.stream.ReadResult;
+import dev.keelson.stream.Tenure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The clients of a random run. They use any node, and have no regard for what is broken. */
+final class Workload {
+  /** The clients of one stream. */
+  record Clients(long stream, List<Producer> producers, List<Reader> readers, boolean trims) {}
+
+  private static final long CHORE_GAP_NANOS = millis(40);
+
+  private final Simulation simulation;
+  private final Plan plan;
+  private final Dice dice;
+  private final List<Clients> clients = new ArrayList<>();
+  private boolean stopped;
+
+  Workload(Simulation simulation, Plan plan) {
+    this.simulation = simulation;
+    this.plan = plan;
+    this.dice = new Dice(simulation.scheduler.newRandom());
+    repeat(plan.messageGapNanos(), this::publish);
+    repeat(CHORE_GAP_NANOS, this::doChore);
+  }
+
+  void attach(long stream) {
+    if (stopped) {
+      return;
+    }
+    var producers = new ArrayList<Producer>();
+    for (int i = dice.between(1, 3); i > 0; i--) {
+      producers.add(
+          simulation
+              .producer(stream)
+              .via(route(stream))
+              .window(dice.pick(List.of(1, 5, 5, 20)))
+              .patience(dice.scaled(millis(50), seconds(3)), dice.scaled(millis(10), millis(150))));
+    }
+    var readers = new ArrayList<Reader>();
+    for (int i = dice.between(1, 2); i > 0; i--) {
+      readers.add(
+          new Reader(simulation, stream, _ -> {})
+              .via(route(stream))
+              .pace((int) dice.scaled(200, 64 << 10), dice.scaled(millis(2), millis(60)))
+              .start());
+    }
+    clients.add(new Clients(stream, producers, readers, dice.chance(0.3)));
+  }
+
+  /** Makes no more messages. Producers go on retrying, and readers reading. */
+  void stop() {
+    stopped = true;
+  }
+
+  List<Clients> clients() {
+    return clients;
+  }
+
+  private Supplier<SimNode> route(long stream) {
+    double informed = dice.pick(List.of(0.0, 0.5, 0.9));
+    return () -> dice.chance(informed) ? simulation.entranceTo(stream) : anyNode();
+  }
+
+  private void repeat(long meanGapNanos, Consumer<Clients> action) {
+    simulation.after(
+        dice.gap(meanGapNanos),
+        () -> {
+          if (!stopped) {
+            if (!clients.isEmpty()) {
+              action.accept(dice.pick(clients));
+            }
+            repeat(meanGapNanos, action);
+          }
+        });
+  }
+
+  private void publish(Clients of) {
+    Producer producer = dice.pick(of.producers);
+    boolean plain = dice.chance(0.15);
+    SimNode via = anyNode();
+    for (long burst = dice.chance(0.03) ? dice.scaled(2, 40) : 1; burst > 0; burst--) {
+      if (!plain && producer.unsaved() < 60) {
+        producer.send(someValues());
+      } else if (plain && via.isRunning() && !via.core().streams().isCongested()) {
+        List<byte[]> values = someValues();
+        new Publish(simulation, of.stream, null, values.size()).send(via, values);
+      }
+    }
+  }
+
+  private List<byte[]> someValues() {
+    var values = new ArrayList<byte[]>();
+    for (int count = dice.chance(0.8) ? 1 : dice.between(2, 4); count > 0; count--) {
+      values.add(dice.bytes((int) dice.scaled(1, plan.longestMessageBytes())));
+    }
+    return values;
+  }
+
+  private void doChore(Clients of) {
+    long endOffset = simulation.history.of(of.stream).answers.endOffset();
+    long someOffset = dice.below((int) endOffset + 1);
+    switch (dice.below(20)) {
+      case 0 -> dice.pick(of.readers).seek(dice.chance(0.3) ? 0 : someOffset);
+      case 1 -> {
+        if (dice.chance(0.3)) {
+          dice.pick(of.producers).startNewEpoch();
+        }
+      }
+      case 2 -> {
+        if (of.trims) {
+          simulation.trimBefore(of.stream, dice.chance(0.5) ? endOffset : someOffset);
+        }
+      }
+      case 3, 4, 5 -> dice.pick(of.producers).repeatOldBatch(anyNode());
+      case 6, 7, 8 -> {
+        long offset = dice.chance(0.5) ? someOffset : endOffset + dice.below(3);
+        simulation.read(anyNode(), of.stream, offset, 500, 0, _ -> {});
+      }
+      case 9 -> simulation.nodes().forEach(node -> findByTime(node, of.stream));
+      default -> simulation.nodes().forEach(node -> confirmEnd(node, of.stream));
+    }
+  }
+
+  /** Asks any node that believes that it leads, deposed or not. */
+  private void confirmEnd(SimNode node, long stream) {
+    Tenure tenure = node.tenure(stream);
+    if (tenure == null) {
+      return;
+    }
+    long endAtCall = simulation.history.of(stream).answers.endOffset();
+    node.<Boolean>request(
+        (_, reply) -> tenure.confirm(reply),
+        false,
+        confirmed -> {
+          if (confirmed && tenure.endOffset() < endAtCall) {
+            throw CONFIRMED_END_IS_CURRENT.broken(
+                "%s confirms that s%d ends at %d, but it had reached %d"
+                    .formatted(node, stream, tenure.endOffset(), endAtCall));
+          }
+        });
+  }
+
+  private void findByTime(SimNode node, long stream) {
+    Tenure tenure = node.tenure(stream);
+    if (tenure == null) {
+      return;
+    }
+    long timeMillis = simulation.wallMillis() - dice.scaled(1, 10_000);
+    Answers answers = simulation.history.of(stream).answers;
+    long endAtCall = tenure.endOffset();
+    node.<ReadResult>request(
+        (_, reply) -> tenure.findByTime(timeMillis, reply),
+        new ReadResult.Unavailable(),
+        result -> answers.checkSearch(timeMillis, endAtCall, result));
+  }
+
+  private SimNode anyNode() {
+    return dice.pick(simulation.nodes());
+  }
+}
