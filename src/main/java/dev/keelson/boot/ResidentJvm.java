@@ -4,27 +4,39 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.lang.module.ModuleFinder;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/**
- * Locks in memory the files that the JVM has mapped: its code, its shared archive and the classes
- * of the JDK. The kernel would otherwise be free to evict them, all the more when dirty pages pile
- * up, and a page fault on the loop would then wait for the disk.
- */
+/** Brings the parts of the JVM that it would read when first needed into memory, to stay. */
 public final class ResidentJvm {
   private static final int MLOCK_NOW = 0;
   private static final int MLOCK_ONFAULT = 1;
-  private static final int PAGE_BYTES = 4_096;
 
   private ResidentJvm() {}
 
-  /** Returns false where that is not possible: off Linux, or under a low RLIMIT_MEMLOCK. */
+  /** Loads all of java.base, whose classes the JVM would otherwise read one by one from a file. */
+  public static void loadClasses() {
+    Module base = Object.class.getModule();
+    try (var module = ModuleFinder.ofSystem().find(base.getName()).orElseThrow().open();
+        var files = module.list()) {
+      for (String file : files.filter(name -> name.matches(".*/.*\\.class")).toList()) {
+        Class.forName(base, file.substring(0, file.lastIndexOf('.')).replace('/', '.'));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Locks the files that the JVM has mapped, such as its own code. The kernel could otherwise evict
+   * them, and a page fault on the loop would wait for the disk. Returns false where that is not
+   * possible: off Linux, or under a low RLIMIT_MEMLOCK.
+   */
   public static boolean lock() {
     Linker linker = Linker.nativeLinker();
     var symbol = linker.defaultLookup().find("mlock2");
@@ -39,7 +51,6 @@ public final class ResidentJvm {
           return false;
         }
       }
-      touchBaseModule();
       return true;
     } catch (IOException e) {
       return false;
@@ -50,26 +61,12 @@ public final class ResidentJvm {
     String[] range = mapping.split("[- ]", 3);
     long start = Long.parseUnsignedLong(range[0], 16);
     long bytes = Long.parseUnsignedLong(range[1], 16) - start;
-    // Most of the JDK's image is modules that a node never uses.
+    // Of the JDK's image, only the index is used through its mapping.
     int when = mapping.endsWith("/lib/modules") ? MLOCK_ONFAULT : MLOCK_NOW;
     try {
       return (int) mlock2.invokeExact(start, bytes, when) == 0;
     } catch (Throwable e) {
       throw new LinkageError("mlock2", e);
-    }
-  }
-
-  private static void touchBaseModule() throws IOException {
-    var sink = new byte[1];
-    try (var module = ModuleFinder.ofSystem().find("java.base").orElseThrow().open();
-        var names = module.list()) {
-      for (String name : names.toList()) {
-        ByteBuffer content = module.read(name).orElseThrow();
-        for (int at = 0; at < content.limit(); at += PAGE_BYTES) {
-          content.get(at, sink);
-        }
-        module.release(content);
-      }
     }
   }
 }

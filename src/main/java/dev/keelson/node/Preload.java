@@ -12,14 +12,15 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.zip.CRC32C;
 import javax.crypto.Mac;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Does, while the store recovers, everything that would read a file on its first use. Classes are
- * not among those: a node runs from jars in memory. LoopTouchesNoFileIT finds what is missing here.
+ * Does, while the store recovers, everything that would read a file on its first use. The jars are
+ * not among those: they are in memory already. LoopTouchesNoFileIT finds what is missing here.
  */
 final class Preload {
   private static final Logger log = LoggerFactory.getLogger(Preload.class);
@@ -27,11 +28,13 @@ final class Preload {
   private Preload() {}
 
   static CompletableFuture<Void> start() {
-    return CompletableFuture.runAsync(
-        Preload::run, task -> Thread.ofPlatform().name("keelson-preload").daemon().start(task));
+    Executor threads = task -> Thread.ofPlatform().name("keelson-preload").daemon().start(task);
+    return CompletableFuture.allOf(
+        CompletableFuture.runAsync(ResidentJvm::loadClasses, threads),
+        CompletableFuture.runAsync(Preload::useLibraries, threads));
   }
 
-  private static void run() {
+  private static void useLibraries() {
     Codecs.load();
     ByteBufAllocator.DEFAULT.ioBuffer(1).release();
     new CRC32C().update(ByteBuffer.allocateDirect(1));

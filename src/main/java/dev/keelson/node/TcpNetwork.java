@@ -20,6 +20,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,27 +34,31 @@ final class TcpNetwork implements Network {
   private static final int MAX_WAITING_LOOKUPS = 1_024;
 
   private final EventLoop loop;
-  private final Address listenAddress;
   private final Wire wire;
   private final Lobby lobby;
   private final Executor resolver = resolver();
   private final Set<Channel> channels = new HashSet<>();
+  private @Nullable Function<Connection, Handler> acceptor;
   private boolean closed;
 
+  /** Takes the port at once, so that a node which cannot have it does not start. */
   TcpNetwork(EventLoop loop, Address listenAddress, Wire wire) {
-    this.wire = wire;
     this.loop = loop;
-    this.listenAddress = listenAddress;
+    this.wire = wire;
     this.lobby = new Lobby(loop);
+    track(Listener.bind(loop, listenAddress, "--peer-listen", this::accept));
   }
 
   @Override
   public void listen(Function<Connection, Handler> acceptor) {
-    track(
-        Listener.bind(loop, listenAddress, "--peer-listen", channel -> accept(channel, acceptor)));
+    this.acceptor = acceptor;
   }
 
-  private void accept(Channel channel, Function<Connection, Handler> acceptor) {
+  private void accept(Channel channel) {
+    if (acceptor == null) {
+      channel.close();
+      return;
+    }
     configure(channel);
     wire.acceptPeer(channel);
     lobby.enter(channel);

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import org.apache.kafka.common.security.scram.ScramCredential;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.jspecify.annotations.Nullable;
 
 /** What is kept of a password (RFC 5802, section 3). It can check one, but not reveal it. */
 public final class Credential {
@@ -45,8 +46,25 @@ public final class Credential {
     return keys.iterations();
   }
 
-  ScramCredential keys() {
-    return keys;
+  byte[] salt() {
+    return keys.salt();
+  }
+
+  /** The server's signature of a transcript, or null if the client's proof of it is false. */
+  byte @Nullable [] countersign(String transcript, byte[] clientProof) {
+    if (clientProof.length != keys.storedKey().length) {
+      return null;
+    }
+    try {
+      ScramFormatter formatter = formatter(mechanism);
+      byte[] signed = ScramFormatter.toBytes(transcript);
+      byte[] shownKey = formatter.storedKey(formatter.hmac(keys.storedKey(), signed), clientProof);
+      return MessageDigest.isEqual(shownKey, keys.storedKey())
+          ? formatter.hmac(keys.serverKey(), signed)
+          : null;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Takes milliseconds. */

@@ -1,64 +1,110 @@
 package dev.keelson.security;
 
-import java.security.NoSuchAlgorithmException;
-import java.util.Map;
-import javax.security.auth.callback.Callback;
-import javax.security.auth.callback.NameCallback;
-import javax.security.auth.callback.UnsupportedCallbackException;
-import javax.security.sasl.SaslException;
-import javax.security.sasl.SaslServer;
-import org.apache.kafka.common.security.scram.ScramCredentialCallback;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
-import org.apache.kafka.common.security.scram.internals.ScramSaslServer;
-import org.apache.kafka.common.security.token.delegation.internals.DelegationTokenCredentialCallback;
 import org.jspecify.annotations.Nullable;
 
-/** The node's side of one SCRAM sign-in. It is cheap: the client does the slow hashing. */
+/**
+ * The node's side of one SCRAM sign-in (RFC 5802, section 5). It is cheap: the client does the slow
+ * hashing. Kafka's own server class would refuse librdkafka before 2.6.1, and so Debian's kcat.
+ */
 public final class ScramExchange {
-  /** The library parses with patterns that recurse for each character. */
-  private static final int MAX_MESSAGE_BYTES = 512;
+  private static final Pattern FIRST =
+      Pattern.compile(
+          "(?<header>[ny],(a=(?<actAs>[^,]+))?,)(?<bare>n=(?<user>[^,]+),r=(?<nonce>[^,]+)(,.*)?)");
+  private static final Pattern FINAL =
+      Pattern.compile("(?<unproved>c=(?<header>[^,]+),r=(?<nonce>[^,]+)),p=(?<proof>[^,]+)");
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private sealed interface Step {}
+
+  private record AwaitingClaim() implements Step {}
+
+  private record AwaitingProof(Matcher claim, Identity claimed, String nonce, String challenge)
+      implements Step {}
+
+  private record Over(@Nullable Identity proven) implements Step {}
 
   private final Accounts accounts;
   private final ScramMechanism mechanism;
-  private final SaslServer server;
-  private String claimedUser = "";
-  private @Nullable Credential challenge;
+  private Step step = new AwaitingClaim();
 
   public ScramExchange(Accounts accounts, ScramMechanism mechanism) {
     this.accounts = accounts;
     this.mechanism = mechanism;
-    try {
-      server = new ScramSaslServer(mechanism, Map.of(), this::lookUp);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
   }
 
   /** The answer to a client's message, or null if the sign-in has failed. */
   public byte @Nullable [] answer(byte[] message) {
-    try {
-      return message.length > MAX_MESSAGE_BYTES ? null : server.evaluateResponse(message);
-    } catch (SaslException | RuntimeException refused) {
-      return null;
-    }
+    Step now = step;
+    step = new Over(null);
+    String text = new String(message, UTF_8);
+    String answer =
+        switch (now) {
+          case AwaitingClaim() -> challenge(FIRST.matcher(text));
+          case AwaitingProof awaited -> verify(awaited, FINAL.matcher(text));
+          case Over _ -> null;
+        };
+    return answer == null ? null : answer.getBytes(UTF_8);
   }
 
   /** Null until the client has proved itself. */
   public @Nullable Identity identity() {
-    return server.isComplete() && challenge != null ? new Identity(claimedUser, challenge) : null;
+    return step instanceof Over over ? over.proven() : null;
   }
 
-  private void lookUp(Callback[] questions) throws UnsupportedCallbackException {
-    for (Callback question : questions) {
-      if (question instanceof NameCallback name) {
-        claimedUser = name.getDefaultName();
-      } else if (question instanceof ScramCredentialCallback wanted
-          && !(question instanceof DelegationTokenCredentialCallback)) {
-        challenge = accounts.challenge(claimedUser, mechanism);
-        wanted.scramCredential(challenge.keys());
-      } else {
-        throw new UnsupportedCallbackException(question);
-      }
+  private @Nullable String challenge(Matcher claim) {
+    if (!claim.matches()) {
+      return null;
+    }
+    String user = claim.group("user");
+    if (claim.group("actAs") != null && !claim.group("actAs").equals(user)) {
+      return null;
+    }
+    Credential credential = accounts.challenge(user, mechanism);
+    String nonce = claim.group("nonce") + ScramFormatter.secureRandomString(RANDOM);
+    String challenge =
+        "r=" + nonce + ",s=" + base64(credential.salt()) + ",i=" + credential.iterations();
+    step = new AwaitingProof(claim, new Identity(user, credential), nonce, challenge);
+    return challenge;
+  }
+
+  private @Nullable String verify(AwaitingProof awaited, Matcher response) {
+    // Old librdkafka sends its own nonce twice. The proof covers our fresh one all the same.
+    if (!response.matches()
+        || !response.group("nonce").endsWith(awaited.nonce())
+        || !response
+            .group("header")
+            .equals(base64(awaited.claim().group("header").getBytes(UTF_8)))) {
+      return null;
+    }
+    String transcript =
+        ScramFormatter.authMessage(
+            awaited.claim().group("bare"), awaited.challenge(), response.group("unproved"));
+    byte[] signature =
+        awaited.claimed().proof().countersign(transcript, fromBase64(response.group("proof")));
+    if (signature == null || !accounts.isCurrent(awaited.claimed())) {
+      return null;
+    }
+    step = new Over(awaited.claimed());
+    return "v=" + base64(signature);
+  }
+
+  private static String base64(byte[] bytes) {
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  private static byte[] fromBase64(String text) {
+    try {
+      return Base64.getDecoder().decode(text);
+    } catch (IllegalArgumentException malformed) {
+      return new byte[0];
     }
   }
 }

@@ -60,7 +60,7 @@ class TcpNetworkTest {
 
   @Test
   void aRefusedDialIsReportedLater() {
-    network.dial(address, caller).send(frame(1));
+    network.dial(freeAddress(), caller).send(frame(1));
     assertThat(caller.closed).isFalse();
 
     runUntil(() -> caller.closed);
@@ -78,9 +78,7 @@ class TcpNetworkTest {
 
   @Test
   void aPortInUseIsExplained() {
-    network.listen(_ -> called);
-
-    assertThatThrownBy(() -> network.listen(_ -> called))
+    assertThatThrownBy(() -> new TcpNetwork(loop, address, new Wire.Plain()))
         .hasMessageContainingAll(address.toString(), "in use", "--peer-listen");
   }
 

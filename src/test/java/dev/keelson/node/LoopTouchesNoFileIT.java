@@ -1,0 +1,134 @@
+package dev.keelson.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.local.LocalNode;
+import dev.keelson.security.SecureCluster;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Watches the system calls of real nodes' loops, from their first cycle, while they do everything
+ * for the first time. The nodes are secured, since that runs the most code.
+ */
+@EnabledOnOs(OS.LINUX)
+@Timeout(300)
+class LoopTouchesNoFileIT {
+  private static final List<String> CODECS = List.of("none", "gzip", "snappy", "lz4", "zstd");
+  private static final int PARTITIONS = 3;
+
+  @TempDir Path scratch;
+  private final List<Strace> loops = new ArrayList<>();
+
+  @Test
+  void whateverANodeIsAskedToDo() throws Exception {
+    Strace diskThread;
+    try (var cluster = new SecureCluster(scratch.resolve("secrets"), 3, this::watch)) {
+      diskThread = new Strace(cluster.nodes().node(1).pid(), "disk-spill", scratch.resolve("disk"));
+      cluster.keelson("stream create scans --partitions " + PARTITIONS);
+      publishWithEveryCodec(cluster);
+      consume(cluster);
+      operate(cluster);
+      misbehave(cluster);
+
+      LocalNode second = cluster.nodes().node(2);
+      cluster.keelson("publish scans before --partition 0");
+      cluster.attempt("fault stall 2");
+      publishWithEveryCodec(cluster);
+      second.awaitLog("SLOW");
+      cluster.keelson("fault heal 2");
+
+      LocalNode third = cluster.nodes().node(3);
+      third.wipe();
+      publishWithEveryCodec(cluster);
+      third.start();
+      watch(third);
+      third.awaitReady();
+      cluster.keelson("stream delete scans");
+      second.stop();
+    }
+
+    assertThat(diskThread.calls()).as("the check can see a file").anyMatch(Strace::touchesAFile);
+    for (Strace loop : loops) {
+      assertThat(loop.calls()).anyMatch(call -> call.startsWith("epoll_"));
+      assertThat(loop.calls().stream().filter(Strace::touchesAFile).limit(20)).isEmpty();
+    }
+  }
+
+  private void watch(LocalNode node) throws IOException {
+    loops.add(new Strace(node.pid(), "keelson-loop", scratch.resolve("loop" + loops.size())));
+  }
+
+  private static void publishWithEveryCodec(SecureCluster cluster) throws Exception {
+    for (String codec : CODECS) {
+      var settings = cluster.kafkaSettings(cluster.admin());
+      settings.put("compression.type", codec);
+      var text = new StringSerializer();
+      try (var producer = new KafkaProducer<>(settings, text, text)) {
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+          producer.send(new ProducerRecord<>("scans", partition, codec, "parcel".repeat(9))).get();
+        }
+      }
+    }
+  }
+
+  private static void consume(SecureCluster cluster) {
+    var settings = cluster.kafkaSettings(cluster.admin());
+    settings.putAll(Map.of("group.id", "dispatch", "auto.offset.reset", "earliest"));
+    var text = new StringDeserializer();
+    try (var consumer = new KafkaConsumer<>(settings, text, text)) {
+      consumer.subscribe(List.of("scans"));
+      for (int read = 0; read < CODECS.size() * PARTITIONS; ) {
+        read += consumer.poll(Duration.ofSeconds(1)).count();
+      }
+      consumer.commitSync();
+      consumer.offsetsForTimes(Map.of(new TopicPartition("scans", 0), 1L));
+    }
+  }
+
+  private static void operate(SecureCluster cluster) throws Exception {
+    for (String command :
+        List.of("node list", "stream list", "stream describe scans", "user list")) {
+      cluster.attempt(command);
+    }
+    for (String path :
+        List.of(
+            "/",
+            "/metrics",
+            "/v1/status",
+            "/v1/streams/scans/messages?partition=0",
+            "/readyz",
+            "/openapi.yaml",
+            "/no")) {
+      cluster.http(cluster.admin(), "GET " + path);
+    }
+  }
+
+  private static void misbehave(SecureCluster cluster) throws Exception {
+    cluster.http(cluster.access("admin", "guess"), "GET /metrics");
+    cluster.http(cluster.addUser("idle"), "GET /metrics");
+    LocalNode node = cluster.nodes().node(1);
+    for (var port : List.of(node.kafka(), node.peer(), node.http())) {
+      try (var socket = new Socket(port.host(), port.port())) {
+        socket.getOutputStream().write(new byte[] {22, 3, 3, 0, 4, 1, 0, 0, 0});
+        socket.getInputStream().read();
+      }
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.keelson.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.local.LocalCluster;
+import dev.keelson.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How a node's process starts and ends. */
+@Timeout(180)
+class ServerIT {
+  @TempDir Path scratch;
+
+  @Test
+  void aNodeThatCannotStartSaysWhatToDoInOneLine() throws Exception {
+    try (var cluster = LocalCluster.ofNodes(1).start()) {
+      LocalNode node = cluster.node(1);
+      String seeds = " --seeds " + node.peer();
+      String sameFolder = " --data " + node.dataDirectory() + seeds;
+      String newFolder = " --data " + scratch + seeds;
+
+      assertRefuses("--id 1" + sameFolder, "in use by another node");
+      assertRefuses(
+          "--id 1 --peer-listen " + node.peer() + newFolder, "another with --peer-listen");
+      assertRefuses("--id 1 --listen 0.0.0.0:9092" + newFolder, "--insecure");
+      assertRefuses("--id 1 --security " + scratch + newFolder, "keelson secure");
+
+      assertThat(node.stop()).isZero();
+      assertRefuses("--id 2" + sameFolder, "--id");
+      assertThat(node.log().replace("keelson: building...\n", "").lines())
+          .as("no JVM warnings")
+          .allMatch(line -> line.contains(" INFO "));
+    }
+  }
+
+  @Test
+  void sigtermEndsANodeEvenWhileItsDiskIsFrozen() throws IOException {
+    try (var cluster = LocalCluster.ofNodes(1).flags("--faults").start()) {
+      new ApiClient(cluster.node(1).httpUri("/")).stallDisk(1);
+
+      assertThat(cluster.node(1).stop()).isZero();
+
+      cluster.startAll();
+    }
+  }
+
+  @Test
+  void devLeavesNothingRunningEvenWhenItIsKilled() throws Exception {
+    Process dev = keelson("dev --nodes 1");
+    try {
+      assertThat(dev.inputReader().lines().filter(line -> line.contains("Ctrl-C")).findFirst())
+          .isPresent();
+      List<ProcessHandle> children = dev.descendants().toList();
+      assertThat(children).isNotEmpty();
+
+      dev.destroyForcibly();
+
+      for (ProcessHandle child : children) {
+        while (isAlive(child)) {
+          Thread.sleep(20);
+        }
+      }
+    } finally {
+      dev.destroyForcibly();
+    }
+  }
+
+  /** In a container, nobody may collect an orphan that has ended. */
+  private static boolean isAlive(ProcessHandle process) {
+    return process.isAlive() && process.info().command().isPresent();
+  }
+
+  private static void assertRefuses(String options, String advice) throws Exception {
+    Process server = keelson("server " + options);
+    try {
+      String said = new String(server.getInputStream().readAllBytes(), UTF_8);
+      assertThat(server.waitFor()).isEqualTo(1);
+      assertThat(said.lines().filter(line -> !line.contains(" INFO ")))
+          .singleElement()
+          .asString()
+          .startsWith("keelson: ")
+          .contains(advice);
+    } finally {
+      server.destroyForcibly();
+    }
+  }
+
+  private static Process keelson(String arguments) throws IOException {
+    var words = new ArrayList<>(List.of(LocalCluster.launcher().toString()));
+    words.addAll(List.of(arguments.split(" ", -1)));
+    return new ProcessBuilder(words).redirectErrorStream(true).start();
+  }
+}

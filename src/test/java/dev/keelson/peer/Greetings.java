@@ -1,0 +1,18 @@
+package dev.keelson.peer;
+
+import dev.keelson.peer.Witness.Boot;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** For tests, in other packages, that knock at a peer port. */
+public final class Greetings {
+  private Greetings() {}
+
+  /** The first frame of a caller that wants only to know who is there. Every node answers it. */
+  public static ByteBuffer whoIsThere() {
+    var nowhere = new Address("127.0.0.1", 1);
+    return new Greeting.Hello(
+            Greeting.NO_SESSION, 99, 1, new Boot(1, 1), nowhere, 0, null, List.of())
+        .encode();
+  }
+}

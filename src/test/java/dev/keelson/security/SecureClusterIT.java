@@ -1,0 +1,260 @@
+package dev.keelson.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.local.LocalNode;
+import dev.keelson.peer.Address;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocket;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What users and intruders meet on three secured nodes. */
+@Timeout(180)
+class SecureClusterIT {
+  private static SecureCluster cluster;
+  private static LocalNode node;
+
+  @TempDir Path scratch;
+
+  @BeforeAll
+  static void start(@TempDir Path secrets) throws IOException {
+    cluster = new SecureCluster(secrets, 3);
+    node = cluster.nodes().node(1);
+  }
+
+  @AfterAll
+  static void noSecretWasShown() {
+    try (var _ = cluster) {
+      String commandLine = ProcessHandle.of(node.pid()).orElseThrow().info().toString();
+      assertThat(cluster.nodes().logs() + commandLine)
+          .doesNotContain(cluster.admin().password(), "guess", "PRIVATE KEY", "ERROR");
+    }
+  }
+
+  @Test
+  void aScannerWritesItsStreamsAndReadsNothing() throws Exception {
+    cluster.keelson("stream create scans-north");
+    cluster.keelson("stream create orders");
+    var scanner = cluster.addUser("scanner", "--write scans-*");
+    var dispatch = cluster.addUser("dispatch", "--read scans-* --group dispatch");
+
+    var text = new StringSerializer();
+    try (var producer = new KafkaProducer<>(cluster.kafkaSettings(scanner), text, text)) {
+      producer.send(new ProducerRecord<>("scans-north", "by Kafka")).get();
+      assertThatThrownBy(() -> producer.send(new ProducerRecord<>("orders", "forged")).get())
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+    }
+    assertThat(cluster.http(scanner, "POST /v1/streams/scans-north/messages").statusCode())
+        .isEqualTo(200);
+    assertThat(cluster.http(scanner, "GET /v1/streams/scans-north/messages").statusCode())
+        .isEqualTo(403);
+
+    var settings = cluster.kafkaSettings(dispatch);
+    settings.put("group.id", "dispatch");
+    settings.put("auto.offset.reset", "earliest");
+    var read = new ArrayList<String>();
+    try (var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      consumer.subscribe(List.of("scans-north"));
+      while (read.size() < 2) {
+        consumer.poll(Duration.ofSeconds(1)).forEach(message -> read.add(message.value()));
+      }
+      consumer.commitSync();
+    }
+    assertThat(read).containsExactly("by Kafka", "parcel");
+  }
+
+  @Test
+  void kcatSignsInWithTheOtherMechanism() throws Exception {
+    cluster.keelson("stream create tools");
+    var user = cluster.addUser("kcat", "--sha-512 --write tools");
+    Path settings =
+        Files.writeString(
+            scratch.resolve("kcat.conf"),
+            """
+            security.protocol=SASL_SSL
+            sasl.mechanism=SCRAM-SHA-512
+            sasl.username=kcat
+            sasl.password=%s
+            ssl.ca.location=%s
+            """
+                .formatted(user.password(), user.authorityFile()));
+    Process kcat =
+        new ProcessBuilder(
+                "kcat",
+                "-F",
+                settings.toString(),
+                "-b",
+                node.kafka().toString(),
+                "-P",
+                "-t",
+                "tools")
+            .redirectInput(Files.writeString(scratch.resolve("in"), "hello\n").toFile())
+            .redirectErrorStream(true)
+            .start();
+    String said = new String(kcat.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(kcat.waitFor()).as(said).isZero();
+    assertThat(cluster.read("tools")).containsExactly("hello");
+    assertThat(cluster.http(user, "POST /v1/streams/tools/messages").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void oneUserCannotTakeOverAnothersProducerId() throws Exception {
+    cluster.keelson("stream create shared");
+    var offsets = new ArrayList<Object>();
+    for (String name : List.of("alice", "mallory")) {
+      var user = cluster.addUser(name, "--write shared");
+      var byHttp =
+          cluster.http(
+              user, "POST /v1/streams/shared/messages", "Producer-Id", "truck-7", "Sequence", "0");
+      assertThat(byHttp.body()).contains("\"duplicate\":false");
+      offsets.add(produceAsProducerSeven(user));
+    }
+
+    assertThat(offsets).containsExactly(1L, 3L);
+  }
+
+  private static long produceAsProducerSeven(ClientAccess user) throws IOException {
+    while (true) {
+      for (LocalNode candidate : cluster.nodes().nodes()) {
+        try (var wire = KafkaWire.signedIn(candidate.kafka(), user)) {
+          var response =
+              (ProduceResponseData) wire.call(Requests.produce("shared", Uuid.ZERO_UUID, 7));
+          var result = response.responses().iterator().next().partitionResponses().getFirst();
+          if (result.errorCode() == 0) {
+            return result.baseOffset();
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aChangedPasswordARevokedRuleAndADeletedUserEachTakeEffectAtOnce() throws Exception {
+    var before = cluster.addUser("leaver", "--monitor");
+    try (var session = KafkaWire.signedIn(node.kafka(), before)) {
+      assertThat(cluster.http(before, "GET /metrics").statusCode()).isEqualTo(200);
+
+      var after = cluster.access("leaver", cluster.keelson("user password leaver").strip());
+      assertThatThrownBy(() -> session.call(new ApiVersionsRequestData()))
+          .isInstanceOf(IOException.class);
+      assertThat(cluster.http(before, "GET /metrics").statusCode()).isEqualTo(401);
+      assertThat(cluster.http(after, "GET /metrics").statusCode()).isEqualTo(200);
+
+      cluster.keelson("user revoke leaver --monitor");
+      assertThat(cluster.http(after, "GET /metrics").statusCode()).isEqualTo(403);
+
+      cluster.keelson("user delete leaver");
+      assertThat(cluster.http(after, "GET /metrics").statusCode()).isEqualTo(401);
+    }
+    assertThat(cluster.attempt("user delete admin").err()).contains("cannot be deleted");
+  }
+
+  @Test
+  void aWrongPasswordAndAnUnknownUserLookAlike() throws IOException {
+    for (String user : List.of("admin", "nobody")) {
+      try (var admin = Admin.create(cluster.kafkaSettings(cluster.access(user, "guess")))) {
+        assertThatThrownBy(() -> admin.listTopics().names().get())
+            .cause()
+            .isInstanceOf(SaslAuthenticationException.class)
+            .hasMessage("The user or the password is wrong.");
+      }
+    }
+    assertThat(saltOf("nobody", 1)).isEqualTo(saltOf("nobody", 2)).isNotEqualTo(saltOf("noone", 1));
+  }
+
+  @Test
+  void aProofCannotBeReplayed() throws IOException {
+    var scram = new ScramClient(cluster.admin());
+    byte[] claim = scram.firstMessage();
+    try (var genuine = new KafkaWire(node.kafka(), cluster.admin());
+        var replay = new KafkaWire(node.kafka(), cluster.admin())) {
+      byte[] proof = scram.finalMessage(claim, genuine.challenge(claim));
+      replay.challenge(claim);
+
+      assertThat(genuine.prove(proof).errorCode()).isZero();
+      assertThat(replay.prove(proof).errorCode()).isNotZero();
+    }
+  }
+
+  private static String saltOf(String user, int at) throws IOException {
+    var access = cluster.access(user, "guess");
+    try (var wire = new KafkaWire(cluster.nodes().node(at).kafka(), access)) {
+      return new String(wire.challenge(new ScramClient(access).firstMessage()), UTF_8)
+          .split(",", -1)[1];
+    }
+  }
+
+  @Test
+  void nobodyCanMakeTheStreamThatGroupsAreKeptIn() {
+    try (var admin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
+      var impostor = List.of(new NewTopic("__consumer_groups", 1, (short) 1));
+      assertThatThrownBy(() -> admin.createTopics(impostor).all().get())
+          .hasCauseInstanceOf(InvalidTopicException.class);
+    }
+  }
+
+  @Test
+  void aStrangerMayNotSendALargeRequest() throws IOException {
+    try (var wire = new KafkaWire(node.kafka(), cluster.admin())) {
+      var padded = new ApiVersionsRequestData().setClientSoftwareName("x".repeat(2_000));
+      assertThatThrownBy(() -> wire.call(padded, 3)).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void noPortSpeaksInTheClearOrPassesForAnotherClusters() throws Exception {
+    var foreign = new Keyring(scratch);
+    foreign.create("admin");
+    var sockets = Tls.trusting(foreign.authorityFile()).getSocketFactory();
+    for (Address port : List.of(node.kafka(), node.http(), node.peer())) {
+      try (var plain = new Socket(port.host(), port.port());
+          var wary = (SSLSocket) sockets.createSocket(port.host(), port.port())) {
+        plain.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+        assertThat(Impostor.heardOn(plain)).doesNotContain("HTTP");
+        assertThatThrownBy(wary::startHandshake).isInstanceOf(SSLHandshakeException.class);
+      }
+    }
+  }
+
+  @Test
+  void thePeerPortGreetsOnlyAGenuineNode() throws Exception {
+    Authority own = cluster.keyring().authority();
+    var asNode = List.of("127.0.0.1", NodeTrust.MARK);
+    var peerPort = new Impostor(node.peer(), cluster.keyring().authorityFile());
+
+    assertThat(peerPort.greet(own.issue(asNode))).as("a node").contains("KLSN");
+    assertThat(peerPort.greet(null)).as("no certificate").isEmpty();
+    assertThat(peerPort.greet(own.issue(List.of("127.0.0.1")))).as("a client's").isEmpty();
+    assertThat(peerPort.greet(Authority.create().issue(asNode))).as("a foreign one").isEmpty();
+    var stolen = new Authority.Issued(own.issue(asNode).certificate(), own.issue(asNode).key());
+    assertThat(peerPort.greet(stolen)).as("a node's, without its key").isEmpty();
+  }
+}
