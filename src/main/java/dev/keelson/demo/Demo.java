@@ -15,7 +15,12 @@ import dev.keelson.bench.load.Tick;
 import dev.keelson.bench.result.Report;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Workload;
-import dev.keelson.http.client.ApiClient;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -38,12 +43,14 @@ public final class Demo {
   private final Script script;
   private final Workload workload;
   private final Screen screen;
-  private final List<Glance> glances = new ArrayList<>();
+  private final List<CompletableFuture<Glance>> glances;
 
   public Demo(Script script, PrintStream out, boolean colour) {
     this.script = script;
     this.workload = script.workload();
     this.screen = new Screen(script, out, colour);
+    this.glances =
+        Stream.generate(CompletableFuture<Glance>::new).limit(workload.totalSeconds()).toList();
   }
 
   public Outcome play(Path dataParent) throws IOException, InterruptedException {
@@ -53,16 +60,22 @@ public final class Demo {
       Job job = prepare(cluster);
       int victim = job.watches().getFirst().node();
       screen.loading(cluster.node(1).httpUri("/"));
-      var api = new ApiClient(cluster.node(1).httpUri("/"));
       Result result;
       try (var generator = new Generator(job)) {
-        result =
-            new Testbed(cluster, faults(victim), _ -> {})
-                .run(generator, workload, Instant.now(), tick -> show(tick, victim, api));
+        Instant start = Instant.now();
+        var watcher = Thread.startVirtualThread(() -> watch(cluster, start));
+        try {
+          result =
+              new Testbed(cluster, faults(victim), _ -> {})
+                  .run(generator, workload, start, tick -> show(tick, victim));
+        } finally {
+          watcher.interrupt();
+        }
       }
       var report = new Report(result);
       screen.verdict(report);
-      return new Outcome(report.passed(), new Poster(script, victim, glances, result).svg());
+      var measured = IntStream.range(0, workload.seconds()).mapToObj(this::glanceAt).toList();
+      return new Outcome(report.passed(), new Poster(script, victim, measured, result).svg());
     }
   }
 
@@ -93,19 +106,36 @@ public final class Demo {
         new Fault(script.healAt(), Fault.Verb.HEAL, List.of(victim)));
   }
 
-  /** A tick comes just into the next second, so the glance taken with it is that second's. */
-  private void show(Tick tick, int victim, ApiClient api) {
-    if (tick.second() >= 0) {
-      screen.second(tick, glances.getLast(), victim);
-    }
-    try {
-      Glance glance = Glance.of(api.status());
-      if (tick.second() < 0) {
-        glances.clear();
+  /** Takes a glance as each second ends, which is a moment before its tick. */
+  private void watch(LocalCluster cluster, Instant start) {
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      var scrapers = cluster.nodes().stream().map(node -> new Scraper(http, node)).toList();
+      for (int i = 0; i < glances.size(); i++) {
+        Thread.sleep(Duration.between(Instant.now(), start.plusSeconds(i + 1)));
+        var leads = new ArrayList<Integer>();
+        for (Scraper scraper : scrapers) {
+          scraper.scrape();
+          leads.add(scraper.leads());
+        }
+        var fsyncMillis = scrapers.stream().map(Scraper::fsyncMillis).toList();
+        glances.get(i).complete(new Glance(fsyncMillis, leads));
       }
-      glances.add(glance);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException | InterruptedException e) {
+      glances.forEach(glance -> glance.completeExceptionally(e));
+    }
+  }
+
+  private void show(Tick tick, int victim) {
+    if (tick.second() >= 0) {
+      screen.second(tick, glanceAt(tick.second()), victim);
+    }
+  }
+
+  private Glance glanceAt(int second) {
+    try {
+      return glances.get(workload.warmupSeconds() + second).join();
+    } catch (CompletionException e) {
+      throw new UncheckedIOException(new IOException("a node stopped answering: " + e.getCause(), e));
     }
   }
 }

@@ -30,10 +30,10 @@ record Poster(Script script, int victim, List<Glance> glances, Result result) {
             Script.NODES + " nodes, " + Plots.describeWithRate(result.workload()),
             "seconds",
             Axis.linear(result.workload().seconds(), 12),
-            List.of(new Band(script.slowAt(), script.healAt(), "slow disk on node " + victim)),
+            List.of(new Band(script.slowAt(), script.healAt(), "node " + victim + "'s disk is slow")),
             List.of(
                 new Panel(
-                    "Time for a write to reach the disk",
+                    "Time for an fsync",
                     120,
                     Axis.logarithmic(Plots.highest(fsyncs)),
                     Plots::millis,
@@ -69,7 +69,7 @@ record Poster(Script script, int victim, List<Glance> glances, Result result) {
         .mapToObj(
             second ->
                 new Point(
-                    second + Tick.DELAY_MILLIS / 1e3,
+                    second + 0.5,
                     figure.apply(glances.get(second)).get(node - 1).doubleValue()))
         .toList();
   }

@@ -16,8 +16,7 @@ import java.net.URI;
 /** The demo in 80 columns: a line a second, only ever appended, so it reads as well in a log. */
 final class Screen {
   private static final int BAR_WIDTH = 12;
-  private static final int LEADS_WIDTH = 12;
-  private static final double GOAL_MILLIS = 20;
+    private static final double GOAL_MILLIS = 20;
   private static final String BOLD = "1";
   private static final String FAINT = "2";
   private static final String RED = "31";
@@ -72,11 +71,11 @@ final class Screen {
     out.printf(
         "  %s   %s %8s    %s %8s    %s %3d%n",
         paint(FAINT, "%2d s".formatted(tick.second())),
-        bar(fsyncMillis / Script.SLOW_FSYNC_MILLIS, BAR_WIDTH, fsyncMillis > 100 ? ORANGE : GREEN),
+        bar(fsyncMillis / Script.SLOW_FSYNC_MILLIS, fsyncMillis > 100 ? ORANGE : GREEN),
         duration(fsyncMillis),
-        bar(p99Millis / GOAL_MILLIS, BAR_WIDTH, p99Millis > GOAL_MILLIS ? RED : GREEN),
+        bar(p99Millis / GOAL_MILLIS, p99Millis > GOAL_MILLIS ? RED : GREEN),
         Progress.sofar(all, 0.99),
-        bar((double) leads * Script.NODES / script.workload().streams(), LEADS_WIDTH, BLUE),
+        bar((double) leads * Script.NODES / script.workload().streams(), BLUE),
         leads);
   }
 
@@ -109,9 +108,9 @@ final class Screen {
     out.printf("%n  %s%n%n", paint(BOLD + ";" + style, words));
   }
 
-  private String bar(double fraction, int width, String style) {
-    int filled = (int) Math.ceil(Math.clamp(fraction, 0, 1) * width);
-    return paint(style, full.repeat(filled)) + paint(FAINT, empty.repeat(width - filled));
+  private String bar(double fraction, String style) {
+    int filled = (int) Math.ceil(Math.clamp(fraction, 0, 1) * BAR_WIDTH);
+    return paint(style, full.repeat(filled)) + paint(FAINT, empty.repeat(BAR_WIDTH - filled));
   }
 
   private String paint(String style, String text) {

@@ -49,11 +49,6 @@ final class Svg {
       panel(panel, top);
       top += panel.heightPixels();
     }
-    for (Band band : chart.bands()) {
-      double middle = (x(band.from()) + x(band.to())) / 2;
-      double y = HEADING_HEIGHT + PANEL_HEADING_HEIGHT + 16;
-      text(middle, y, 12, 600, "#bc4c00", "middle", band.label());
-    }
     for (double tick : chart.x().ticks()) {
       text(x(tick), bottom + 20, 12, 400, FAINT_INK, "middle", Numbers.count(Math.round(tick)));
     }
@@ -80,6 +75,12 @@ final class Svg {
       put("<path d='M%d %.1fH%d' stroke='%s' stroke-dasharray='4 4'/>", LEFT, y, RIGHT, FAINT_INK);
       text(
           RIGHT, y - 6, 12, 400, FAINT_INK, "end", panel.tickLabel().apply(panel.goal()) + " goal");
+    }
+    if (chart.panels().stream().allMatch(other -> other.heightPixels() <= panel.heightPixels())) {
+      for (Band band : chart.bands()) {
+        double middle = (x(band.from()) + x(band.to())) / 2;
+        text(middle, top + 19, 12, 600, "#bc4c00", "middle", band.label());
+      }
     }
     // The first line matters most, so it is drawn last, on top.
     panel.lines().reversed().forEach(line -> line(panel, top, line));

@@ -1,0 +1,60 @@
+package dev.keelson.demo;
+
+import dev.keelson.local.LocalNode;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+
+/** Reads one node's metrics once a second, as Prometheus would. */
+final class Scraper {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final HttpClient http;
+  private final HttpRequest request;
+  private String metrics = "";
+  private double fsyncs;
+  private double fsyncSeconds;
+  private double fsyncMillis;
+  private int secondsWithNoFsync;
+
+  Scraper(HttpClient http, LocalNode node) {
+    this.http = http;
+    this.request = HttpRequest.newBuilder(node.httpUri("/metrics")).timeout(TIMEOUT).build();
+  }
+
+  void scrape() throws IOException, InterruptedException {
+    metrics = http.send(request, BodyHandlers.ofString()).body();
+    double finished = value("keelson_fsync_duration_seconds_count") - fsyncs;
+    double spentSeconds = value("keelson_fsync_duration_seconds_sum") - fsyncSeconds;
+    fsyncs += finished;
+    fsyncSeconds += spentSeconds;
+    secondsWithNoFsync = finished > 0 ? 0 : secondsWithNoFsync + 1;
+    fsyncMillis =
+        finished > 0
+            ? 1000 * spentSeconds / finished
+            : Math.max(fsyncMillis, 1000.0 * secondsWithNoFsync);
+  }
+
+  /**
+   * The mean of the last second's fsyncs. If none finished: the last that did, or the time since
+   * then if that is longer.
+   */
+  double fsyncMillis() {
+    return fsyncMillis;
+  }
+
+  int leads() throws IOException {
+    return (int) value("keelson_streams_led");
+  }
+
+  private double value(String name) throws IOException {
+    return metrics
+        .lines()
+        .filter(line -> line.startsWith(name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .findFirst()
+        .orElseThrow(() -> new IOException(request.uri() + " has no metric " + name));
+  }
+}

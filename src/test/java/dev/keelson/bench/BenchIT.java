@@ -1,0 +1,113 @@
+package dev.keelson.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.bench.load.Clients;
+import dev.keelson.bench.load.Clients.Readers;
+import dev.keelson.bench.load.EchoServer;
+import dev.keelson.bench.load.Job;
+import dev.keelson.bench.result.Findings.Violation;
+import dev.keelson.bench.result.Report;
+import dev.keelson.bench.result.Result;
+import dev.keelson.bench.result.Workload;
+import dev.keelson.bench.result.Workload.Bursts;
+import dev.keelson.bench.result.Workload.Sizes;
+import dev.keelson.local.LocalCluster;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class BenchIT {
+  private static final Workload SMALL =
+      new Workload(6, 12, 200, 0.6, 0, 2, Sizes.USUAL, Bursts.NONE);
+
+  @Test
+  void clientsRideOutAKilledNodeAndEveryAnswerChecks() throws Exception {
+    String output =
+        bench(
+            "--local=3",
+            "--streams=9",
+            "--producers=30",
+            "--rate=300",
+            "--warmup=1",
+            "--seconds=5",
+            "--faults=1 kill 2; 3 start 2",
+            "--replay-at=2",
+            "--stall-at=2",
+            "--reread");
+
+    assertThat(output.lines().toList().getLast())
+        .contains("check=PASS", "affected_p99_ms=", "unanswered=0", "acked_per_cpu_s=")
+        .doesNotContain(" leader_changes=0", "verified_reads=0");
+  }
+
+  @Test
+  void shardsAddUpAndTheOneWithAStrangersMessageFails(@TempDir Path folder) throws Exception {
+    try (var cluster = LocalCluster.ofNodes(1).start();
+        var topics = new Topics(cluster.bootstrapServers(), null, "bench", SMALL.streams())) {
+      topics.create(1, Map.of());
+      try (var first = new Generator(shard(topics, 0));
+          var second = new Generator(shard(topics, 1))) {
+        publishAsAStranger(cluster, "bench-0");
+
+        Instant start = Instant.now();
+        Result tampered = first.run(start, _ -> {});
+        Result honest = second.run(start, _ -> {});
+
+        assertThat(tampered.findings().violations()).isEqualTo(Map.of(Violation.CORRUPT, 1L));
+        assertThat(new Report(honest).passed()).isTrue();
+        assertThat(honest.plus(tampered).streams()).hasSize(SMALL.streams());
+        honest.write(folder.resolve("honest"));
+      }
+    }
+    bench("plot", "--by-rate", "Keelson=" + folder.resolve("honest"), "--out=" + folder + "/svg");
+    assertThat(folder.resolve("svg")).content().contains("Keelson");
+  }
+
+  @Test
+  void echoTimesBareRoundTrips() throws Exception {
+    try (var server = new EchoServer(new InetSocketAddress("127.0.0.1", 0), 1)) {
+      String to = "--to=127.0.0.1:" + server.port();
+
+      String output =
+          bench("echo", to, "--connections=10", "--rate=200", "--warmup=0", "--seconds=1");
+
+      assertThat(output).contains("check=PASS").doesNotContain("acked_per_s=0");
+    }
+  }
+
+  private static Job shard(Topics topics, int index) throws IOException, InterruptedException {
+    var clients = new Clients(30_000, 60, List.of(), null, new Readers(1, null, null, false));
+    var targets = topics.targets(SMALL, index, 2);
+    return new Job(Job.Protocol.KAFKA, SMALL, clients, List.of(), topics.brokers(), targets, 1, 1);
+  }
+
+  private static void publishAsAStranger(LocalCluster cluster, String topic) throws Exception {
+    Map<String, Object> settings = Map.of("bootstrap.servers", cluster.bootstrapServers());
+    var strings = new StringSerializer();
+    try (var producer = new KafkaProducer<>(settings, strings, strings)) {
+      producer.send(new ProducerRecord<>(topic, "not one of the benchmark's messages")).get();
+    }
+  }
+
+  private static String bench(String... arguments) throws IOException, InterruptedException {
+    var words = new ArrayList<>(List.of(LocalCluster.launcher().toString(), "bench"));
+    words.addAll(List.of(arguments));
+    Process process = new ProcessBuilder(words).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+}
