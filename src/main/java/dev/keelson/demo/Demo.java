@@ -15,23 +15,23 @@ import dev.keelson.bench.load.Tick;
 import dev.keelson.bench.result.Report;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Workload;
-import java.net.http.HttpClient;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Plays the script on a cluster of its own. */
 public final class Demo {
@@ -135,7 +135,8 @@ public final class Demo {
     try {
       return glances.get(workload.warmupSeconds() + second).join();
     } catch (CompletionException e) {
-      throw new UncheckedIOException(new IOException("a node stopped answering: " + e.getCause(), e));
+      throw new UncheckedIOException(
+          new IOException("a node stopped answering: " + e.getCause(), e));
     }
   }
 }

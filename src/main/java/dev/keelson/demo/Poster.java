@@ -1,6 +1,5 @@
 package dev.keelson.demo;
 
-import dev.keelson.bench.load.Tick;
 import dev.keelson.bench.plot.Axis;
 import dev.keelson.bench.plot.Chart;
 import dev.keelson.bench.plot.Chart.Band;
@@ -30,7 +29,8 @@ record Poster(Script script, int victim, List<Glance> glances, Result result) {
             Script.NODES + " nodes, " + Plots.describeWithRate(result.workload()),
             "seconds",
             Axis.linear(result.workload().seconds(), 12),
-            List.of(new Band(script.slowAt(), script.healAt(), "node " + victim + "'s disk is slow")),
+            List.of(
+                new Band(script.slowAt(), script.healAt(), "node " + victim + "'s disk is slow")),
             List.of(
                 new Panel(
                     "Time for an fsync",
@@ -69,8 +69,7 @@ record Poster(Script script, int victim, List<Glance> glances, Result result) {
         .mapToObj(
             second ->
                 new Point(
-                    second + 0.5,
-                    figure.apply(glances.get(second)).get(node - 1).doubleValue()))
+                    second + 0.5, figure.apply(glances.get(second)).get(node - 1).doubleValue()))
         .toList();
   }
 }

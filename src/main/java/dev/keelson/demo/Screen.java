@@ -16,7 +16,7 @@ import java.net.URI;
 /** The demo in 80 columns: a line a second, only ever appended, so it reads as well in a log. */
 final class Screen {
   private static final int BAR_WIDTH = 12;
-    private static final double GOAL_MILLIS = 20;
+  private static final double GOAL_MILLIS = 20;
   private static final String BOLD = "1";
   private static final String FAINT = "2";
   private static final String RED = "31";

@@ -15,6 +15,7 @@ import dev.keelson.bench.result.Workload.Bursts;
 import dev.keelson.bench.result.Workload.Sizes;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -78,7 +79,7 @@ class BenchIT {
 
   @Test
   void echoTimesBareRoundTrips() throws Exception {
-    try (var server = new EchoServer(new InetSocketAddress("127.0.0.1", 0), 1)) {
+    try (var server = new EchoServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1)) {
       String to = "--to=127.0.0.1:" + server.port();
 
       String output =

@@ -23,6 +23,8 @@ public record Chart(
   public record Band(double from, double to, String label) {}
 
   /**
+   * Lines against one vertical axis.
+   *
    * @param goal where to draw a dashed line; not a number for none
    */
   public record Panel(

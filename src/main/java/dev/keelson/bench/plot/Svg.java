@@ -137,6 +137,7 @@ final class Svg {
         x, y, size, weight, colour, anchor, escape(words));
   }
 
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
   private void put(String element, Object... values) {
     out.append(String.format(Locale.ROOT, element, values)).append('\n');
   }

@@ -74,7 +74,7 @@ class OfferedLoadTest {
       for (int sequence = 0; sequence < 5000; sequence++) {
         ByteBuffer message = payloads.message(0, 0, sequence, sequence);
         totalBytes += message.remaining();
-        out.write(message.array(), 0, message.remaining());
+        out.write(message.array(), message.arrayOffset(), message.remaining());
       }
     }
 
