@@ -105,9 +105,9 @@ final class BenchRun {
     Instant now = Instant.now();
     Instant start =
         startEpochSeconds == null ? now.plusMillis(500) : Instant.ofEpochSecond(startEpochSeconds);
-    if (start.isBefore(now)) {
+    if (start.plusSeconds(warmupSeconds / 2).isBefore(now)) {
       throw new CommandFailure(
-          "the producers were connected only at %d, after --start-at. Give a later one."
+          "the producers were connected only at %d, too late to warm up. Give a later --start-at."
               .formatted(now.getEpochSecond()));
     }
     say(

@@ -79,7 +79,8 @@ class BenchIT {
 
   @Test
   void echoTimesBareRoundTrips() throws Exception {
-    try (var server = new EchoServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1)) {
+    try (var server =
+        new EchoServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1)) {
       String to = "--to=127.0.0.1:" + server.port();
 
       String output =

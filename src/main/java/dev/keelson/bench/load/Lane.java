@@ -71,7 +71,12 @@ final class Lane {
   void startAt(long nanoTime) {
     tally.startAt(nanoTime);
     if (!senders.isEmpty()) {
-      offerWhatIsDue(new Arrivals(job.workload(), rates.build().toArray(), random));
+      var arrivals = new Arrivals(job.workload(), rates.build().toArray(), random);
+      // A shard that is late for the warm-up joins it, and does not make up for what it missed.
+      while (arrivals.dueNanos() < tally.nowNanos() && !tally.isMeasured(arrivals.dueNanos())) {
+        arrivals.take();
+      }
+      offerWhatIsDue(arrivals);
     }
   }
 

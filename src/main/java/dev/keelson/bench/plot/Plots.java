@@ -92,7 +92,10 @@ public final class Plots {
     var lines = new ArrayList<Line>();
     pointsByName.forEach(
         (name, points) ->
-            addLine(lines, name, points.stream().sorted(Comparator.comparingDouble(Point::x)).toList()));
+            addLine(
+                lines,
+                name,
+                points.stream().sorted(Comparator.comparingDouble(Point::x)).toList()));
     double rate = series.stream().mapToDouble(s -> s.result().workload().rate()).max().orElse(1);
     return new Chart(
         title,
