@@ -39,6 +39,20 @@ final class CheckpointFiles {
     this.bufferBytes = settings.chunkBytes() / 2;
   }
 
+  /** About how much space a draft of this catalog would take. */
+  static long estimateBytes(Catalog catalog) {
+    long bytes = FreeSpace.BLOCK_BYTES;
+    for (byte[] note : catalog.notes.values()) {
+      bytes += note.length;
+    }
+    for (DiskLog log : catalog.logs.values()) {
+      LogState state = log.state();
+      bytes += state.unspilledBytes() + 2L * state.snapshot().state().length;
+      bytes += 64L * (2 + state.segments().size());
+    }
+    return DRAFTS.size() * bytes;
+  }
+
   /** Writes a checkpoint that does not count yet. */
   void draft(Checkpoint checkpoint) throws IOException {
     for (String name : DRAFTS) {

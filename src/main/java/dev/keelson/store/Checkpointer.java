@@ -39,6 +39,7 @@ final class Checkpointer {
   private final Workers workers;
   private final Wal wal;
   private final Catalog catalog;
+  private final FreeSpace space;
   private final CheckpointFiles files;
   private final SegmentFiles segmentFiles;
   private final Map<String, Long> unsyncedBytes = new LinkedHashMap<>();
@@ -50,7 +51,14 @@ final class Checkpointer {
   private long dueNanos;
 
   Checkpointer(
-      Loop loop, Disk disk, StoreSettings settings, Workers workers, Wal wal, Catalog catalog) {
+      Loop loop,
+      Disk disk,
+      StoreSettings settings,
+      Workers workers,
+      Wal wal,
+      Catalog catalog,
+      FreeSpace space) {
+    this.space = space;
     this.loop = loop;
     this.disk = disk;
     this.settings = settings;
@@ -95,7 +103,7 @@ final class Checkpointer {
    * covers its log's segments, and no memory is released.
    */
   void beginIfDue(Runnable resume, Runnable whenOver) {
-    if (running || !isDue()) {
+    if (running || !isDue() || !space.claim(CheckpointFiles.estimateBytes(catalog))) {
       resume.run();
       return;
     }

@@ -4,11 +4,14 @@ import java.io.IOException;
 
 /** The file system's free space, as last seen by a disk thread. */
 final class FreeSpace {
+  static final int BLOCK_BYTES = 4096;
+
   private final Disk disk;
   private final Workers.Worker worker;
   private final long reserveBytes;
   private long freeBytes;
   private boolean full;
+  private boolean wasShort;
 
   /** Blocks for the first look. */
   FreeSpace(Disk disk, StoreSettings settings, Workers workers) throws IOException {
@@ -26,6 +29,24 @@ final class FreeSpace {
     return full;
   }
 
+  /**
+   * Claims space for a write, if there seems to be enough. Something else may have eaten the whole
+   * reserve, and it is better to wait for room than to fail a write, which ends the node.
+   */
+  boolean claim(long bytes) {
+    if (bytes > freeBytes) {
+      wasShort = true;
+      return false;
+    }
+    freeBytes -= bytes;
+    return true;
+  }
+
+  /** Whether a claim has been refused since the last look. */
+  boolean wasShort() {
+    return wasShort;
+  }
+
   void refresh(Runnable done) {
     worker.call(
         disk::freeBytes,
@@ -38,6 +59,7 @@ final class FreeSpace {
   /** A full disk needs a quarter more than the reserve to count as well, so it does not flap. */
   private void saw(long bytes) {
     freeBytes = bytes;
+    wasShort = false;
     full = bytes < reserveBytes + (full ? reserveBytes / 4 : 0);
   }
 }

@@ -82,7 +82,7 @@ final class Scrubber {
           SWEEPS_BETWEEN_REMINDERS * sweepNanos,
           () -> {
             awaitingReminder.remove(segment.serial());
-            hurry(log, segment, segment.start(), () -> {});
+            hurry(log, segment, at, () -> {});
           });
     }
     log.reportDamage(at.index());

@@ -19,7 +19,13 @@ final class Sweeper {
   private static final int PAUSES_PER_SWEEP = 1000;
 
   /** Entries of one log on their way to the end of {@code segment}. */
-  private record Spill(DiskLog log, LogState state, Segment segment, Tail.Bodies bodies) {}
+  private record Spill(
+      DiskLog log, LogState state, Segment segment, Tail.Bodies bodies, long bytes) {
+    /** The segment and its index may each begin a block. */
+    long diskBytes() {
+      return bytes + 2 * FreeSpace.BLOCK_BYTES;
+    }
+  }
 
   private final Loop loop;
   private final StoreSettings settings;
@@ -51,7 +57,7 @@ final class Sweeper {
     this.catalog = catalog;
     this.space = space;
     this.files = new SegmentFiles(disk, settings);
-    this.checkpointer = new Checkpointer(loop, disk, settings, workers, wal, catalog);
+    this.checkpointer = new Checkpointer(loop, disk, settings, workers, wal, catalog, space);
     this.buffer = disk.allocate(settings.chunkBytes());
     this.sweptPosition = wal.end();
   }
@@ -95,7 +101,7 @@ final class Sweeper {
       running = true;
       targetPosition = wal.durable().position();
       left.addAll(catalog.logs.values());
-      step();
+      space.refresh(this::step);
     }
   }
 
@@ -103,11 +109,13 @@ final class Sweeper {
     List<Spill> spills = planStep();
     if (spills.isEmpty()) {
       release();
-      checkpointer.beginIfDue(this::finish, this::sweepIfPressed);
+    } else if (space.claim(spills.stream().mapToLong(Spill::diskBytes).sum())) {
+      long nowMillis = loop.wallMillis();
+      worker.call(() -> write(spills, nowMillis), grown -> onWritten(spills, grown));
       return;
     }
-    long nowMillis = loop.wallMillis();
-    worker.call(() -> write(spills, nowMillis), grown -> onWritten(spills, grown));
+    left.clear();
+    checkpointer.beginIfDue(this::finish, this::sweepIfPressed);
   }
 
   private List<Spill> planStep() {
@@ -130,7 +138,8 @@ final class Sweeper {
         bytes += Segment.RECORD_HEADER_BYTES + tail.length(next++);
       } while (bytes < limit && next <= log.spillableIndex());
       budgetBytes -= bytes;
-      spills.add(new Spill(log, state, segment, tail.bodies(first, next - 1, wal.memory().view())));
+      Tail.Bodies bodies = tail.bodies(first, next - 1, wal.memory().view());
+      spills.add(new Spill(log, state, segment, bodies, bytes));
       if (next <= log.spillableIndex() && tail.position(next) < targetPosition) {
         left.addFirst(log);
         break;
@@ -193,11 +202,11 @@ final class Sweeper {
     sweptPosition = targetPosition;
   }
 
+  /** A sweep that was short of disk space leaves its cause in place, and must not spin on it. */
   private void finish() {
-    space.refresh(
-        () -> {
-          running = false;
-          sweepIfPressed();
-        });
+    running = false;
+    if (!space.wasShort()) {
+      sweepIfPressed();
+    }
   }
 }

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 final class WalFiles {
   private static final Pattern NAME = Pattern.compile("([0-9]{1,9})\\.wal");
   private static final int WANTED_SPARES = 2;
+  private static final int NO_ROOM = -1;
 
   /** A new file is synced in pieces, so that the log's own syncs never queue behind all of it. */
   private static final int CHUNKS_PER_SYNC = 4;
@@ -92,7 +93,14 @@ final class WalFiles {
     inUse.addAll(numbers);
     if (!preparing && spares.size() < WANTED_SPARES) {
       preparing = true;
-      upkeep.call(this::newNumber, number -> prepare(number, 0));
+      upkeep.call(
+          () -> disk.freeBytes() < 2 * settings.walFileBytes() ? NO_ROOM : newNumber(),
+          number -> {
+            preparing = number != NO_ROOM;
+            if (preparing) {
+              prepare(number, 0);
+            }
+          });
     }
   }
 

@@ -311,6 +311,21 @@ class StoreTest {
   }
 
   @Test
+  void diskThatSomethingElseHasFilledToTheBrimIsWaitedOut() {
+    StoredLog log = logInSegments();
+    rig.disk.setCapacityBytes(rig.disk.usedBytes());
+    save(log, 20);
+    rig.runMillis(60_000);
+    assertThat(rig.store.isFull()).isTrue();
+
+    rig.disk.setCapacityBytes(1 << 30);
+    save(log, 500);
+    assertThat(rig.store.isFull()).isFalse();
+    assertThat(rig.failures).isEmpty();
+    assertThat(rig.readAll(log)).isEqualTo(entries(1, 820));
+  }
+
+  @Test
   void deletedLogLeavesNoFiles() {
     logInSegments().delete();
     rig.runMillis(1_000);
