@@ -3,7 +3,6 @@ package dev.keelson.kafka;
 import static dev.keelson.kafka.Requests.at;
 import static dev.keelson.kafka.Requests.batch;
 import static dev.keelson.kafka.Requests.fetch;
-import static dev.keelson.kafka.Requests.values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Leader;
@@ -34,7 +33,7 @@ class FetchTest {
   }
 
   private List<String> answeredValues() {
-    return answer().stream().flatMap(partition -> values(partition.records()).stream()).toList();
+    return answer().stream().flatMap(partition -> Requests.values(partition.records()).stream()).toList();
   }
 
   private void openSession() {
@@ -73,7 +72,7 @@ class FetchTest {
 
     List<PartitionData> partitions = answer();
     assertThat(partitions).extracting(PartitionData::lastStableOffset).containsExactly(0L, 1L);
-    assertThat(values(partitions.get(1).records())).containsExactly("a");
+    assertThat(Requests.values(partitions.get(1).records())).containsExactly("a");
   }
 
   @Test

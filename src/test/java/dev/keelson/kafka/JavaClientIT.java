@@ -85,7 +85,7 @@ class JavaClientIT {
     long now = System.currentTimeMillis();
     try (var producer = producer(Map.of("compression.type", "zstd"))) {
       for (int i = 0; i < 100; i++) {
-        producer.send(new ProducerRecord<>("timed", 0, now + 10 * i, "key", "scan"));
+        producer.send(new ProducerRecord<>("timed", 0, now + 10L * i, "key", "scan"));
       }
     }
 
