@@ -84,10 +84,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return dispatcher.guard();
   }
 
-  boolean isReadingLargeRequest() {
-    return readingLargeRequest;
-  }
-
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var arrived = (ByteBuf) message;
@@ -101,7 +97,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (state == State.OPEN && outlivesClient) {
+    if (state == State.OPEN && outlivesClient && !intake.isFull()) {
       state = State.ORPHANED;
       resume();
     } else {
@@ -166,7 +162,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return !readingLargeRequest || intake.mayKeepReading(this);
       }
       endLargeRequest();
-      if (api == ApiKeys.PRODUCE && !intake.mayPublish(this)) {
+      if (api == ApiKeys.PRODUCE && !intake.mayPublish(this, inbox.length())) {
         return false;
       }
       dispatcher.start(this, api, inbox.take());
@@ -184,7 +180,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void endLargeRequest() {
     if (readingLargeRequest) {
       readingLargeRequest = false;
-      intake.arrived(this);
+      intake.stoppedReading(this);
     }
   }
 
@@ -205,14 +201,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void holdFor(Call call) {
     if (holder == null && state != State.CLOSED) {
       holder = call;
-      intake.charge(call.frameBytes);
+      intake.chargeKept(call.frameBytes);
     }
   }
 
   void release(Call call) {
     if (call.equals(holder)) {
       holder = null;
-      intake.charge(-call.frameBytes);
+      intake.chargeKept(-call.frameBytes);
       flushAtCycleEnd();
     }
   }

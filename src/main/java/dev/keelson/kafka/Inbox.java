@@ -72,7 +72,7 @@ final class Inbox {
     } else if (borrowed || bytes.readerIndex() > bytes.capacity() / 2) {
       moveTo(bytes.alloc().ioBuffer(bytes.readableBytes()));
     }
-    intake.charge(bytes.capacity() - chargedBytes);
+    intake.chargeInbox(bytes.capacity() - chargedBytes);
     chargedBytes = bytes.capacity();
   }
 

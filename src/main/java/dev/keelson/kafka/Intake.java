@@ -3,11 +3,13 @@ package dev.keelson.kafka;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.stream.Streams;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /**
  * Bounds what all clients together have sent and the node has not yet dealt with. A connection that
@@ -17,8 +19,7 @@ final class Intake {
   /** A request this small may always be completed, so large ones cannot hold up the devices. */
   static final int SMALL_REQUEST_BYTES = 8 << 10;
 
-  /** Beyond the limit this many large requests still go on, or none might ever finish. */
-  private static final int FINISHERS = 2;
+  private static final int MAX_FINISHERS = 2;
 
   /** How long a large request may take to arrive, once the memory it holds is wanted. */
   private static final long ARRIVAL_NANOS = Nanos.seconds(3);
@@ -29,12 +30,17 @@ final class Intake {
   private final Streams streams;
   private final long limitBytes;
   private final SequencedSet<Connection> waitingToPublish = new LinkedHashSet<>();
+  private final Set<Connection> waitingWithLargeRequest = new HashSet<>();
   private final SequencedSet<Connection> waitingToRead = new LinkedHashSet<>();
 
   /** Connections that are reading a large request, and since when. */
   private final SequencedMap<Connection, Long> reading = new LinkedHashMap<>();
 
-  private long heldBytes;
+  /** Those that read on beyond the limit, since parts of requests alone may have filled it. */
+  private final Set<Connection> finishers = new HashSet<>();
+
+  private long inboxBytes;
+  private long keptBytes;
   private boolean retryScheduled;
 
   Intake(Loop loop, Streams streams, long limitBytes) {
@@ -44,28 +50,41 @@ final class Intake {
   }
 
   long heldBytes() {
-    return heldBytes;
+    return inboxBytes + keptBytes;
   }
 
   int waitingConnections() {
     return waitingToPublish.size() + waitingToRead.size();
   }
 
-  void charge(long bytes) {
-    heldBytes += bytes;
+  /** Accounts for requests that have not started. */
+  void chargeInbox(long bytes) {
+    inboxBytes += bytes;
+  }
+
+  /** Accounts for requests that have started, and are kept while they wait for something. */
+  void chargeKept(long bytes) {
+    keptBytes += bytes;
   }
 
   boolean isFull() {
-    return heldBytes > limitBytes;
+    return heldBytes() > limitBytes;
+  }
+
+  boolean isFinisher(Connection connection) {
+    return finishers.contains(connection);
   }
 
   /** Whether a publish may start now. If not, the connection will be resumed in its turn. */
-  boolean mayPublish(Connection connection) {
+  boolean mayPublish(Connection connection, int requestBytes) {
     boolean itsTurn = waitingToPublish.isEmpty() || waitingToPublish.getFirst().equals(connection);
     if (itsTurn && !streams.isCongested()) {
       return true;
     }
     waitingToPublish.add(connection);
+    if (requestBytes > SMALL_REQUEST_BYTES) {
+      waitingWithLargeRequest.add(connection);
+    }
     retrySoon();
     return false;
   }
@@ -83,15 +102,16 @@ final class Intake {
     return false;
   }
 
-  /** Said when a connection's large request is whole. */
-  void arrived(Connection connection) {
+  /** Said when a connection's large request is whole, or has to wait for its own reasons. */
+  void stoppedReading(Connection connection) {
     reading.remove(connection);
+    finishers.remove(connection);
     waitingToRead.remove(connection);
   }
 
   void forget(Connection connection) {
-    arrived(connection);
-    waitingToPublish.remove(connection);
+    stoppedReading(connection);
+    leaveLine(connection);
   }
 
   /** Drops clients that began a large request and are sitting on memory that others need. */
@@ -103,9 +123,9 @@ final class Intake {
     }
   }
 
-  private boolean isFinisher(Connection connection) {
-    return reading.size() < FINISHERS
-        || reading.keySet().stream().limit(FINISHERS).anyMatch(connection::equals);
+  private void leaveLine(Connection connection) {
+    waitingToPublish.remove(connection);
+    waitingWithLargeRequest.remove(connection);
   }
 
   private void retrySoon() {
@@ -120,20 +140,27 @@ final class Intake {
     while (!waitingToPublish.isEmpty() && !streams.isCongested()) {
       Connection first = waitingToPublish.getFirst();
       first.resume();
-      waitingToPublish.remove(first);
+      leaveLine(first);
       // If it has more to publish, it now joins the back of the line.
       first.resume();
     }
     if (!isFull()) {
-      var resumed = List.copyOf(waitingToRead);
-      waitingToRead.clear();
-      resumed.forEach(Connection::resume);
+      List.copyOf(waitingToRead).forEach(Connection::resume);
     }
-    while (!waitingToRead.isEmpty() && reading.size() < FINISHERS) {
-      waitingToRead.removeFirst().resume();
+    while (!waitingToRead.isEmpty() && needsFinisher()) {
+      Connection first = waitingToRead.removeFirst();
+      finishers.add(first);
+      first.resume();
     }
     if (waitingConnections() > 0) {
       retrySoon();
     }
+  }
+
+  /** While whole requests are waiting, memory will be freed without reading any more. */
+  private boolean needsFinisher() {
+    return finishers.size() < MAX_FINISHERS
+        && waitingWithLargeRequest.isEmpty()
+        && keptBytes <= limitBytes / 4;
   }
 }

@@ -25,9 +25,14 @@ final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
   private static final int FIRST_VERSION_WITH_EPOCHS = 4;
   private static final int SCAN_BYTES = 256 << 10;
 
+  /** A search by time holds a whole batch in memory, and may have to read the disk for it. */
+  private static final int MAX_SEARCHES = 2;
+
   private final Loop loop;
   private final Routing routing;
   private final Unpacker unpacker;
+  private final Queue<Listing> waitingToSearch = new ArrayDeque<>();
+  private int searching;
 
   ListOffsetsApi(Loop loop, Routing routing, Unpacker unpacker) {
     this.loop = loop;
@@ -47,13 +52,20 @@ final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
     new Listing(call).start(request);
   }
 
+  private void startSearches() {
+    while (searching < MAX_SEARCHES && !waitingToSearch.isEmpty()) {
+      searching++;
+      waitingToSearch.remove().searchOnce();
+    }
+  }
+
   private record Search(Tenure tenure, long timeMillis, ListOffsetsPartitionResponse answer) {}
 
-  /** One request. Its searches by time run one after another, since each may read the disk. */
+  /** One request. Its searches by time take turns with those of other requests. */
   private final class Listing {
     private final Call call;
     private final ListOffsetsResponseData response = new ListOffsetsResponseData();
-    private final Countdown confirmations = new Countdown(this::searchNext);
+    private final Countdown confirmations = new Countdown(this::proceed);
     private final Queue<Search> searches = new ArrayDeque<>();
 
     Listing(Call call) {
@@ -103,13 +115,24 @@ final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
           });
     }
 
-    private void searchNext() {
-      Search search = searches.poll();
-      if (search == null) {
+    private void proceed() {
+      if (searches.isEmpty()) {
         call.reply(response);
       } else {
-        search.tenure().findByTime(search.timeMillis(), result -> examine(search, result));
+        call.onInterrupt(() -> waitingToSearch.remove(this));
+        waitingToSearch.add(this);
       }
+      startSearches();
+    }
+
+    void searchOnce() {
+      Search search = searches.remove();
+      search.tenure().findByTime(search.timeMillis(), result -> examine(search, result));
+    }
+
+    private void endSearch() {
+      searching--;
+      proceed();
     }
 
     private void examine(Search search, ReadResult result) {
@@ -119,7 +142,7 @@ final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
         findRecord(search, Batches.copy(read.batches().getFirst()), read.startOffset());
         return;
       }
-      loop.atCycleEnd(this::searchNext);
+      loop.atCycleEnd(this::endSearch);
     }
 
     private void findRecord(Search search, ByteBuffer bytes, long startOffset) {
@@ -142,7 +165,7 @@ final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
               readOn(search, batch.nextOffset());
               return;
             }
-            searchNext();
+            endSearch();
           });
     }
 

@@ -84,6 +84,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
     private final Countdown outcomes = new Countdown(this::reply);
     private int nextPart;
     private boolean ownsBatches;
+    private Runnable abandonScan = () -> {};
 
     Publication(Call call, ProduceRequestData request) {
       this.call = call;
@@ -105,7 +106,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
       if (request.acks() == 0) {
         call.expectHangUp();
       }
-      call.onInterrupt(this::reply);
+      call.onInterrupt(this::interrupt);
       if (findStreams()) {
         publishRest();
       } else {
@@ -136,7 +137,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
         Part part = parts.get(nextPart);
         if (!part.tryToPublish()) {
           keepRest();
-          unpacker.scanLater(part.bytes, RecordScan.Sought.NOTHING, this::scanned);
+          abandonScan = unpacker.scanLater(part.bytes, RecordScan.Sought.NOTHING, this::scanned);
           return;
         }
       }
@@ -153,6 +154,11 @@ final class ProduceApi implements Api<ProduceRequestData> {
         part.publish(Batches.view(part.bytes), result);
       }
       publishRest();
+    }
+
+    private void interrupt() {
+      abandonScan.run();
+      reply();
     }
 
     private void reply() {

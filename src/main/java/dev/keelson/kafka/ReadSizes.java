@@ -26,11 +26,8 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     return new MaxMessageHandle() {
       @Override
       public int guess() {
-        if (connection.isReadingLargeRequest()) {
-          return BULK_BYTES;
-        }
         if (intake.isFull()) {
-          return SCARCE_BYTES;
+          return intake.isFinisher(connection) ? BULK_BYTES : SCARCE_BYTES;
         }
         return lastBytesRead() >= USUAL_BYTES ? BULK_BYTES : USUAL_BYTES;
       }

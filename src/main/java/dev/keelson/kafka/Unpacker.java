@@ -3,6 +3,7 @@ package dev.keelson.kafka;
 import dev.keelson.loop.Loop;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -51,18 +52,25 @@ final class Unpacker {
     return scan.ranOutOfWork() ? null : result;
   }
 
-  /** Leave {@code bytes} alone until {@code done}, which runs on the loop. */
-  void scanLater(ByteBuffer bytes, RecordScan.Sought sought, Consumer<RecordScan.Result> done) {
+  /**
+   * Leave {@code bytes} alone until {@code done}, which runs on the loop. Running the result
+   * abandons a scan that has not begun, and lets go of its memory.
+   */
+  Runnable scanLater(ByteBuffer bytes, RecordScan.Sought sought, Consumer<RecordScan.Result> done) {
     var scan = new RecordScan(bytes, Batches.view(bytes), Long.MAX_VALUE);
-    background.execute(
-        () -> {
-          RecordScan.Result result = new RecordScan.Unsound(Refusal.of(Errors.CORRUPT_MESSAGE));
-          try {
-            result = scan.run(sought, BufferSupplier.NO_CACHING);
-          } finally {
-            RecordScan.Result outcome = result;
-            onLoop.execute(() -> done.accept(outcome));
-          }
-        });
+    var job = new FutureTask<>(() -> runAndReport(scan, sought, done), true);
+    background.execute(job);
+    return () -> job.cancel(false);
+  }
+
+  private void runAndReport(
+      RecordScan scan, RecordScan.Sought sought, Consumer<RecordScan.Result> done) {
+    RecordScan.Result result = new RecordScan.Unsound(Refusal.of(Errors.CORRUPT_MESSAGE));
+    try {
+      result = scan.run(sought, BufferSupplier.NO_CACHING);
+    } finally {
+      RecordScan.Result outcome = result;
+      onLoop.execute(() -> done.accept(outcome));
+    }
   }
 }

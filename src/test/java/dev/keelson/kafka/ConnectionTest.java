@@ -103,20 +103,23 @@ class ConnectionTest {
   }
 
   @Test
-  void manyLargeRequestsAtOnceAllFinishInBoundedMemory() {
+  void manyLargeRequestsToACongestedNodeAllFinishInBoundedMemory() {
     int packetBytes = 64 << 10;
     List<TestDoor.Wire> senders = Stream.generate(node::connect).limit(30).toList();
     byte[] frame = TestDoor.frame(produce("scans", batch("x".repeat(1_000_000))), 12, 1);
     long peakBytes = 0;
+    node.streams.congestedAt = 0;
 
     for (int at = 0; at < frame.length; at += packetBytes) {
       byte[] packet = Arrays.copyOfRange(frame, at, Math.min(at + packetBytes, frame.length));
       senders.forEach(sender -> sender.sendBytes(packet));
       peakBytes = Math.max(peakBytes, node.door.stats().requestBytes());
     }
-    for (int millis = 0; millis < 100; millis++) {
+    for (int millis = 0; millis < 400; millis++) {
+      node.streams.congestedAt = millis / 10;
       node.runMillis(1);
       senders.forEach(TestDoor.Wire::pump);
+      peakBytes = Math.max(peakBytes, node.door.stats().requestBytes());
     }
 
     assertThat(scans.endOffset()).isEqualTo(30);

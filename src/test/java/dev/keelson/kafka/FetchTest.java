@@ -33,7 +33,9 @@ class FetchTest {
   }
 
   private List<String> answeredValues() {
-    return answer().stream().flatMap(partition -> Requests.values(partition.records()).stream()).toList();
+    return answer().stream()
+        .flatMap(partition -> Requests.values(partition.records()).stream())
+        .toList();
   }
 
   private void openSession() {
