@@ -49,12 +49,16 @@ final class MetadataNote {
     return recovered.metadata();
   }
 
-  /** Writes one note at a time, so that a stalled disk gathers no backlog of them. */
+  /** Writes one note at a time, and only if there is room, so a stalled disk is not flooded. */
   void save() {
     if (saving || copy.version() == savedVersion) {
       return;
     }
     saving = true;
+    if (store.roomBytes() < Math.min(2 * copy.metadata().sizeBytes(), store.capacityBytes() / 2)) {
+      loop.schedule(MIN_GAP_NANOS, this::saveAgain);
+      return;
+    }
     savedVersion = copy.version();
     List<ByteBuffer> deltas = copy.deltasAfter(snapshotVersion);
     if (!deltas.isEmpty()

@@ -22,7 +22,7 @@ final class Mover {
   private static final long QUIET_NANOS = Nanos.seconds(3);
 
   private static final long LOOK_GAP_NANOS = Nanos.millis(200);
-  private static final int MOVES_AT_ONCE_PER_NODE = 4;
+  private static final int MOVES_AT_ONCE_PER_NODE = 8;
   private static final int CONTROLLER_SEATS = 3;
   private static final long NEVER = Long.MAX_VALUE;
 

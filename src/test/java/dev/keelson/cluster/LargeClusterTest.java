@@ -10,17 +10,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.store.SimDisk;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** For the full size: {@code mvn test -Dtest=LargeClusterTest -Dnodes=1000 -Dtest.heap=24g}. */
+/** For the full size: {@code mvn test -Dtest=LargeClusterTest -Dnodes=1000 -Dtest.heap=40g}. */
 class LargeClusterTest {
   private static final int NODES = Integer.getInteger("nodes", 120);
 
-  private final Simulation cluster = Simulation.setup(NODES).racks(10).startUnformed();
+  /** A snapshot of 16,000 streams takes 1.5 MB, which is more than the simulator's usual store. */
+  private static final int STORE_BYTES = NODES > 400 ? 4 << 20 : 1 << 20;
+
+  private final Simulation cluster = Simulation.setup(NODES).racks(10).store(node -> SimDisk.settings(node, STORE_BYTES)).startUnformed();
 
   @Test
   void itFormsKeepsFewLinksAndLosesTenNodesWithoutAStorm() {
