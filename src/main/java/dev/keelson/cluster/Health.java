@@ -85,6 +85,11 @@ final class Health {
     return isUp(node) && fitnessOf(node) != Fitness.FULL;
   }
 
+  /** Whether a replica that is moved to the node can be expected to catch up. */
+  boolean keepsUp(int node) {
+    return canTakeReplicas(node) && fitnessOf(node) != Fitness.SLOW;
+  }
+
   /** Called a few times a second. It sends nothing unless something has changed. */
   void check(Fitness ownFitness) {
     Status own = statusOf(peers.self());

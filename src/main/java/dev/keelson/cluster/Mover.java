@@ -103,7 +103,7 @@ final class Mover {
       }
     }
     for (int replicas : replicaCounts) {
-      planned.addAll(Rebalance.plan(placer.layout(replicas, draft), health::isUp));
+      planned.addAll(Rebalance.plan(placer.layout(replicas, draft), health::isUp, health::keepsUp));
     }
   }
 
@@ -112,13 +112,13 @@ final class Mover {
     List<Node> active = Placer.active(metadata);
     List<Integer> seated = placement.replicas();
     if (seated.stream().anyMatch(id -> metadata.node(id) == null)
-        || (placement.isMoving() && seated.stream().allMatch(health::isUp))) {
+        || (placement.isMoving() && canFinish(placement))) {
       return;
     }
     var chosen = new ArrayList<Node>();
     seated.stream().map(metadata::node).filter(active::contains).forEach(chosen::add);
     var spare = new ArrayList<>(active);
-    spare.removeIf(node -> chosen.contains(node) || !health.canTakeReplicas(node.id()));
+    spare.removeIf(node -> chosen.contains(node) || !health.keepsUp(node.id()));
     int wanted =
         chosen.size() + spare.size() >= CONTROLLER_SEATS
             ? Math.max(seated.size(), CONTROLLER_SEATS)
@@ -140,7 +140,7 @@ final class Mover {
     for (long stream : moving) {
       Placement placement = requireNonNull(draft.placement(stream));
       // A move that cannot finish is no load on anybody, and must not hold up the others.
-      if (placement.replicas().stream().allMatch(health::isUp)) {
+      if (canFinish(placement)) {
         placement.holders().forEach(seat -> busy.incrementAndGet(seat.node()));
       }
     }
@@ -152,6 +152,7 @@ final class Mover {
       }
       Placement next = move.from().movedTo(move.to(), draft.version());
       if (!draft.isLarge()
+          && canFinish(next)
           && next.holders().stream().allMatch(s -> busy.get(s.node()) < MOVES_AT_ONCE_PER_NODE)) {
         next.holders().forEach(seat -> busy.incrementAndGet(seat.node()));
         moving.add(stream);
@@ -162,6 +163,16 @@ final class Mover {
     }
     planned.clear();
     planned.addAll(later);
+  }
+
+  /** Whether every seat is on a node that is up, and each new one on a node that can catch up. */
+  private boolean canFinish(Placement placement) {
+    return placement.seats().stream()
+        .allMatch(
+            seat ->
+                seat.generation() < placement.version()
+                    ? health.isUp(seat.node())
+                    : health.keepsUp(seat.node()));
   }
 
   private static boolean isMoving(Draft draft, long stream) {

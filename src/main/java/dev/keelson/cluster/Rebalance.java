@@ -34,6 +34,7 @@ final class Rebalance {
 
   private final Layout layout;
   private final IntPredicate isUp;
+  private final IntPredicate keepsUp;
   private final Map<Integer, List<Shelf>> shelvesByNode = new HashMap<>();
   private final Map<Corner, ArrayDeque<Item>> shelved = new HashMap<>();
 
@@ -42,20 +43,21 @@ final class Rebalance {
 
   private boolean disturbed;
 
-  private Rebalance(Layout layout, IntPredicate isUp) {
+  private Rebalance(Layout layout, IntPredicate isUp, IntPredicate keepsUp) {
     this.layout = layout;
     this.isUp = isUp;
+    this.keepsUp = keepsUp;
     for (Shelf shelf : layout.shelves) {
       shelf.nodes.forEach(n -> shelvesByNode.computeIfAbsent(n, _ -> new ArrayList<>()).add(shelf));
     }
   }
 
   /** The most urgent come first. Uses up the layout. */
-  static List<Move> plan(Layout layout, IntPredicate isUp) {
+  static List<Move> plan(Layout layout, IntPredicate isUp, IntPredicate keepsUp) {
     if (layout.shelves.isEmpty()) {
       return List.of();
     }
-    var plan = new Rebalance(layout, isUp);
+    var plan = new Rebalance(layout, isUp, keepsUp);
     plan.gather();
     // Streams that can get there by changing one replica have first claim on a shelf's room.
     plan.shelveStrays(Math.max(1, layout.replicas - 1));
@@ -68,7 +70,7 @@ final class Rebalance {
         .toList();
   }
 
-  static boolean hasMajorityUp(Placement placement, IntPredicate isUp) {
+  private boolean hasMajorityUp(Placement placement) {
     long up = placement.holders().stream().filter(seat -> isUp.test(seat.node())).count();
     return up > placement.seats().size() / 2;
   }
@@ -82,8 +84,9 @@ final class Rebalance {
         if (!placement.isMoving() && nodes.stream().allMatch(isUp::test)) {
           calm.add(new Item(placement));
         }
-      } else if (hasMajorityUp(placement, isUp)
-          && !(placement.isMoving() && outOfService.stream().allMatch(isUp::test))) {
+      } else if (hasMajorityUp(placement)
+          && !(placement.isMoving() && outOfService.stream().allMatch(keepsUp::test))) {
+        // A move is overtaken by another only if it cannot finish.
         items.add(new Item(placement));
       }
     }

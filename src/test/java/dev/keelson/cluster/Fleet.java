@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 
 /** Nodes and streams on paper, placed by the pure functions, where every move is instant. */
@@ -64,7 +65,8 @@ final class Fleet {
   }
 
   List<Move> plan() {
-    return Rebalance.plan(layout(), node -> !down.contains(node));
+    IntPredicate isUp = node -> !down.contains(node);
+    return Rebalance.plan(layout(), isUp, isUp);
   }
 
   /** Returns how many replicas had to be copied. */

@@ -24,7 +24,11 @@ class LargeClusterTest {
   /** A snapshot of 16,000 streams takes 1.5 MB, which is more than the simulator's usual store. */
   private static final int STORE_BYTES = NODES > 400 ? 4 << 20 : 1 << 20;
 
-  private final Simulation cluster = Simulation.setup(NODES).racks(10).store(node -> SimDisk.settings(node, STORE_BYTES)).startUnformed();
+  private final Simulation cluster =
+      Simulation.setup(NODES)
+          .racks(10)
+          .store(node -> SimDisk.settings(node, STORE_BYTES))
+          .startUnformed();
 
   @Test
   void itFormsKeepsFewLinksAndLosesTenNodesWithoutAStorm() {

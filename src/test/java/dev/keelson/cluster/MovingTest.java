@@ -145,4 +145,20 @@ class MovingTest {
     assertThat(cluster.runUntil(newcomer.core().cluster()::isReady, seconds(1))).isTrue();
     stopAndExpectAllSaved(cluster, producers);
   }
+
+  @Test
+  void aNewNodeWhoseDiskFreezesForGoodCanBeDrainedAgain() {
+    var cluster = Simulation.ofNodes(4).withStreams("s", 40);
+    var producers = load(cluster, 5);
+    SimNode newcomer = cluster.addNode();
+    cluster.await("a move", () -> cluster.metadata().streamsOn(newcomer.id()) > 0);
+    newcomer.disk().freeze();
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.submit(new Command.DrainNode(newcomer.id()))).isEqualTo(DONE);
+    awaitCalm(cluster);
+
+    assertThat(cluster.metadata().streamsOn(newcomer.id())).isZero();
+    stopAndExpectAllSaved(cluster, producers);
+  }
 }
