@@ -105,14 +105,17 @@ final class Exchange {
     return connection.isClosing();
   }
 
-  /**
-   * Sends server-sent events. {@code next} runs once they have left, if the user still may read.
-   */
+  /** Asks the gate again, for a request that may have outlasted its permission. */
+  void ifStillAllowed(Runnable step) {
+    connection.admit(request, _ -> attempt(step), this::fail);
+  }
+
+  /** Sends server-sent events. {@code next} runs once they have left. */
   void sendEvents(byte[] events, Runnable next) {
     if (!streaming) {
       streaming = true;
       connection.beginEvents();
     }
-    connection.sendEvents(events, () -> connection.admit(request, _ -> attempt(next), this::fail));
+    connection.sendEvents(events, () -> attempt(next));
   }
 }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides who is asking and whether they may. Every request passes through it before its body is
- * read, and a stream of events does so again for each read.
+ * read, and a read does so again before each page of messages leaves.
  */
 public interface Gate {
   /** Lets everyone do everything, under one name. */

@@ -32,8 +32,8 @@ final class Page {
   /** The message that passes this is the last. */
   private static final int FULL_BYTES = 1 << 20;
 
-  /** Bounds the time spent on the messages that come before the one asked for. */
-  private static final long MAX_UNPACKED_BYTES = 256 << 20;
+  /** For one batch: it bounds the time spent on what comes before the offset asked for. */
+  private static final long MAX_UNPACKED_BYTES = 64 << 20;
 
   private static final int MAX_HEADERS = 10_000;
 
@@ -98,6 +98,7 @@ final class Page {
 
   /** False if the batch cannot be read: the page ends there, and the next one reports it. */
   private boolean add(DefaultRecordBatch batch) {
+    unpackedBytes = 0;
     try (InputStream in = batch.recordInputStream(BufferSupplier.NO_CACHING)) {
       for (long offset = batch.baseOffset(); offset < batch.nextOffset() && !isFull(); offset++) {
         ByteBuffer record = unpack(in);

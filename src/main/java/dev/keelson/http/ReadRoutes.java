@@ -166,7 +166,7 @@ final class ReadRoutes {
       exchange.offLoop(
           () -> render(Page.of(copy, from, limit), found.startOffset(), found.endOffset()),
           () -> answers.giveBack(copy.capacity()),
-          this::send);
+          page -> exchange.ifStillAllowed(() -> send(page)));
     }
 
     private Rendered render(Page page, long startOffset, long endOffset) {

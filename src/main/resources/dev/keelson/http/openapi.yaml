@@ -76,7 +76,7 @@ paths:
             application/problem+json:
               schema: {$ref: "#/components/schemas/Problem"}
         "422":
-          description: "A batch unpacks to more than 256 MiB, or has a message of more than 8 MiB or 10,000 headers. `next` follows it."
+          description: "A stored message unpacks to more than 8 MiB, or has more than 10,000 headers. `next` follows its batch."
           content: *problem
         default: {$ref: "#/components/responses/Problem"}
 

@@ -1,0 +1,98 @@
+# "page" means that clients are affected, or soon will be. "ticket" means that Keelson has coped,
+# and something needs repair. docs/operations.md says what to do.
+groups:
+  - name: keelson-figures
+    rules:
+      # By node, because one node's streams are too few to move a whole cluster's p99.
+      - record: instance:keelson_publish_duration_seconds:p99
+        expr: histogram_quantile(0.99, rate(keelson_publish_duration_seconds_bucket[1m]))
+      # The two halves come from different nodes, up to a scrape apart.
+      - record: group_stream:keelson_consumer_lag:sum
+        expr: |
+          sum by (job, group, stream) (clamp_min(
+            max by (job, stream, partition) (keelson_stream_end_offset)
+              - on (job, stream, partition) group_right
+            max by (job, group, stream, partition) (keelson_group_committed_offset), 0))
+
+  - name: keelson-clients
+    rules:
+      - alert: KeelsonStreamsHaveNoLeader
+        expr: sum by (job) (keelson_streams_leaderless) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} replicas know of no leader. Bring a majority of their nodes back."
+      - alert: KeelsonPublishesFail
+        expr: sum by (job, instance) (rate(keelson_publishes_total{outcome=~"refused|unknown"}[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is refusing publishes, or cannot confirm them."
+      - alert: KeelsonPublishesAreSlow
+        expr: instance:keelson_publish_duration_seconds:p99 > 0.02
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Publish p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: KeelsonHasNoController
+        expr: sum by (job) (keelson_controller_leader) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Streams still work, but none can be created and no lost replica is rebuilt.
+      - alert: KeelsonConsumerFallsBehind
+        expr: group_stream:keelson_consumer_lag:sum > 100000 and deriv(group_stream:keelson_consumer_lag:sum[10m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.group }} is {{ $value | humanize }} messages behind in {{ $labels.stream }}."
+
+  - name: keelson-nodes
+    rules:
+      - alert: KeelsonNodeIsDown
+        expr: up{job=~"keelson.*"} == 0 or keelson_ready == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, or is cut off from its peers."
+      # By then the default --rebuild-after has passed, and they should have been replaced.
+      - alert: KeelsonStreamsHaveTooFewReplicas
+        expr: sum by (job) (keelson_streams_under_replicated) > 0
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} streams have been a replica short for half an hour."
+      - alert: KeelsonDiskIsSlow
+        expr: keelson_disk_fitness{fitness="slow"} == 1 or ignoring (fitness) keelson_disk_pending_seconds > 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has a slow disk. Its streams now depend on their other replicas."
+      - alert: KeelsonDiskIsFilling
+        expr: predict_linear(keelson_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "At this rate the disk of {{ $labels.instance }} is full within four hours."
+      - alert: KeelsonDiskIsFull
+        expr: keelson_disk_fitness{fitness="full"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} stores no more messages. Shorten retention, or add nodes."
+      - alert: KeelsonFoundDamage
+        expr: increase(keelson_damage_found_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Data on {{ $labels.instance }} failed its checksum. Plan to replace the disk."
+      - alert: KeelsonBufferIsFull
+        expr: keelson_buffer_used_bytes / keelson_buffer_capacity_bytes > 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.buffer }} buffer of {{ $labels.instance }} stays full."
+      - alert: KeelsonLoopStalls
+        expr: keelson_loop_longest_cycle_seconds > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The event loop of {{ $labels.instance }} pauses for {{ $value | humanizeDuration }}."

@@ -1,0 +1,87 @@
+package dev.keelson.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.http.Program;
+import dev.keelson.local.LocalCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** An operator's day, through bin/keelson. */
+@Timeout(300)
+class OperatorIT {
+  private final LocalCluster cluster = LocalCluster.ofNodes(4).flags("--faults").start();
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void streamsAreMadeFilledReadAndDeleted() {
+    assertThat(keelson("stream create scans --retention 12h --max-message-size 16K").output())
+        .isEqualTo("Created scans, with 1 partition and 3 replicas.\n");
+    String lines = IntStream.range(0, 5000).mapToObj(i -> "parcel " + i + "\n").collect(joining());
+
+    assertThat(keelson("publish scans --producer-id import", lines).output())
+        .isEqualTo("Saved 5,000 messages.\n");
+    assertThat(keelson("publish scans --producer-id import --json", lines + "one more").output())
+        .isEqualTo("{\"saved\":5001,\"duplicates\":5000}\n");
+
+    assertThat(keelson("tail scans -n 2").output()).isEqualTo("parcel 4999\none more\n");
+    assertThat(keelson("tail scans --from start").output()).isEqualTo(lines + "one more\n");
+    assertThat(keelson("stream describe scans").output()).contains("for 12 hours", "5001");
+    assertThat(keelson("stream list").output()).containsPattern("scans +1 +5001 ");
+
+    keelson("stream delete scans").output();
+    assertThat(keelson("tail scans"))
+        .isEqualTo(
+            new Program(1, "", "keelson: There is no stream named 'scans'. Create it first.\n"));
+    assertThat(keelson("stream create scans --retention soon").exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void aSlowDiskIsSeenAndItsNodeIsRetired() {
+    keelson("stream create scans --partitions 8").output();
+    keelson("fault slow 4 --delay 2s").output();
+    assertThat(statusOnceItSays("moved").output()).startsWith("healthy: node 4's disk is slow");
+    keelson("fault heal 4").output();
+
+    assertThat(keelson("node remove 4").err()).contains("not drained");
+    assertThat(keelson("node drain 4").output()).startsWith("Node 4 holds nothing.");
+    keelson("node remove 4").output();
+    assertThat(keelson("node list").output().lines()).hasSize(1 + 3);
+
+    cluster.node(1).kill();
+    assertThat(statusOnceItSays("degraded: node 1 is down").exitCode()).isEqualTo(3);
+
+    cluster.close();
+    assertThat(keelson("status").exitCode()).isEqualTo(1);
+  }
+
+  private Program statusOnceItSays(String text) {
+    while (true) {
+      Program status = keelson("status");
+      if (status.out().contains(text)) {
+        return status;
+      }
+    }
+  }
+
+  private Program keelson(String words) {
+    return keelson(words, "");
+  }
+
+  private Program keelson(String words, String input) {
+    var command = new ArrayList<>(List.of(LocalCluster.launcher().toString()));
+    command.addAll(List.of(words.split(" ")));
+    command.addAll(List.of("--server", cluster.node(1).http() + "," + cluster.node(2).http()));
+    return Program.run(input.getBytes(UTF_8), command);
+  }
+}

@@ -1,0 +1,150 @@
+package dev.keelson.http;
+
+import static dev.keelson.http.SimClient.request;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.stream.Streams;
+import org.junit.jupiter.api.Test;
+
+/** Clients that are hasty, slow or rude cost a bounded amount, and disturb nobody else. */
+class ConnectionTest {
+  private static final String PUBLISH = "POST /v1/streams/scans/messages";
+  private static final String BODIES = "buffer_used_bytes{buffer=\"http_requests\"}";
+  private static final String ANSWERS = "buffer_used_bytes{buffer=\"http_responses\"}";
+
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimDoors doors = new SimDoors(cluster);
+  private final SimNode node = cluster.leaderOf("scans");
+  private final SimClient client = doors.connect(node);
+
+  @Test
+  void pipelinedRequestsAreDoneAndAnsweredInOrder() {
+    client.send(
+        request(PUBLISH, "a")
+            + request("GET /nowhere", "")
+            + request("PATCH /healthz", "")
+            + request(PUBLISH, "b")
+            + request("GET /v1/streams/scans/messages", ""));
+
+    assertThat(client.answer().text("/offset")).isEqualTo("0");
+    assertThat(client.answer().status()).isEqualTo(404);
+    assertThat(client.answer().status()).isEqualTo(405);
+    assertThat(client.answer().text("/offset")).isEqualTo("1");
+    assertThat(client.answer().values()).containsExactly("a", "b");
+    assertThat(client.isBeingRead()).isTrue();
+  }
+
+  @Test
+  void aClientThatDoesNotReadIsNotReadEitherAndInTheEndIsClosed() {
+    client.stopReading();
+    client.send(request("GET /openapi.yaml", "").repeat(100));
+    cluster.runFor(seconds(5));
+
+    assertThat(client.received()).containsOnlyOnce("HTTP/1.1 200");
+    assertThat(client.isBeingRead()).isFalse();
+
+    cluster.runFor(HttpConnection.TRANSFER_NANOS + seconds(10));
+    assertThat(client.isOpen()).isFalse();
+    assertThat(doors.metric(node, ANSWERS)).isZero();
+  }
+
+  @Test
+  void aHeadThatNeverEndsIsCutOffHoweverItTrickles() {
+    client.send("GET / HTTP/1.1\r\n");
+    for (int second = 0; second < 9; second++) {
+      cluster.runFor(seconds(1));
+      client.send("X: y\r\n");
+    }
+    cluster.runFor(seconds(2));
+
+    assertThat(client.isOpen()).isFalse();
+  }
+
+  @Test
+  void aBodyThatIsTooLargeIsRefusedBeforeItIsSent() {
+    client.send(head(Streams.MAX_BATCH_BYTES + 1, "Expect: 100-continue\r\n"));
+
+    Answer refusal = client.answer();
+
+    assertThat(refusal.status()).isEqualTo(413);
+    assertThat(refusal.head()).contains("connection: close");
+  }
+
+  @Test
+  void aChunkedBodyIsHeldToTheLimitToo() {
+    client.send("PUT /v1/streams/t HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
+    client.send(("400\r\n" + " ".repeat(0x400) + "\r\n").repeat(5));
+
+    assertThat(client.answer().status()).isEqualTo(413);
+  }
+
+  @Test
+  void aStrangersBodyIsNeverTakenForARequest() {
+    SimClient stranger = doors.connect(node, (_, _, done) -> done.accept(new Gate.Unidentified()));
+
+    Answer refusal = stranger.call(PUBLISH, request("GET /healthz", ""));
+    cluster.runFor(seconds(3));
+
+    assertThat(refusal.status()).isEqualTo(401);
+    assertThat(refusal.head()).contains("www-authenticate: Basic");
+    assertThat(stranger.received()).isEmpty();
+    assertThat(stranger.isOpen()).isFalse();
+  }
+
+  @Test
+  void unfinishedBodiesShareOneBudgetAndGiveItBack() {
+    client.send(head(2 * SimDoors.BUFFER_BYTES, "") + "x".repeat(SimDoors.BUFFER_BYTES));
+
+    assertThat(doors.connect(node).call(PUBLISH, "a").status()).isEqualTo(503);
+    assertThat(doors.connect(node).get("/healthz").status()).isEqualTo(200);
+
+    client.hangUp();
+    assertThat(doors.connect(node).call(PUBLISH, "a").status()).isEqualTo(200);
+    assertThat(doors.metric(node, BODIES)).isZero();
+  }
+
+  @Test
+  void whileTheNodeIsCongestedPublishesWaitUnreadAndOtherRequestsDoNot() {
+    cluster.withStreams("stuck", 8).nodes().forEach(each -> each.disk().freeze());
+    for (int i = 0; !node.core().streams().isCongested(); i++) {
+      cluster.publish(node, "stuck" + i % 8, "x".repeat(8000));
+      cluster.runFor(millis(1));
+    }
+
+    client.send(request(PUBLISH, "a"));
+    assertThat(doors.connect(node).get("/healthz").status()).isEqualTo(200);
+    assertThat(client.isBeingRead()).isFalse();
+
+    cluster.nodes().forEach(each -> each.disk().thaw());
+    assertThat(client.answer().status()).isEqualTo(200);
+  }
+
+  @Test
+  void whatIsNotHttpIsAnsweredOnceAndClosed() {
+    client.send("\u0016\u0003\u0001 hello\r\n\r\n");
+
+    assertThat(client.answer().status()).isEqualTo(400);
+    assertThat(client.isOpen()).isFalse();
+  }
+
+  @Test
+  void aPageFromAnotherSiteCanChangeNothing() {
+    assertThat(client.call("DELETE /v1/streams/scans", "", "Origin: https://evil.example").status())
+        .isEqualTo(403);
+    assertThat(client.call(PUBLISH, "a", "Origin: http://keelson").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aNodeWithoutTheFlagHasNoFaults() {
+    assertThat(client.call("PUT /v1/nodes/1/fault", "{\"stall\":true}").text("/detail"))
+        .contains("--faults");
+  }
+
+  private static String head(int bodyBytes, String more) {
+    return PUBLISH + " HTTP/1.1\r\nContent-Length: " + bodyBytes + "\r\n" + more + "\r\n";
+  }
+}

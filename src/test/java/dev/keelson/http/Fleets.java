@@ -1,0 +1,55 @@
+package dev.keelson.http;
+
+import dev.keelson.cluster.Node;
+import dev.keelson.http.status.ClusterStatus;
+import dev.keelson.http.status.ClusterStatus.NodeView;
+import dev.keelson.http.status.Event;
+import dev.keelson.http.status.NodeStatus.Disk;
+import dev.keelson.http.status.Traffic;
+import dev.keelson.peer.DiskReport.Fitness;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Made-up clusters too large to start, in which node 17 has a slow disk and node 101 is down. */
+final class Fleets {
+  private Fleets() {}
+
+  static ClusterStatus of(int size, int racks) {
+    var random = new Random(size);
+    return new ClusterStatus(
+        ClusterStatus.Health.DEGRADED,
+        "node 101 is down; 32 streams have too few replicas; node 17's disk is slow, 2.0 s a sync;"
+            + " its 16 streams moved 3 minutes ago",
+        1,
+        true,
+        1,
+        new ClusterStatus.StreamCounts(16 * size, 0, 32),
+        new Traffic(2_900L * size, 2_900_000L * size, 0, 3.1, 6.2),
+        IntStream.rangeClosed(1, size).mapToObj(id -> node(id, racks, random)).toList(),
+        List.of(
+            new Event(Event.Kind.ELECTED, 44, -1, 9, 41_000, 0),
+            new Event(Event.Kind.ELECTED, 78, -1, 7, 41_100, 0),
+            new Event(Event.Kind.HANDED_OFF, 17, -1, 16, 185_000, 200),
+            new Event(Event.Kind.DISK_SLOW, 17, -1, 1, 185_100, 0)));
+  }
+
+  private static NodeView node(int id, int racks, Random random) {
+    double latencyMillis = id == 17 ? 2_002 : id == 88 ? 38 : 2 + random.nextExponential();
+    var disk =
+        new Disk(id == 17 ? Fitness.SLOW : Fitness.FIT, latencyMillis, 0, 3_200_000_000_000L);
+    boolean up = id != 101;
+    return new NodeView(
+        id,
+        racks == 0 ? "" : "rack-" + (id % racks + 1),
+        "n" + id + ":8080",
+        Node.State.ACTIVE,
+        up,
+        48,
+        id == 17 ? 0 : 16,
+        id == 17 ? 48 : 32,
+        id == 17 ? 1_618_750 : 0,
+        up ? disk : null,
+        up ? new Traffic(2_900, 2_900_000, 0, 3.1, 7.4) : null);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.keelson.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Holds the metrics, the alert rules and the dashboard to Prometheus, and to each other. */
+@Timeout(180)
+class MonitoringIT {
+  private static final Path RULES = Path.of("deploy/prometheus/rules.yml");
+  private static final Path DASHBOARD = Path.of("deploy/grafana/keelson.json");
+  private static final Pattern METRIC = Pattern.compile("(?<![:\\w])keelson_\\w+");
+
+  @Test
+  void aNodeWithAFrozenDiskServesEveryMetricThatIsUsed() throws IOException {
+    try (var cluster = LocalCluster.ofNodes(3).flags("--faults").start()) {
+      var api = new ApiClient(cluster.node(1).httpUri("/"));
+      String brokers = cluster.bootstrapServers();
+      api.send("PUT", "/v1/streams/scans", null);
+      Program.run("a\nb\nc\n", "kcat", "-P", "-b", brokers, "-t", "scans").output();
+      String fromStart = "auto.offset.reset=earliest";
+      Program.run("", "kcat", "-b", brokers, "-X", fromStart, "-e", "-G", "dispatch", "scans")
+          .output();
+      for (int node = 1; node <= 3; node++) {
+        api.stallDisk(node);
+      }
+
+      var all = new StringBuilder();
+      for (var node : cluster.nodes()) {
+        String metrics = get(node.httpUri("/metrics").toString());
+        Program.run(metrics, "promtool", "check", "metrics").output();
+        assertThat(get(node.httpUri("/readyz").toString())).isEqualTo("ready\n");
+        all.append(metrics);
+      }
+
+      assertThat(metricsIn(all.toString()))
+          .containsAll(metricsIn(Files.readString(RULES) + Files.readString(DASHBOARD)));
+      assertThat(all)
+          .contains("keelson_stream_end_offset{partition=\"0\",stream=\"scans\"} 3.0")
+          .contains("_committed_offset{group=\"dispatch\",partition=\"0\",stream=\"scans\"} 3.0");
+    }
+  }
+
+  @Test
+  void promtoolAcceptsTheRulesAndTheyPassTheirTests() {
+    Program.run("", "promtool", "check", "config", "deploy/prometheus/prometheus.yml").output();
+    Program.run("", "promtool", "test", "rules", "deploy/prometheus/rules-test.yml").output();
+  }
+
+  /** promtool has no check for a lone query, so each is dressed up as a rule. */
+  @Test
+  void promtoolAcceptsEveryQueryOfTheDashboard(@TempDir Path scratch) throws IOException {
+    var rules = Json.MAPPER.createObjectNode();
+    var group = rules.putArray("groups").addObject().put("name", "panels").putArray("rules");
+    for (String query : Json.MAPPER.readTree(DASHBOARD.toFile()).findValuesAsText("expr")) {
+      String expression = query.replace("$__rate_interval", "1m");
+      group.addObject().put("record", "query" + group.size()).put("expr", expression);
+    }
+    Path file = Files.write(scratch.resolve("panels.yml"), Json.write(rules));
+
+    assertThat(Program.run("", "promtool", "check", "rules", file.toString()).output())
+        .contains(group.size() + " rules found");
+  }
+
+  private static String get(String url) {
+    return Program.run("", "curl", "-sSf", url).output();
+  }
+
+  private static List<String> metricsIn(String text) {
+    return METRIC.matcher(text).results().map(MatchResult::group).distinct().toList();
+  }
+}

@@ -1,0 +1,82 @@
+package dev.keelson.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What Kafka's clients stored, as an HTTP client gets it. */
+class PageTest {
+  @ParameterizedTest
+  @EnumSource
+  void aPageCanBeginInTheMiddleOfABatchOfAnyCodec(CompressionType codec) {
+    ByteBuffer batch = batch(codec, text("a"), text("b"), text("c"));
+
+    assertThat(json(Page.of(batch, 11, 10)).values()).containsExactly("b", "c");
+  }
+
+  @Test
+  void anyBytesSurvive() {
+    Header[] headers = {new RecordHeader("via", new byte[] {0})};
+    var binary = new SimpleRecord(7, "k".getBytes(UTF_8), new byte[] {-1, -2}, headers);
+    var tombstone = new SimpleRecord(8, null, (byte[]) null);
+    ByteBuffer batch = batch(CompressionType.NONE, binary, tombstone, text("\"é\"\n🚚"));
+
+    Answer page = json(Page.of(batch, 10, 10));
+
+    assertThat(page.json().at("/messages/0"))
+        .hasToString(
+            "{\"offset\":10,\"timestamp\":7,\"key\":\"k\",\"valueBase64\":\"//4=\","
+                + "\"headers\":[{\"name\":\"via\",\"valueBase64\":\"AA==\"}]}");
+    assertThat(page.json().at("/messages/1/value").isNull()).isTrue();
+    assertThat(page.text("/messages/2/value")).isEqualTo("\"é\"\n🚚");
+  }
+
+  @Test
+  void aSmallBatchThatUnpacksToMuchIsServedAPageAtATime() {
+    var many = Collections.nCopies(400, text("x".repeat(100_000))).toArray(SimpleRecord[]::new);
+    ByteBuffer batch = batch(CompressionType.ZSTD, many);
+
+    assertThat(batch.remaining()).isLessThan(10_000);
+    assertThat(Page.of(batch, 300, 10_000).nextOffset()).isEqualTo(311);
+  }
+
+  @Test
+  void aMessageThatWouldFillTheHeapEndsThePageAndThenIsNamed() {
+    var headers = Collections.nCopies(20_000, new RecordHeader("", null)).toArray(Header[]::new);
+    var crowded = new SimpleRecord(0, null, new byte[0], headers);
+    var huge = new SimpleRecord(new byte[9 << 20]);
+
+    for (SimpleRecord monster : new SimpleRecord[] {crowded, huge}) {
+      ByteBuffer batch = batch(CompressionType.ZSTD, text("a"), monster);
+      assertThat(json(Page.of(batch, 10, 10)).values()).containsExactly("a");
+      assertThatThrownBy(() -> Page.of(batch, 11, 10))
+          .isInstanceOfSatisfying(
+              Problem.class,
+              problem -> assertThat(new String(problem.json(), UTF_8)).contains("\"next\":12"));
+    }
+  }
+
+  private static SimpleRecord text(String value) {
+    return new SimpleRecord(0, value.getBytes(UTF_8));
+  }
+
+  private static ByteBuffer batch(CompressionType codec, SimpleRecord... records) {
+    return MemoryRecords.withRecords(10L, Compression.of(codec).build(), records).buffer();
+  }
+
+  private static Answer json(Page page) {
+    return new Answer(200, "", new String(page.asJson(0, 0), UTF_8));
+  }
+}

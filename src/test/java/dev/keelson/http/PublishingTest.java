@@ -1,0 +1,174 @@
+package dev.keelson.http;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a device can rely on. */
+class PublishingTest {
+  private static final String ONE = "POST /v1/streams/scans/messages";
+  private static final String MANY = "POST /v1/streams/scans/batches";
+
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimDoors doors = new SimDoors(cluster);
+  private final SimClient device = doors.connect(cluster.followersOf("scans").getFirst());
+
+  @Test
+  void aRetryIsStoredOnce() {
+    assertThat(scan(device, 0, "a").body()).isEqualTo("{\"offset\":0,\"duplicate\":false}");
+    assertThat(scan(device, 1, "b").body()).isEqualTo("{\"offset\":1,\"duplicate\":false}");
+    assertThat(scan(device, 1, "b").body()).isEqualTo("{\"offset\":1,\"duplicate\":true}");
+
+    assertThat(cluster.readAll("scans")).containsExactly("a", "b");
+  }
+
+  @Test
+  void aRetryFromLongAgoIsADuplicateWhoseOffsetIsForgotten() {
+    for (int sequence = 0; sequence < 50; sequence++) {
+      scan(device, sequence, "scan");
+    }
+
+    assertThat(scan(device, 0, "scan").body()).isEqualTo("{\"offset\":null,\"duplicate\":true}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1 << 30, Integer.MAX_VALUE - 1})
+  void aGapIsRefusedWithTheSequenceExpected(int sequence) {
+    scan(device, 0, "a");
+
+    Answer gap = scan(device, sequence, "c");
+
+    assertThat(gap.status()).isEqualTo(409);
+    assertThat(gap.head()).contains("application/problem+json");
+    assertThat(gap.text("/expected")).isEqualTo("1");
+    assertThat(cluster.readAll("scans")).containsExactly("a");
+  }
+
+  @Test
+  void aRetryIsRecognisedAfterAFailoverAndAfterAPowerCutOfEveryNode() {
+    scan(device, 0, "a");
+
+    cluster.leaderOf("scans").crash();
+    assertThat(scan(doors.connect(cluster.leaderOf("scans")), 0, "a").text("/duplicate"))
+        .isEqualTo("true");
+
+    cluster.nodes().stream().filter(SimNode::isRunning).forEach(SimNode::cutPower);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.awaitReady();
+    assertThat(scan(doors.connect(cluster.node(2)), 0, "a").text("/duplicate")).isEqualTo("true");
+    assertThat(cluster.readAll("scans")).containsExactly("a");
+  }
+
+  @Test
+  void aTruckSendsItsWholeBacklogAndOnlyWhatIsNewIsStored() {
+    scan(device, 0, "a");
+    scan(device, 1, "b");
+
+    assertThat(upload(0, "a", "b", "c", "d").body())
+        .isEqualTo("{\"offset\":2,\"duplicate\":false,\"stored\":2,\"duplicates\":2}");
+    assertThat(upload(0, "a", "b", "c", "d").body())
+        .isEqualTo("{\"offset\":0,\"duplicate\":true,\"stored\":0,\"duplicates\":4}");
+    assertThat(scan(device, 3, "d").body()).isEqualTo("{\"offset\":3,\"duplicate\":true}");
+    assertThat(upload(5, "f", "g").text("/expected")).isEqualTo("4");
+
+    assertThat(cluster.readAll("scans")).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void withNoMajorityTheOutcomeIsCalledUnknownAndARetrySettlesIt() {
+    cluster.followersOf("scans").forEach(follower -> follower.disk().freeze());
+
+    assertThat(scan(device, 0, "a").status()).isEqualTo(504);
+
+    cluster.nodes().forEach(node -> node.disk().thaw());
+    cluster.runFor(seconds(2));
+    assertThat(scan(device, 0, "a").status()).isEqualTo(200);
+    assertThat(cluster.readAll("scans")).containsExactly("a");
+  }
+
+  @Test
+  void oneUserCannotTakeOverAnothersProducerId() {
+    Gate byHeader = (name, _, done) -> done.accept(new Gate.Admitted(String.valueOf(name)));
+    SimClient shared = doors.connect(cluster.node(1), byHeader);
+
+    shared.call(ONE, "ours", "Authorization: ab", "Producer-Id: c", "Sequence: 0");
+    shared.call(ONE, "theirs", "Authorization: x", "Producer-Id: c", "Sequence: 0");
+    shared.call(ONE, "a trick", "Authorization: a", "Producer-Id: bc", "Sequence: 0");
+
+    assertThat(cluster.readAll("scans")).containsExactly("ours", "theirs", "a trick");
+  }
+
+  /** From {@code printf 'http 5 depotscanner-7' | sha256sum}. */
+  @Test
+  void aProducersKeyIsTheSameInEveryVersion() {
+    assertThat(Producer.keyOf("depot", "scanner-7")).isEqualTo(0x2b4ae8da270eca3cL);
+  }
+
+  @Test
+  void aPartitionMustBeNamedIfThereAreSeveral() {
+    device.call("PUT /v1/streams/trucks", "{\"partitions\":3}");
+
+    assertThat(device.call("POST /v1/streams/trucks/messages", "a").status()).isEqualTo(400);
+    assertThat(device.call("POST /v1/streams/trucks/messages?partition=3", "a").status())
+        .isEqualTo(400);
+    device.call("POST /v1/streams/trucks/messages?partition=2", "a");
+
+    assertThat(device.get("/v1/streams/trucks/messages?partition=2").values()).containsExactly("a");
+    assertThat(device.get("/v1/streams/trucks/messages?partition=0&wait=0").values()).isEmpty();
+  }
+
+  @Test
+  void creatingAStreamCanBeRepeatedButNotChanged() {
+    assertThat(device.call("PUT /v1/streams/t", "{\"maxMessageBytes\":100}").status())
+        .isEqualTo(201);
+    assertThat(device.call("PUT /v1/streams/t", "").status()).isEqualTo(200);
+    assertThat(device.call("PUT /v1/streams/t", "{\"partitions\":2}").status()).isEqualTo(409);
+    assertThat(device.call("PUT /v1/streams/t", "{\"partition\":2}").status()).isEqualTo(400);
+
+    assertThat(device.call("POST /v1/streams/t/messages", "x".repeat(101)).status()).isEqualTo(413);
+    assertThat(device.call("DELETE /v1/streams/t", "").status()).isEqualTo(204);
+    assertThat(device.call("POST /v1/streams/t/messages", "a").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aMalformedRequestStoresNothing() {
+    assertThat(device.call(ONE, "a", "Producer-Id: scanner").status()).isEqualTo(400);
+    assertThat(device.call(ONE, "a", "Producer-Id: s", "Sequence: -1").status()).isEqualTo(400);
+    assertThat(upload(Integer.MAX_VALUE - 1, "a", "b").status()).isEqualTo(400);
+    for (String body :
+        new String[] {
+          "",
+          "[]",
+          "{\"messages\":[]}",
+          "{\"messages\":[{}]}",
+          "{\"messages\":[{\"value\":\"a\"},{\"value\":1}]}",
+          "{\"messages\":[{\"value\":\"a\",\"valueBase64\":\"YQ==\"}]}",
+          "{\"messages\":[{\"valueBase64\":\"?\"}]}",
+          "{\"messages\":[{\"value\":\"a\"}]",
+          "{\"messages\":[{\"value\":\"a\"}]}{}"
+        }) {
+      assertThat(device.call(MANY, body).status()).as(body).isEqualTo(400);
+    }
+
+    assertThat(cluster.readAll("scans")).isEmpty();
+  }
+
+  private static Answer scan(SimClient via, int sequence, String text) {
+    return via.call(ONE, text, "Producer-Id: scanner-7", "Sequence: " + sequence);
+  }
+
+  private Answer upload(int sequence, String... texts) {
+    String body =
+        Arrays.stream(texts)
+            .map(text -> "{\"value\":\"" + text + "\"}")
+            .collect(joining(",", "{\"messages\":[", "]}"));
+    return device.call(MANY, body, "Producer-Id: scanner-7", "Sequence: " + sequence);
+  }
+}

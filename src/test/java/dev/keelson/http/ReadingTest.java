@@ -1,0 +1,122 @@
+package dev.keelson.http;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Reads through a node that does not lead the stream. */
+class ReadingTest {
+  private static final String MESSAGES = "/v1/streams/scans/messages";
+  private static final String EVENTS = "Accept: text/event-stream";
+
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimDoors doors = new SimDoors(cluster);
+  private final SimNode follower = cluster.followersOf("scans").getFirst();
+  private final SimClient reader = doors.connect(follower);
+
+  @Test
+  void aPageCanBeginAnywhere() {
+    save("a", "b", "c");
+
+    assertThat(reader.get(MESSAGES).values()).containsExactly("a", "b", "c");
+    assertThat(reader.get(MESSAGES + "?from=-2").values()).containsExactly("b", "c");
+    assertThat(reader.get(MESSAGES + "?from=-9").values()).containsExactly("a", "b", "c");
+    assertThat(reader.get(MESSAGES + "?from=end&wait=0").text("/next")).isEqualTo("3");
+    Answer middle = reader.get(MESSAGES + "?from=1&limit=1");
+    assertThat(middle.values()).containsExactly("b");
+    assertThat(middle.text("/next")).isEqualTo("2");
+  }
+
+  @Test
+  void anOffsetThatIsGoneIsRefusedRatherThanSkipped() {
+    save("a", "b", "c");
+    cluster.trimBefore(cluster.streamOf("scans"), 2);
+    cluster.runFor(millis(100));
+
+    Answer gone = reader.get(MESSAGES + "?from=1");
+
+    assertThat(gone.status()).isEqualTo(416);
+    assertThat(gone.text("/startOffset")).isEqualTo("2");
+    assertThat(reader.get(MESSAGES + "?from=4").status()).isEqualTo(416);
+    assertThat(reader.get(MESSAGES + "?from=start").values()).containsExactly("c");
+  }
+
+  @Test
+  void aLongPollWaitsForTheNextMessage() {
+    reader.send(SimClient.request("GET " + MESSAGES + "?from=0&wait=60", ""));
+    cluster.runFor(seconds(45));
+    assertThat(reader.received()).isEmpty();
+
+    save("a");
+
+    assertThat(reader.received()).contains("\"value\":\"a\"");
+  }
+
+  @Test
+  void eventsGoOnThroughAFailoverWithNoGapAndNoRepeat() {
+    save("a");
+    reader.send(SimClient.request("GET " + MESSAGES, "", EVENTS)).awaitText("\"a\"");
+
+    cluster.leaderOf("scans").cutPower();
+    cluster.runFor(seconds(1));
+    save("b", "c");
+
+    reader.awaitText("\"c\"");
+    assertThat(reader.received()).containsOnlyOnce("\"a\"").containsOnlyOnce("\"b\"");
+    assertThat(reader.received()).containsSubsequence("id: 0\ndata", "id: 1\ndata", "id: 2\ndata");
+  }
+
+  @Test
+  void aClientThatReconnectsResumesAfterItsLastEventEvenIfItHadNoMessage() {
+    save("a");
+    reader.send(SimClient.request("GET " + MESSAGES + "?from=end", "", EVENTS));
+    reader.awaitText("id: 0\n\n");
+    reader.hangUp();
+    save("b");
+
+    SimClient again = doors.connect(follower);
+    again.send(SimClient.request("GET " + MESSAGES + "?from=end", "", EVENTS, "Last-Event-ID: 0"));
+
+    again.awaitText("\"b\"");
+    assertThat(again.received()).doesNotContain("\"a\"");
+  }
+
+  @Test
+  void eventsEndWhenThePermissionIsTakenAway() {
+    var allowed = new AtomicBoolean(true);
+    Gate gate =
+        (_, _, done) ->
+            done.accept(allowed.get() ? new Gate.Admitted("ada") : new Gate.Forbidden("ada"));
+    SimClient ada = doors.connect(follower, gate);
+    ada.send(SimClient.request("GET " + MESSAGES, "", EVENTS)).awaitText("id: -1");
+
+    allowed.set(false);
+    save("a secret");
+
+    ada.awaitText("event: problem");
+    assertThat(ada.received()).doesNotContain("secret");
+    assertThat(ada.isOpen()).isFalse();
+  }
+
+  @Test
+  void eventsEndWhenTheStreamIsDeleted() {
+    reader.send(SimClient.request("GET " + MESSAGES, "", EVENTS)).awaitText("id: -1");
+
+    doors.connect(follower).call("DELETE /v1/streams/scans", "");
+
+    reader.awaitText("urn:keelson:no-such-stream");
+  }
+
+  private void save(String... texts) {
+    for (String text : List.of(texts)) {
+      cluster.publish("scans", text);
+      cluster.runFor(millis(50));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.keelson.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.keelson.sim.SimLoop;
+import dev.keelson.sim.Simulation;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One connection to a simulated node's door. It sends and receives raw text. */
+final class SimClient {
+  private static final Pattern LENGTH = Pattern.compile("content-length: (\\d+)");
+
+  private final Simulation cluster;
+  private final SimLoop loop;
+  private final EmbeddedChannel channel = new EmbeddedChannel(new Socket());
+  private final StringBuilder received = new StringBuilder();
+  private final List<ChannelPromise> unread = new ArrayList<>();
+  private boolean reading = true;
+
+  SimClient(Simulation cluster, SimLoop loop, HttpDoor door, Gate gate) {
+    this.cluster = cluster;
+    this.loop = loop;
+    loop.execute(() -> door.serve(channel, gate));
+  }
+
+  /** {@code line} is a method and a path. */
+  static String request(String line, String body, String... headers) {
+    var text = new StringBuilder(line + " HTTP/1.1\r\nHost: keelson\r\n");
+    for (String header : headers) {
+      text.append(header).append("\r\n");
+    }
+    return text + "Content-Length: " + body.length() + "\r\n\r\n" + body;
+  }
+
+  Answer call(String line, String body, String... headers) {
+    return send(request(line, body, headers)).answer();
+  }
+
+  Answer get(String path, String... headers) {
+    return call("GET " + path, "", headers);
+  }
+
+  SimClient send(String text) {
+    loop.execute(() -> channel.writeInbound(Unpooled.copiedBuffer(text, ISO_8859_1)));
+    return this;
+  }
+
+  /** Runs the simulation until the next whole answer has come. */
+  Answer answer() {
+    cluster.await("an answer", () -> received.indexOf("\r\n\r\n") >= 0);
+    int bodyAt = received.indexOf("\r\n\r\n") + 4;
+    String head = received.substring(0, bodyAt);
+    Matcher length = LENGTH.matcher(head);
+    int end = bodyAt + (length.find() ? Integer.parseInt(length.group(1)) : 0);
+    var answer = Answer.of(head, received.substring(bodyAt, end));
+    received.delete(0, end);
+    return answer;
+  }
+
+  /** What has come and is not yet taken as an answer. */
+  String received() {
+    return received.toString();
+  }
+
+  void awaitText(String text) {
+    cluster.await(text + " to arrive", () -> received.indexOf(text) >= 0);
+  }
+
+  /** From now on the socket takes one write, and never says that it has left. */
+  void stopReading() {
+    reading = false;
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  boolean isBeingRead() {
+    return channel.config().isAutoRead();
+  }
+
+  void hangUp() {
+    loop.execute(channel::close);
+  }
+
+  private final class Socket extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise written) {
+      var bytes = (ByteBuf) message;
+      received.append(bytes.toString(ISO_8859_1));
+      bytes.release();
+      if (reading) {
+        written.setSuccess();
+      } else {
+        unread.add(written);
+      }
+    }
+
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise closed) {
+      var failed = List.copyOf(unread);
+      unread.clear();
+      context.close(closed);
+      failed.forEach(write -> write.setFailure(new IllegalStateException("closed")));
+    }
+  }
+}

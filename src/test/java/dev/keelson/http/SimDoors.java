@@ -1,0 +1,58 @@
+package dev.keelson.http;
+
+import dev.keelson.node.Core;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** The real HTTP door, on every node of a simulation. The loop stands in for the workers. */
+final class SimDoors {
+  static final int BUFFER_BYTES = 64 << 10;
+
+  private final Simulation cluster;
+  private final Map<Integer, HttpDoor> doors = new HashMap<>();
+
+  SimDoors(Simulation cluster) {
+    this.cluster = cluster;
+    cluster.onEachProcess(this::open);
+  }
+
+  HttpDoor doorOf(SimNode node) {
+    return Objects.requireNonNull(doors.get(node.id()));
+  }
+
+  SimClient connect(SimNode node) {
+    return connect(node, Gate.OPEN);
+  }
+
+  SimClient connect(SimNode node, Gate gate) {
+    return new SimClient(cluster, node.loop(), doorOf(node), gate);
+  }
+
+  /** The value of the series that begins so, on a node's /metrics. */
+  double metric(SimNode node, String series) {
+    return connect(node)
+        .get("/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith("keelson_" + series + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void open(SimNode node) {
+    Core core = node.core();
+    var parts =
+        new HttpDoor.Parts(
+            node.loop(),
+            node.store(),
+            core.peers(),
+            core.streams(),
+            core.hosting(),
+            core.cluster());
+    doors.put(node.id(), new HttpDoor(parts, BUFFER_BYTES, null, node.loop(), node.loop()));
+  }
+}

@@ -1,0 +1,100 @@
+package dev.keelson.http;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What an operator is told. */
+class StatusTest {
+  private final Simulation cluster = Simulation.ofNodes(3).withStreams("s", 6);
+  private final SimDoors doors = new SimDoors(cluster);
+
+  @Test
+  void aSlowDiskIsNamedAndTheClusterIsStillHealthy() {
+    cluster.runFor(seconds(5));
+    assertThat(verdict()).isEqualTo("healthy: 3 nodes, 6 streams, all is well");
+
+    cluster.node(2).disk().setSyncNanos(seconds(2));
+    for (int i = 0; i < 200; i++) {
+      cluster.publish("s" + i % 6, "scan");
+      cluster.runFor(millis(50));
+    }
+
+    assertThat(verdict())
+        .matches(
+            "healthy: node 2's disk is slow, 2.0 s a sync; its 2 streams moved \\d seconds ago");
+    assertThat(doors.metric(cluster.node(2), "leader_changes_total{cause=\"hand_off\"}"))
+        .isEqualTo(2);
+    assertThat(doors.metric(cluster.node(1), "replica_lag_entries{follower=\"2\"}")).isPositive();
+  }
+
+  @Test
+  void aDeadNodeDegradesTheCluster() {
+    cluster.node(3).cutPower();
+    cluster.runFor(seconds(5));
+
+    assertThat(verdict()).isEqualTo("degraded: node 3 is down; 6 streams have too few replicas");
+    assertThat(doors.connect(cluster.node(1)).get("/v1/streams/s0").body())
+        .contains("{\"node\":3,\"role\":\"down\"");
+  }
+
+  @Test
+  void aStreamWhoseOnlyReplicaIsDownMakesItUnavailable() {
+    SimNode holder = cluster.withStream("single", 1).leaderOf("single");
+    holder.cutPower();
+    cluster.runFor(seconds(5));
+
+    assertThat(verdict(cluster.node(holder.id() % 3 + 1)))
+        .startsWith("unavailable: 1 stream has no leader; node " + holder.id() + " is down");
+  }
+
+  @Test
+  void aNodeThatIsCutOffDoesNotJudgeTheOthers() {
+    cluster.node(1).host().isolate();
+    cluster.runFor(seconds(5));
+
+    assertThat(verdict()).isEqualTo("unknown: node 1 can reach none of its peers");
+    assertThat(doors.connect(cluster.node(1)).get("/readyz").status()).isEqualTo(503);
+    assertThat(doors.connect(cluster.node(1)).get("/healthz").status()).isEqualTo(200);
+  }
+
+  @Test
+  void everythingAnswersWhileEveryDiskIsFrozen() {
+    cluster.nodes().forEach(node -> node.disk().freeze());
+    cluster.publish("s0", "scan");
+    cluster.runFor(seconds(5));
+
+    SimClient operator = doors.connect(cluster.node(1));
+    for (String path : List.of("/healthz", "/readyz", "/metrics", "/v1/node", "/v1/streams", "/")) {
+      assertThat(operator.get(path).status()).as(path).isEqualTo(200);
+    }
+    assertThat(doors.metric(cluster.node(1), "disk_pending_seconds")).isGreaterThan(4);
+    assertThat(verdict()).startsWith("degraded: nodes 1, 2 and 3 have slow disks");
+  }
+
+  @Test
+  void streamsAreListedInPages() {
+    SimClient operator = doors.connect(cluster.node(1));
+
+    Answer first = operator.get("/v1/streams?limit=4");
+    Answer last = operator.get("/v1/streams?limit=4&after=" + first.text("/next"));
+
+    assertThat(first.json().findValuesAsText("name")).containsExactly("s0", "s1", "s2", "s3");
+    assertThat(last.json().findValuesAsText("name")).containsExactly("s4", "s5");
+    assertThat(last.json().path("next").isNull()).isTrue();
+  }
+
+  private String verdict() {
+    return verdict(cluster.node(1));
+  }
+
+  private String verdict(SimNode asked) {
+    Answer status = doors.connect(asked).get("/v1/status");
+    return status.text("/health") + ": " + status.text("/reason");
+  }
+}
