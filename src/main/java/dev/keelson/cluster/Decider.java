@@ -185,9 +185,9 @@ final class Decider {
             .map(other -> requireNonNull(draft.node(other.id())))
             .filter(other -> other.id() != id && other.state() == State.ACTIVE)
             .count();
+    // Even a node that holds nothing may be where an earlier drain has to move its replicas.
     boolean stranded =
-        draft.committed().placements().stream()
-            .anyMatch(p -> p.seats().size() > others && p.replicas().contains(id));
+        draft.committed().placements().stream().anyMatch(p -> p.seats().size() > others);
     return stranded ? Verdict.NOT_ENOUGH_NODES : done(new Change.NodePut(node.in(State.DRAINING)));
   }
 

@@ -270,6 +270,7 @@ final class Ending {
     long deadlineNanos = simulation.nanos() + withinNanos;
     for (String found = problem.get(); found != null; found = problem.get()) {
       if (simulation.nanos() >= deadlineNanos) {
+        simulation.nodes().forEach(node -> Autopsy.of(node).forEach(line -> node.trace(() -> line)));
         throw invariant.broken(found);
       }
       simulation.runFor(pollNanos);

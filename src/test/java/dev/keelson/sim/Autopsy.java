@@ -1,0 +1,55 @@
+package dev.keelson.sim;
+
+import dev.keelson.raft.Progress;
+import dev.keelson.raft.Raft;
+import dev.keelson.store.StoredLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** A node's state in words, for the trace of a run that has got stuck. */
+final class Autopsy {
+  private Autopsy() {}
+
+  static List<String> of(SimNode node) {
+    if (!node.isRunning()) {
+      return List.of("STATE down: " + node.exitReason());
+    }
+    var lines = new ArrayList<String>();
+    lines.add(
+        "STATE %s, linked to %s, metadata %d, room %d, unanswered %d"
+            .formatted(
+                node.core().hosting().disk().fitness(),
+                node.core().peers().up(),
+                node.metadata().version(),
+                node.store().roomBytes(),
+                node.core().hosting().unansweredBytes()));
+    node.store().logs().forEach(log -> lines.add(describe(node, log)));
+    return lines;
+  }
+
+  private static String describe(SimNode node, StoredLog log) {
+    Raft raft = Objects.requireNonNull(node.core().raftOf(log.id()));
+    return "STATE s%d %s in term %d under %s: base %d, commit %d, durable %d, last %d@%d; %s %s"
+        .formatted(
+            log.id(),
+            Members.describe(List.of(raft.self())),
+            raft.term(),
+            raft.leader() == Raft.NOBODY ? "nobody" : Members.describe(List.of(raft.leader())),
+            log.baseIndex(),
+            log.commitIndex(),
+            log.durableIndex(),
+            log.lastIndex(),
+            log.termAt(log.lastIndex()),
+            Members.describe(raft.membership()),
+            raft.followers().stream().map(Autopsy::describe).toList());
+  }
+
+  private static String describe(Progress follower) {
+    return "%s next %d, durable %d"
+        .formatted(
+            follower.isStreaming() ? "streaming" : "probing",
+            follower.nextIndex(),
+            follower.durableIndex());
+  }
+}
