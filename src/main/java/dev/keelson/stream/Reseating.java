@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Moves a stream's membership toward its assignment, a step at a time: a newcomer learns, is made a
  * voter once it is level, and only then is its predecessor removed. A node that has lost its memory
  * is a newcomer to its own seat, so this one procedure also repairs lost and rolled-back disks.
+ * There the predecessor goes first: it will never vote again, and with two voters on one node, that
+ * node alone could take the majority with it.
  */
 final class Reseating {
   private final Raft raft;
@@ -66,7 +68,7 @@ final class Reseating {
     for (long learner : now.learners()) {
       if (!isSeated(learner)) {
         return now.without(learner);
-      } else if (isLevel(learner)) {
+      } else if (isLevel(learner) && now.voters().stream().noneMatch(v -> sameNode(v, learner))) {
         return now.withVoter(learner);
       }
     }
@@ -79,7 +81,7 @@ final class Reseating {
     for (long voter : now.voters()) {
       if (voter != raft.self()
           && !isSeated(voter)
-          && (allSeatsVote() || hasVoterOn(nodeOf(voter)))
+          && (allSeatsVote() || now.learners().stream().anyMatch(l -> sameNode(l, voter)))
           && now.without(voter).isMajority(this::isLevel)) {
         return now.without(voter);
       }
@@ -104,6 +106,10 @@ final class Reseating {
 
   private boolean hasVoterOn(int node) {
     return now.voters().stream().anyMatch(voter -> nodeOf(voter) == node && isSeated(voter));
+  }
+
+  private static boolean sameNode(long member, long other) {
+    return nodeOf(member) == nodeOf(other);
   }
 
   private boolean isLevel(long member) {
