@@ -12,6 +12,7 @@ final class Election {
   /** How long an election that is under way is left to finish. */
   static final long PATIENCE_NANOS = 150_000_000;
 
+  private static final long ABSTAIN_NANOS = 1_000_000_000;
   private static final long FIRST_RETRY_NANOS = 10_000_000;
   private static final int MAX_DOUBLINGS = 6;
   private static final int ATTEMPTS_WITH_TIE_BREAK = 3;
@@ -19,6 +20,7 @@ final class Election {
   private final Raft raft;
   private long votedFor = NOBODY;
   private long loyalUntilNanos;
+  private long abstainUntilNanos;
   private long highestTermSeen;
   private int attempts;
 
@@ -43,6 +45,10 @@ final class Election {
     return highestTermSeen + 1;
   }
 
+  void abstain() {
+    abstainUntilNanos = raft.host.nanos() + ABSTAIN_NANOS;
+  }
+
   void succeeded() {
     attempts = 0;
   }
@@ -59,7 +65,7 @@ final class Election {
 
   /** A replica whose state is ahead of its log is still being filled, and could not win. */
   boolean canStand() {
-    return couldWin(raft.self()) && raft.log.lastIndex() >= raft.host.stateIndex();
+    return raft.host.nanos() >= abstainUntilNanos && couldWin(raft.self()) && raft.log.lastIndex() >= raft.host.stateIndex();
   }
 
   /** Starts a pre-vote, if there is any point. */

@@ -32,6 +32,8 @@ final class Leader implements Role {
   private long lastIndexAtTick;
   private long commitAtTick;
   private boolean stalled;
+  private long durableAtSurvey;
+  private long movedAtNanos;
 
   Leader(Raft raft) {
     this.raft = raft;
@@ -40,6 +42,7 @@ final class Leader implements Role {
     this.term = raft.term();
     this.openingIndex = log.lastIndex() + 1;
     this.commitAtSurvey = log.commitIndex();
+    this.movedAtNanos = host.nanos();
   }
 
   /** Earlier terms' entries commit only behind one of this term, so write one at once. */
@@ -171,7 +174,7 @@ final class Leader implements Role {
    * 10.2.1), and only entries of this term commit by counting (safety rule 3).
    */
   private void advanceCommit() {
-    long durableOnMajority = reachedByMajority(log.durableIndex(), follower -> follower.durable);
+    long durableOnMajority = durableOnMajority();
     if (durableOnMajority >= openingIndex && durableOnMajority > log.commitIndex()) {
       boolean first = log.commitIndex() < openingIndex;
       raft.commit(durableOnMajority);
@@ -181,6 +184,10 @@ final class Leader implements Role {
         host.changed();
       }
     }
+  }
+
+  private long durableOnMajority() {
+    return reachedByMajority(log.durableIndex(), follower -> follower.durable);
   }
 
   /** The highest value that a majority of the voters have reached. The leader is always a voter. */
@@ -235,6 +242,10 @@ final class Leader implements Role {
     return transfer != null;
   }
 
+  long stuckNanos() {
+    return host.nanos() - movedAtNanos;
+  }
+
   boolean isStalled() {
     return stalled;
   }
@@ -274,6 +285,10 @@ final class Leader implements Role {
       } else {
         announceCommit(follower);
       }
+    }
+    if (log.commitIndex() == log.lastIndex() || durableOnMajority() > durableAtSurvey) {
+      durableAtSurvey = durableOnMajority();
+      movedAtNanos = nowNanos;
     }
     commitAtSurvey = log.commitIndex();
     surveyAtNanos = nowNanos + SURVEY_NANOS;

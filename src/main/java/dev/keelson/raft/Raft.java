@@ -123,6 +123,12 @@ public final class Raft {
     become(new Follower(this, NOBODY, host.nanos() + Election.PATIENCE_NANOS));
   }
 
+  /** Steps down and stays out of the next election, which its longer log would let it win again. */
+  public void abdicate() {
+    election.abstain();
+    stepDown();
+  }
+
   /** Whether this replica leads and is not handing over. */
   public boolean isAccepting() {
     return role instanceof Leader leader && !leader.isTransferring();
@@ -213,6 +219,11 @@ public final class Raft {
   /** Whether this replica leads and an entry has waited a tick or more with no commit at all. */
   public boolean isStalled() {
     return role instanceof Leader leader && leader.isStalled();
+  }
+
+  /** How long this leader has had entries to commit and has come no nearer to committing them. */
+  public long stuckNanos() {
+    return role instanceof Leader leader ? leader.stuckNanos() : 0;
   }
 
   public Membership membership() {

@@ -262,7 +262,7 @@ public final class Replicas implements Hosting {
       Replica replica = all.get(i);
       replica.raft.tick();
       replica.writer.tick(nowNanos);
-      if (replica.raft.isEstablished()) {
+      if (replica.raft.isLeader()) {
         led.add(replica);
       }
     }

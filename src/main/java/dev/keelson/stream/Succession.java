@@ -23,6 +23,7 @@ final class Succession {
   private static final long RETRY_HAND_OFF_NANOS = Nanos.millis(500);
   private static final long RETRY_HAND_BACK_NANOS = Nanos.seconds(5);
   private static final long STEADY_LINK_NANOS = Nanos.seconds(5);
+  private static final long STUCK_NANOS = Nanos.seconds(2);
   private static final int FEWEST_HAND_OFFS_PER_TICK = 3;
 
   private final Replicas node;
@@ -67,7 +68,10 @@ final class Succession {
       handedTo.clear();
     }
     for (Replica replica : led) {
-      if (allowance > 0
+      if (isInTheWay(replica)) {
+        node.emit(Kind.LOST_QUORUM, replica.stream, -1);
+        replica.raft.abdicate();
+      } else if (allowance > 0
           && node.loop.nanos() >= replica.handOffAfterNanos
           && giveWay(replica, own)) {
         allowance--;
@@ -75,12 +79,27 @@ final class Succession {
     }
   }
 
+  /**
+   * Whether this leader is getting nowhere, while the other voters may be a healthy majority that
+   * only its heartbeats keep from electing. One of them may need entries that are on a frozen disk
+   * here, or a term above this node's ceiling, or may be out of this node's reach alone.
+   */
+  private boolean isInTheWay(Replica replica) {
+    return replica.raft.stuckNanos() > STUCK_NANOS
+        && replica.raft.membership().isMajority(m -> m != replica.raft.self() && mayBeWell(m));
+  }
+
+  private boolean mayBeWell(long member) {
+    DiskReport disk = links.diskOf(nodeOf(member));
+    return disk == null || (disk.fitness() != Fitness.FULL && disk.latencyNanos() < STUCK_NANOS / 4);
+  }
+
   private boolean giveWay(Replica replica, Fitness own) {
     List<Seat> seats = replica.assignment == null ? List.of() : replica.assignment.seats();
     if (!canLead(own)) {
       Kind why = own == Fitness.LEAVING ? Kind.HANDED_OVER : Kind.HANDED_OFF;
       return handOff(replica, bestSuccessor(replica, own), why, RETRY_HAND_OFF_NANOS);
-    } else if (seats.isEmpty() || seats.getFirst().node() == links.self()) {
+    } else if (!replica.raft.isEstablished() || seats.isEmpty() || seats.getFirst().node() == links.self()) {
       return false;
     }
     return handOff(replica, preferred(replica, seats), Kind.HANDED_BACK, RETRY_HAND_BACK_NANOS)
