@@ -15,7 +15,7 @@ final class Election {
   private static final long ABSTAIN_NANOS = 1_000_000_000;
   private static final long FIRST_RETRY_NANOS = 10_000_000;
   private static final int MAX_DOUBLINGS = 6;
-  private static final int ATTEMPTS_WITH_TIE_BREAK = 3;
+  private static final int ATTEMPTS_BY_RANK = 3;
 
   private final Raft raft;
   private long votedFor = NOBODY;
@@ -129,11 +129,13 @@ final class Election {
     return raft.leader() == NOBODY && !raft.isCandidate() && raft.host.nanos() >= loyalUntilNanos;
   }
 
-  /** Two replicas that canvass at once would grant each other, and then split the real vote. */
+  /**
+   * Two replicas that canvass at once would each give way to the other. The lower one goes on, but
+   * it may be unable to win, so after a few attempts chance decides.
+   */
   private boolean winsTieWith(long rival) {
     return raft.role() instanceof PreCandidate
-        && attempts <= ATTEMPTS_WITH_TIE_BREAK
-        && raft.self() < rival;
+        && (attempts <= ATTEMPTS_BY_RANK ? raft.self() < rival : raft.host.jitterNanos(2) == 0);
   }
 
   private int compareWithOwnLog(long lastTerm, long lastIndex) {
