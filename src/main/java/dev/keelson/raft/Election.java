@@ -65,7 +65,9 @@ final class Election {
 
   /** A replica whose state is ahead of its log is still being filled, and could not win. */
   boolean canStand() {
-    return raft.host.nanos() >= abstainUntilNanos && couldWin(raft.self()) && raft.log.lastIndex() >= raft.host.stateIndex();
+    return raft.host.nanos() >= abstainUntilNanos
+        && couldWin(raft.self())
+        && raft.log.lastIndex() >= raft.host.stateIndex();
   }
 
   /** Starts a pre-vote, if there is any point. */

@@ -91,7 +91,8 @@ final class Succession {
 
   private boolean mayBeWell(long member) {
     DiskReport disk = links.diskOf(nodeOf(member));
-    return disk == null || (disk.fitness() != Fitness.FULL && disk.latencyNanos() < STUCK_NANOS / 4);
+    return disk == null
+        || (disk.fitness() != Fitness.FULL && disk.latencyNanos() < STUCK_NANOS / 4);
   }
 
   private boolean giveWay(Replica replica, Fitness own) {
@@ -99,7 +100,9 @@ final class Succession {
     if (!canLead(own)) {
       Kind why = own == Fitness.LEAVING ? Kind.HANDED_OVER : Kind.HANDED_OFF;
       return handOff(replica, bestSuccessor(replica, own), why, RETRY_HAND_OFF_NANOS);
-    } else if (!replica.raft.isEstablished() || seats.isEmpty() || seats.getFirst().node() == links.self()) {
+    } else if (!replica.raft.isEstablished()
+        || seats.isEmpty()
+        || seats.getFirst().node() == links.self()) {
       return false;
     }
     return handOff(replica, preferred(replica, seats), Kind.HANDED_BACK, RETRY_HAND_BACK_NANOS)

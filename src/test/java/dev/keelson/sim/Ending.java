@@ -63,6 +63,7 @@ final class Ending {
       nemesis.inflictForGood(dice.pick(LASTING), healthy.remove(dice.below(healthy.size())));
     }
     healthy.forEach(nemesis::heal);
+    awaitSlowJobs(healthy);
     simulation.trace.add("", () -> "=== these are healthy, and must make progress: " + healthy);
     var probes = new ArrayList<Supplier<@Nullable String>>();
     for (Topic topic : simulation.metadata().topics()) {
@@ -78,6 +79,12 @@ final class Ending {
       }
     }
     probes.forEach(probe -> demand(PROGRESS, PROGRESS_WITHIN_NANOS, probe));
+  }
+
+  /** A disk is healed only when the jobs that it began while it was slow are over. */
+  private void awaitSlowJobs(List<SimNode> healed) {
+    simulation.runFor(
+        healed.stream().mapToLong(node -> node.disk().busyForNanos()).max().orElse(0));
   }
 
   private boolean hasMajorityIn(List<SimNode> healthy, long stream) {
@@ -100,6 +107,7 @@ final class Ending {
     simulation.network().heal();
     simulation.nodes().forEach(nemesis::heal);
     workload.stop();
+    awaitSlowJobs(simulation.nodes());
     workload.clients().forEach(clients -> clients.readers().forEach(Reader::stop));
     demand(CONVERGENCE, CONVERGE_WITHIN_NANOS, this::unfinished);
     for (Placement placement : simulation.metadata().placements()) {
@@ -270,7 +278,9 @@ final class Ending {
     long deadlineNanos = simulation.nanos() + withinNanos;
     for (String found = problem.get(); found != null; found = problem.get()) {
       if (simulation.nanos() >= deadlineNanos) {
-        simulation.nodes().forEach(node -> Autopsy.of(node).forEach(line -> node.trace(() -> line)));
+        simulation
+            .nodes()
+            .forEach(node -> Autopsy.of(node).forEach(line -> node.trace(() -> line)));
         throw invariant.broken(found);
       }
       simulation.runFor(pollNanos);

@@ -153,9 +153,6 @@ final class LyingDisks {
 
   /** Whether every stream, and any that is about to be made, has a majority without the node. */
   private boolean canForget(SimNode node) {
-    if (simulation.nodes().stream().noneMatch(SimNode::isRunning)) {
-      return false;
-    }
     Metadata metadata = simulation.metadata();
     if (metadata.version() == 0
         || metadata.version() < simulation.history.of(0).answers.endOffset()) {

@@ -44,6 +44,7 @@ public final class Simulation {
   private final List<SimNode> nodes = new ArrayList<>();
   private final Map<String, Long> streams = new HashMap<>();
   private final List<Consumer<SimNode>> startListeners = new ArrayList<>();
+  private Metadata newestMetadata;
   private long processes;
   private long producers;
 
@@ -57,6 +58,7 @@ public final class Simulation {
     while (nodes.size() < setup.nodes) {
       addNode();
     }
+    newestMetadata = nodes.getFirst().metadata();
   }
 
   /** A cluster that has formed, with every default. */
@@ -159,15 +161,14 @@ public final class Simulation {
         name, _ -> Objects.requireNonNull(metadata().topic(name), "no such topic").stream(0));
   }
 
-  /** The newest metadata that any running node has. */
+  /** The newest metadata that any node has been seen to have. */
   public Metadata metadata() {
-    Metadata newest = anyNode().metadata();
     for (SimNode node : nodes) {
-      if (node.isRunning() && node.metadata().version() > newest.version()) {
-        newest = node.metadata();
+      if (node.isRunning() && node.metadata().version() >= newestMetadata.version()) {
+        newestMetadata = node.metadata();
       }
     }
-    return newest;
+    return newestMetadata;
   }
 
   /** The node that leads the stream. If none does, runs until one does. */

@@ -106,6 +106,11 @@ public final class SimDisk implements Disk {
     syncNanos = nanos;
   }
 
+  /** How long the jobs under way have left. They go on at the speed at which they began. */
+  public long busyForNanos() {
+    return lanes.busyForNanos();
+  }
+
   /** Stops all I/O, including what is under way. Only start-up is not held. */
   public void freeze() {
     lanes.freeze();

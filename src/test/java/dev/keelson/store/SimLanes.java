@@ -17,6 +17,7 @@ final class SimLanes {
   private long frozenSinceNanos = -1;
   private long frozenForNanos;
   private long jobNanos = -1;
+  private long busyUntilNanos;
   private int process;
 
   SimLanes(Loop world) {
@@ -54,6 +55,11 @@ final class SimLanes {
   /** Ends every lane opened so far. */
   void kill() {
     process++;
+    busyUntilNanos = 0;
+  }
+
+  long busyForNanos() {
+    return Math.max(0, busyUntilNanos - nowNanos());
   }
 
   Lane open(Loop node) {
@@ -91,6 +97,7 @@ final class SimLanes {
       Completion completion = job.run();
       long endNanos = jobNanos;
       jobNanos = -1;
+      busyUntilNanos = Math.max(busyUntilNanos, endNanos);
       at(endNanos, () -> finish(completion, world.nanos() - startNanos));
     }
 
