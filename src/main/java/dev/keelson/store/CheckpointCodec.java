@@ -95,7 +95,10 @@ final class CheckpointCodec {
       logs.add(readLog(in));
     }
     require((int) crc.getValue() == in.readInt());
-    require(checkpoint.position() >= 0 && checkpoint.replayFrom().offset() >= 0);
+    WalFrame.Place from = checkpoint.replayFrom();
+    require(
+        Checksum.arePlausible(
+            checkpoint.position(), from.position(), from.offset(), checkpoint.nextSegmentSerial()));
     return new Loaded(checkpoint, logs);
   }
 
@@ -119,7 +122,8 @@ final class CheckpointCodec {
       require(runs.isEmpty() || run.firstIndex() > runs.getLast().firstIndex());
       runs.add(run);
     }
-    require(base.index() >= 0 && !runs.isEmpty() && runs.getFirst().firstIndex() <= base.index());
+    require(Checksum.arePlausible(base.index(), base.offset(), snapshot.index()));
+    require(!runs.isEmpty() && runs.getFirst().firstIndex() <= base.index());
     List<Segment> segments = readSegments(in, id, base);
     LogState log = new LogState(id, generation, base, snapshot, new Terms(runs), segments);
     for (int left = in.readInt(); left > 0; left--) {
@@ -138,7 +142,8 @@ final class CheckpointCodec {
     for (int left = in.readInt(); left > 0; left--) {
       long serial = in.readLong();
       Point end = new Point(in.readLong(), in.readLong(), in.readLong(), in.readLong());
-      require(end.position() > 0 && end.index() > index);
+      require(Checksum.arePlausible(serial, end.position(), end.index(), end.offset()));
+      require(end.position() > 0 && end.index() > index && end.offset() >= offset);
       segments.add(new Segment(log, serial, index, offset, end, in.readLong(), in.readLong()));
       index = end.index();
       offset = end.offset();

@@ -1,11 +1,17 @@
 package dev.keelson.store;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** CRC32C, which the processor computes at memory speed. */
 final class Checksum {
   private Checksum() {}
+
+  /** A checksum can match by chance. Counts that pass this too can be added to without overflow. */
+  static boolean arePlausible(long... counts) {
+    return Arrays.stream(counts).allMatch(count -> count >= 0 && count < 1L << 62);
+  }
 
   static int of(ByteBuffer bytes, int from, int length) {
     CRC32C crc = new CRC32C();

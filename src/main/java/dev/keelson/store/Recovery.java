@@ -150,8 +150,10 @@ final class Recovery {
       case WalRecord.Create(long id, long generation) ->
           logs.putIfAbsent(id, LogState.created(id, generation)) == null;
       case WalRecord.Reset(long id, Base base, Snapshot snapshot) ->
-          logs.computeIfPresent(id, (_, old) -> new LogState(id, old.generation(), base, snapshot))
-              != null;
+          Checksum.arePlausible(base.index(), base.offset(), snapshot.index())
+              && logs.computeIfPresent(
+                      id, (_, old) -> new LogState(id, old.generation(), base, snapshot))
+                  != null;
       case WalRecord.Delete(long id) -> logs.remove(id) != null;
       case WalRecord.Note(String key, ByteBuffer value) -> {
         notes.put(key, WalRecord.copy(value));

@@ -14,6 +14,7 @@ final class WalReader {
   }
 
   private static final int SCAN_BYTES = 1 << 20;
+  private static final int MAX_PLAUSIBLE_FILE = 900_000_000;
 
   private final Disk disk;
   private final long salt;
@@ -47,7 +48,9 @@ final class WalReader {
   void read(List<Integer> files, Visitor visitor) throws IOException {
     boolean more = true;
     while (more) {
-      highestFile = Math.max(highestFile, place.file());
+      if (place.file() < MAX_PLAUSIBLE_FILE) {
+        highestFile = Math.max(highestFile, place.file());
+      }
       String name = WalFiles.name(place.file());
       if (!files.contains(place.file())) {
         damage = name + " is missing";

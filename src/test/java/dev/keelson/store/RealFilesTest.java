@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
-import dev.keelson.store.StoredLog.Owner;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
-import dev.keelson.store.StoredLog.Snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -60,21 +58,6 @@ class RealFilesTest {
     public void close() throws IOException {
       threads.close();
       files.close();
-    }
-  }
-
-  private record SilentOwner(StoredLog log) implements Owner {
-    @Override
-    public Snapshot snapshot() {
-      return new Snapshot(log.commitIndex(), new byte[0]);
-    }
-
-    @Override
-    public void onDurable() {}
-
-    @Override
-    public void onDamage(long index) {
-      throw new AssertionError("damage at " + index);
     }
   }
 
