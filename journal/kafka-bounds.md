@@ -1,0 +1,41 @@
+# Bounding what clients can cost
+
+## Requests that are partly here
+
+A node must bound the parts of requests that it holds, yet must hold a whole request before it can
+free any. These were reasoned about, and only the last was built:
+
+- *Reserve a request's length when its first bytes come.* No deadlock, but four bytes from a stranger
+  reserve 16 MiB.
+- *Close the stalest connection when over the limit.* A hundred honest producers with large batches
+  would evict each other, and none might finish.
+- *Count the bytes that have come.* Over the limit, large requests stop being read, except for two
+  "finishers". Requests of up to 8 KiB always go on, so devices never wait behind large batches.
+
+The first version of that was wrong. A finisher gave up its place when its request was whole, even if
+the request then had to wait because the streams were congested, so every large request was read in
+turn. We saw it on rereading the code, and then in a test: 30 requests of 1 MB against a limit of
+4 MiB held 29 MB. Now no finisher is chosen while a whole large request is waiting, and the test
+(`ConnectionTest`) holds the peak under three times the limit; buffers grow by doubling.
+
+An idle connection holds no buffer. 10,000 of them, each after one request, added 1,366 bytes of heap
+apiece (`jcmd GC.class_histogram` before and after), and no CPU time that we could see.
+
+## Compressed batches
+
+Every record is parsed before it is stored, because one malformed batch would stop every consumer of
+its stream. The loop unpacks at most 256 KiB in a cycle; beyond that a batch goes to a worker, and its
+connection waits so that order is kept. Snappy's stream allocates the length that a block claims, so
+we check the claim against the block's size first.
+
+## Fuzzing
+
+    bin/fuzz kafka.RequestFuzzTest 600
+
+The target fails on an unexpected exception, 32 MiB allocated for one input, a buffer or a count
+left over after the connection closes, or a stored batch that Kafka's own reader rejects. It covers
+the topic APIs, and inputs of up to 4 KiB; it does not cover the group or sign-in APIs.
+
+The first attempt failed after 11 inputs, on the allocation limit. That was Jazzer rewriting classes as
+they loaded, so an input that passes the limit is now run a second time. Then: 6,530,267 inputs in
+601 s on one core, 6,389 edges covered, and no finding.

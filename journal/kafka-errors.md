@@ -1,0 +1,25 @@
+# Which error a client gets
+
+A stock client acts on an error's code alone, and the wrong one costs either 100 ms of back-off or a
+message. These choices come from how the clients are written. `JavaClientIT` and `KcatIT` kill a leader
+under both, but do not force each code on a real client.
+
+**Waiting beats an error.** A client may hear of a new leader or topic before this node does. So a
+fetch with no leader here waits up to 500 ms, until the node either leads or can name a newer leader,
+and a request for an unknown topic waits 250 ms. Answers on a connection go in order, so that second
+wait delays other publishes: a connection on which it was fruitless does not wait again for 30 s.
+When a slow disk made one of three nodes hand off 50 streams, the benchmark's producers saw no error,
+and its two live readers one `NOT_LEADER_OR_FOLLOWER` for each stream.
+
+**An old epoch is not fenced.** Kafka refuses a fetch that names an older leader epoch, because its
+log may have been truncated since. We serve only what is saved, so we just answer.
+
+**"Perhaps saved" has two codes.** `NOT_LEADER_OR_FOLLOWER` would make every client look for the leader,
+but librdkafka takes it to mean "not written". `NETWORK_EXCEPTION` makes the Java client both retry and
+refresh its metadata, but as far as we know librdkafka does not retry it. `REQUEST_TIMED_OUT` is retried
+by both, with no refresh. Closing the connection works for all, and punishes its other streams. So the
+Java client, which names itself in ApiVersions, gets `NETWORK_EXCEPTION`, and others
+`REQUEST_TIMED_OUT`. Their retry comes to the same node, which forwards it.
+
+**Two batches for one partition are refused,** as Kafka does. They could be saved apart, or only one of
+them, and the answer has room for one offset.
