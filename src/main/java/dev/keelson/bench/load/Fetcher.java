@@ -122,9 +122,12 @@ final class Fetcher implements Connection.Owner {
     } else if (partition.records() instanceof MemoryRecords records && records.sizeInBytes() > 0) {
       cursor.read(records, partition.highWatermark());
       advanced.add(cursor);
-      // To the back of the queue, so that without a session a busy stream starves no other.
-      byName.remove(cursor.target().topic());
-      byName.put(cursor.target().topic(), cursor);
+      if (sessionId == 0) {
+        // To the back of the queue, so that a busy stream starves no other. A session does this
+        // too.
+        byName.remove(cursor.target().topic());
+        byName.put(cursor.target().topic(), cursor);
+      }
     }
   }
 

@@ -1,0 +1,51 @@
+# A load generator that checks every answer
+
+The fleet's load is 350,000 one-message requests a second on 30,000 connections. The stock producer
+has a thread and a buffer pool for each instance, so 30,000 of those were never tried. All timings
+here are from a 32-core virtual machine that was busy with other work, and are rough.
+
+## Checking without remembering
+
+Keeping each acknowledgment until it is read grows with the consumer's lag, which is largest just
+when a fault makes the run interesting, and it ties a producer to its consumer's thread. That was
+only reasoned about. Instead a message's bytes are a function of its producer, sequence number and
+due time, so a reader checks them alone; and each side folds offsets into a digest for each
+producer, compared at the end. The price is that a moved message is traced to its producer, not to
+its offset. `AuditTest` plants each kind of fault.
+
+The first failure it reported was not a loss. In a test against Kafka 4.4 with 34,000 connections,
+one of three brokers was killed, another ran out of open files, and 77,287 messages were called lost
+because nobody could serve them. Lost means unreadable, and `docs/bench.md` says so.
+
+## What it costs
+
+I guessed 15 µs a message and gave each thread 25,000 a second. Against Kafka, threads were full at
+20,000: lateness p99 was 161 ms at 40,000 a second on two of them.
+
+| measured | CPU a message |
+|---|---|
+| `bench echo`, 15,000 connections, 40,000 a second, one thread | 21 µs |
+| Kafka, 15,000 connections, 20,000 a second, one thread | 54 µs |
+| Keelson, 30,000 connections, 60,000 a second, six threads | 44 µs |
+
+`perf` put 67% of the second row in the kernel, and 27% in one place under the loopback send, where
+the broker's thread is woken. For the third the kernel had 52%. The Java part was flat: no method
+over 3.2%. So Kafka's message classes stay, with no hand-made frames, and a thread gets 12,500 a
+second. At these figures the whole fleet's load needs about 15 such cores; it has not been run.
+
+I expected huge pages or compressed pointers to help, with so many connections out of cache. Four
+shards of one run used ZGC, ZGC with huge pages asked for, Shenandoah and G1: 7.3, 8.1, 7.7 and 6.2
+CPU-seconds, and in a second run 3.9, 3.9, 3.9 and 3.7. The machine was overloaded both times, so
+this shows only that there is no large gain. ZGC stays, because its pauses cannot reach a p99.
+
+## The generator's work is not the server's delay
+
+A replaying consumer first shared a thread with producers. In the second that it started, p99 was
+56 ms, of which 43 ms was the generator's own lateness. Such consumers now have their own threads.
+
+## Shards follow leaders
+
+Streams are dealt to shards by their first replica, not by number. Dealt by number, 24 shards on 120
+nodes would each have about one stream on each node, and so one fetch for each message, doubling the
+requests (reasoned, not measured). The cost is that one node's clients all reconnect from one
+shard: with 4,900 of them, lateness reached 392 ms in the second that they moved. A fleet node has 250.
