@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
 final class Decider {
   private static final int USUAL_REPLICAS = 3;
   private static final int MAX_REPLICAS = 7;
+  private static final int UNCOUNTED = -1;
 
   /** A snapshot is one batch of the controller's stream, with room left for nodes and receipts. */
   private static final long MAX_METADATA_BYTES = 6 << 20;
@@ -24,7 +25,8 @@ final class Decider {
   private final Draft draft;
   private final Placer placer;
   private final RandomGenerator random;
-  private int nodesInService = -1;
+  private int nodesInService = UNCOUNTED;
+  private int widestCreated;
 
   Decider(Draft draft, Placer placer, RandomGenerator random) {
     this.draft = draft;
@@ -133,6 +135,7 @@ final class Decider {
   }
 
   private Verdict grow(Topic topic, int partitions, int replicas) {
+    widestCreated = Math.max(widestCreated, replicas);
     var streams = new ArrayList<>(topic.streams());
     while (streams.size() < partitions) {
       List<Seat> seats =
@@ -187,7 +190,9 @@ final class Decider {
             .count();
     // Even a node that holds nothing may be where an earlier drain has to move its replicas.
     boolean stranded =
-        draft.committed().placements().stream().anyMatch(p -> p.seats().size() > others);
+        widestCreated > others
+            || draft.committed().placements().stream().anyMatch(p -> p.seats().size() > others);
+    nodesInService = UNCOUNTED;
     return stranded ? Verdict.NOT_ENOUGH_NODES : done(new Change.NodePut(node.in(State.DRAINING)));
   }
 
@@ -249,8 +254,12 @@ final class Decider {
 
   /** Nodes that are away count: their absence must not lower a new topic's replicas for good. */
   private int nodesInService() {
-    if (nodesInService < 0) {
-      nodesInService = Placer.inService(draft.committed()).size();
+    if (nodesInService == UNCOUNTED) {
+      nodesInService =
+          (int)
+              Placer.inService(draft.committed()).stream()
+                  .filter(node -> requireNonNull(draft.node(node.id())).state() != State.DRAINING)
+                  .count();
     }
     return nodesInService;
   }

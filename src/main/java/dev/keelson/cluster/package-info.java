@@ -1,7 +1,16 @@
 /**
- * What the cluster consists of and who does what: the controller, placement, each node's copy of
- * the metadata, and the gossip that spreads it along with who leads and who is up. Runs on the
- * loop.
+ * What the cluster consists of and who does what. Runs on the loop. Others use {@code Cluster} and
+ * {@code Metadata}; {@code ClusterMember} wires up the rest:
+ *
+ * <ul>
+ *   <li>A command goes from {@code ControllerClient} to the {@code Controller}, whose {@code
+ *       Decider} turns it into changes in a {@code Draft}, which {@code ControllerLog} saves.
+ *   <li>{@code Gossip} takes each saved {@code Update} to every node's {@code LocalCopy}, which
+ *       {@code Holdings} turns into replicas. It also spreads {@code Leaders} and {@code Health},
+ *       which are never stored and need no controller.
+ *   <li>Placement is pure: {@code CopysetDesign} groups the nodes, {@code Layout} puts a new stream
+ *       on a group, and {@code Rebalance} plans the moves that {@code Mover} then paces.
+ * </ul>
  */
 @NullMarked
 package dev.keelson.cluster;

@@ -153,6 +153,20 @@ class DeciderTest {
   }
 
   @Test
+  void aDrainAndATopicThatNeedsEveryNodeAreNotBothAcceptedInOneDelta() {
+    var wide = new Command.CreateTopics(List.of(new NewTopic("all", 1, 4, TopicSettings.DEFAULT)));
+    var drain = new Command.DrainNode(4);
+
+    for (var order : List.<List<Command>>of(List.of(wide, drain), List.of(drain, wide))) {
+      var fresh = new Desk(4);
+
+      assertThat(fresh.decide(fresh.firstSending(order.get(0)), fresh.firstSending(order.get(1))))
+          .extracting(reply -> ((Reply.Decided) reply).verdicts().getFirst())
+          .containsExactly(DONE, NOT_ENOUGH_NODES);
+    }
+  }
+
+  @Test
   void valuesAreListedByPrefix() {
     desk.submit(put("user/ann", "1", true));
     desk.submit(put("user/bob", "2", true));
