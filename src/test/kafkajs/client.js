@@ -16,7 +16,10 @@ async function produce() {
 }
 
 async function consume() {
-  const consumer = kafka.consumer({ groupId, heartbeatInterval: 200, maxWaitTimeInMs: 200 })
+  // kafkajs looks for a new coordinator only once it has used up its retries on the dead one. It
+  // then joins as a new member, and the group waits out the old one's session. Both are short here.
+  const timing = { retry: { retries: 3 }, sessionTimeout: 6000, heartbeatInterval: 200 }
+  const consumer = kafka.consumer({ groupId, maxWaitTimeInMs: 200, ...timing })
   consumer.on(consumer.events.GROUP_JOIN, ({ payload }) => {
     const partitions = payload.memberAssignment[topic] || []
     console.log(`assigned: ${partitions.map(index => `${topic} [${index}]`).join(', ')}`)

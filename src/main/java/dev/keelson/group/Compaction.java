@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Compaction {
   /** Kept small, because commits wait while a new coordinator reads the stream. */
-  private static final int SLACK_BYTES = 128 << 10;
+  private static final int SLACK_BYTES = 32 << 10;
 
   private final Ledger ledger;
   private final Tenure tenure;

@@ -35,6 +35,7 @@ record JavaClient(Map<String, String> settings) implements StockClient {
     var all = new HashMap<String, Object>(settings);
     all.putAll(Map.of("bootstrap.servers", servers, "group.id", group));
     all.putAll(Map.of("auto.offset.reset", "earliest", "heartbeat.interval.ms", "200"));
+    all.put("auto.commit.interval.ms", "200");
     return new Polling(all, topic);
   }
 

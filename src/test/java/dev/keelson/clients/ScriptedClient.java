@@ -21,7 +21,7 @@ enum ScriptedClient implements StockClient {
     public Member join(String servers, String topic, String group) {
       var command = new ArrayList<>(List.of("kcat", "-b", servers, "-u", "-f", "read %s\\n"));
       command.addAll(List.of("-Xauto.offset.reset=earliest", "-Xheartbeat.interval.ms=200"));
-      command.addAll(List.of("-G", group, topic));
+      command.addAll(List.of("-Xauto.commit.interval.ms=200", "-G", group, topic));
       return new Printing(new Program(command));
     }
   },

@@ -7,13 +7,14 @@ import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,6 +39,13 @@ class StockClientsIT {
   @Test
   void javaClient() throws Exception {
     readsThroughRebalanceAndCoordinatorsDeath(new JavaClient(Map.of()), "java");
+  }
+
+  @Test
+  void javaClientThatRebalancesCooperatively() throws Exception {
+    var assignor =
+        Map.of("partition.assignment.strategy", CooperativeStickyAssignor.class.getName());
+    readsThroughRebalanceAndCoordinatorsDeath(new JavaClient(assignor), "cooperative");
   }
 
   @Test
@@ -67,6 +75,8 @@ class StockClientsIT {
         coordinatorOf(name).kill();
         client.publish(servers, name, scans(200, 300));
         await("they read on", () -> hasRead(scans(0, 300), first, second), first, second);
+
+        await("they commit", () -> committedMessages(name) == 300, first, second);
 
         second.leave();
         await("one member takes over", () -> first.partitions().size() == 4, first);
@@ -142,10 +152,9 @@ class StockClientsIT {
     return Admin.create(Map.of("bootstrap.servers", servers));
   }
 
-  private void await(String what, BooleanSupplier done, Member... members)
-      throws InterruptedException {
+  private void await(String what, Callable<Boolean> done, Member... members) throws Exception {
     long hangNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(120);
-    while (!done.getAsBoolean()) {
+    while (!done.call()) {
       if (System.nanoTime() > hangNanos) {
         throw new AssertionError("Waited for: " + what + "\n" + List.of(members) + cluster.logs());
       }

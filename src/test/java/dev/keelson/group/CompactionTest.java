@@ -45,6 +45,9 @@ class CompactionTest {
       reader.via = depot.cluster.node(random.nextInt(1, 4));
       for (int commits = random.nextInt(100, 400); commits > 0; commits--) {
         commit(reader, random.nextInt(2));
+        if (random.nextInt(200) == 0) {
+          reader.via.host().resetConnections();
+        }
         depot.cluster.runFor(random.nextLong(micros(100), millis(1)));
       }
       var victims = random.nextBoolean() ? depot.cluster.nodes() : List.of(depot.coordinator());
