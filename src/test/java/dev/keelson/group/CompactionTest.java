@@ -53,7 +53,7 @@ class CompactionTest {
       var victims = random.nextBoolean() ? depot.cluster.nodes() : List.of(depot.coordinator());
       victims.forEach(SimNode::cutPower);
       victims.forEach(SimNode::start);
-      depot.cluster.awaitReady();
+      depot.findCoordinator();
 
       for (int partition = 0; partition < PARTITIONS; partition++) {
         long atLeast = acknowledged[partition];

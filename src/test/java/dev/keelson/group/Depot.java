@@ -39,12 +39,17 @@ final class Depot {
               node.id(), new Groups(node.loop(), core.peers(), core.streams(), core.cluster()));
         });
     createTopic();
-    SimNode first = cluster.node(1);
-    first.loop().execute(() -> groupsOn(first).prepare(() -> {}));
-    cluster.await(
-        "the groups' topic",
-        () -> groupsByNode.values().stream().allMatch(groups -> groups.streamOf(GROUP) >= 0));
-    stream = groupsOn(first).streamOf(GROUP);
+    findCoordinator();
+    stream = groupsOn(cluster.node(1)).streamOf(GROUP);
+  }
+
+  /** Does at each node what a client does first on a new connection. */
+  void findCoordinator() {
+    for (SimNode node : cluster.nodes()) {
+      var prepared = new CompletableFuture<Boolean>();
+      node.loop().execute(() -> groupsOn(node).prepare(() -> prepared.complete(true)));
+      await(prepared);
+    }
   }
 
   void createTopic() {

@@ -41,7 +41,7 @@ class OffsetsTest {
 
     depot.cluster.nodes().forEach(SimNode::cutPower);
     depot.cluster.nodes().forEach(SimNode::start);
-    depot.cluster.awaitReady();
+    depot.findCoordinator();
 
     assertThat(depot.await(reader.fetch(0))).isEqualTo(7);
     assertThat(depot.await(reader.heartbeat())).isEqualTo(Errors.NONE);
