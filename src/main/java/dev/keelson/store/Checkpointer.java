@@ -23,6 +23,8 @@ final class Checkpointer {
   /** A segment is synced early once it has this much waiting, so that no single sync is long. */
   private static final int UNSYNCED_CHUNKS = 4;
 
+  private static final int MAX_EARLY_SYNCS = 2;
+
   /** Appends are held back when the log is this many checkpoints long. */
   private static final int MAX_CHECKPOINTS_BEHIND = 8;
 
@@ -91,7 +93,9 @@ final class Checkpointer {
   void written(Segment segment, long bytes) {
     String name = segment.fileName();
     long waitingBytes = unsyncedBytes.merge(name, bytes, Long::sum);
-    if (waitingBytes >= (long) UNSYNCED_CHUNKS * settings.chunkBytes() && earlySyncs < 2) {
+    long limit =
+        Math.min((long) UNSYNCED_CHUNKS * settings.chunkBytes(), settings.segmentBytes() / 2);
+    if (waitingBytes >= limit && earlySyncs < MAX_EARLY_SYNCS) {
       unsyncedBytes.remove(name);
       earlySyncs++;
       workers.upkeep.run(() -> disk.syncTogether(List.of(name)), () -> earlySyncs--);

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The store on a {@link Disk}. The package's own page shows how its parts fit together. */
+/** The store on a {@link Disk}. */
 public final class DiskStore implements Store {
   private final Loop loop;
   private final StoreSettings settings;

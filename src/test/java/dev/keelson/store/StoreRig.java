@@ -10,10 +10,13 @@ import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** One store on a simulated disk, which can be crashed and opened again. */
 final class StoreRig {
@@ -31,6 +34,16 @@ final class StoreRig {
     disk = new SimDisk(new SimLoop(scheduler));
     loop = new SimLoop(scheduler);
     store = open();
+  }
+
+  static Entry entry(long index, long term) {
+    byte[] payload = new byte[200];
+    Arrays.fill(payload, (byte) index);
+    return new Entry(index, term, Entry.Kind.DATA, 2, 10 * index, ByteBuffer.wrap(payload));
+  }
+
+  static List<Entry> entries(long from, long to) {
+    return LongStream.rangeClosed(from, to).mapToObj(index -> entry(index, 1)).toList();
   }
 
   /** Follows a crash, a power cut or a close. */

@@ -1,5 +1,7 @@
 package dev.keelson.store;
 
+import static dev.keelson.store.StoreRig.entries;
+import static dev.keelson.store.StoreRig.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,25 +16,13 @@ import dev.keelson.store.StoredLog.Snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Stories of one store on a simulated disk. */
 class StoreTest {
   private final StoreRig rig = new StoreRig(1);
   private final List<Long> damageReports = new ArrayList<>();
-
-  private static Entry entry(long index, long term) {
-    byte[] payload = new byte[200];
-    Arrays.fill(payload, (byte) index);
-    return new Entry(index, term, Entry.Kind.DATA, 2, 10 * index, ByteBuffer.wrap(payload));
-  }
-
-  private static List<Entry> entries(long from, long to) {
-    return LongStream.rangeClosed(from, to).mapToObj(index -> entry(index, 1)).toList();
-  }
 
   private StoredLog owned(StoredLog log) {
     log.attach(
