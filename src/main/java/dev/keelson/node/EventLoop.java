@@ -54,6 +54,7 @@ final class EventLoop implements Loop, Executor {
 
   /** Runs cycles until {@link #stop}. */
   void run() {
+    nowNanos = UNREAD;
     try {
       while (!stopped) {
         cycle();

@@ -8,7 +8,7 @@ public record Memory(long totalBytes) {
   public static final long MIN_BYTES = 256L << 20;
 
   private static final long PLAIN_CONNECTION_BYTES = 3 << 10;
-  private static final long TLS_CONNECTION_BYTES = 5 << 10;
+  private static final long TLS_CONNECTION_BYTES = 7 << 10;
 
   /** Direct: the newest entries of all logs. */
   long storeBytes() {

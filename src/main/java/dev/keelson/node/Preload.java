@@ -1,5 +1,10 @@
 package dev.keelson.node;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.common.KafkaException;
 import dev.keelson.boot.ResidentJvm;
 import dev.keelson.kafka.Codecs;
 import io.netty.buffer.ByteBufAllocator;
@@ -34,8 +39,17 @@ final class Preload {
         CompletableFuture.runAsync(Preload::useLibraries, threads));
   }
 
+  /** Waits for what {@link #start} began. */
+  static void await(CompletableFuture<Void> preloading) {
+    try {
+      preloading.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof CannotStartException explained ? explained : e;
+    }
+  }
+
   private static void useLibraries() {
-    Codecs.load();
+    loadCodecs();
     ByteBufAllocator.DEFAULT.ioBuffer(1).release();
     new CRC32C().update(ByteBuffer.allocateDirect(1));
     try {
@@ -55,6 +69,26 @@ final class Preload {
       log.info(
           "The JVM's own files are not locked in memory, so a stall of their disk could pause this"
               + " node. In production, raise the limit on locked memory (ulimit -l).");
+    }
+  }
+
+  /** Snappy would leave the library that it unpacks behind, since a node halts rather than exits. */
+  private static void loadCodecs() {
+    try {
+      Path scratch = Files.createTempDirectory("keelson-codecs");
+      System.setProperty("org.xerial.snappy.tempdir", scratch.toString());
+      Codecs.load();
+      try (var unpacked = Files.list(scratch)) {
+        for (Path library : unpacked.toList()) {
+          Files.delete(library);
+        }
+      }
+      Files.delete(scratch);
+    } catch (IOException | KafkaException | LinkageError e) {
+      throw new CannotStartException(
+          "cannot load the compression libraries (%s). Name a folder that may hold programs with"
+                  .formatted(e)
+              + " KEELSON_JAVA_OPTS=-Djava.io.tmpdir=DIR.");
     }
   }
 }

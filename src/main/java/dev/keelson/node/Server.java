@@ -50,7 +50,7 @@ public final class Server {
             StoreSettings.of(settings.id(), settings.memory().storeBytes()),
             failure ->
                 quit("the disk failed (" + failure + "). Repair or replace it, then start again."));
-    preloaded.join();
+    Preload.await(preloaded);
 
     var network = new TcpNetwork(loop, settings.listen().peer(), wire);
     var coreSettings =

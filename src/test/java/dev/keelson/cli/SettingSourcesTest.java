@@ -47,6 +47,13 @@ class SettingSourcesTest {
     }
   }
 
+  @Test
+  void theExampleForDeploymentIsValid() throws IOException {
+    String example = Files.readString(Path.of("deploy/keelson.conf"));
+
+    assertThat(server(example, Map.of(), "--id=1").security()).isNotNull();
+  }
+
   private NodeSettings server(String file, Map<String, String> environment, String flag)
       throws IOException {
     Path config = Files.writeString(folder.resolve("keelson.conf"), file);

@@ -1,0 +1,45 @@
+package dev.keelson.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class ReleaseIT {
+  /** Fewer than any Java runtime has, and no compiler. */
+  private static final String RUNTIME_MODULES = "java.se,jdk.management,jdk.unsupported";
+
+  @TempDir Path folder;
+
+  @Test
+  void theArchiveRunsAClusterWithOnlyAJavaRuntime() throws Exception {
+    String archive = run("bin/release", folder.toString()).lines().toList().getLast();
+    run("tar", "-xzf", archive, "-C", folder.toString(), "--strip-components=1");
+
+    var command = new ProcessBuilder(folder.resolve("bin/keelson").toString(), "dev", "--nodes=1");
+    command.directory(folder.toFile()).redirectErrorStream(true);
+    command.environment().remove("KEELSON_LIB");
+    command.environment().put("KEELSON_JAVA_OPTS", "--limit-modules " + RUNTIME_MODULES);
+    Process dev = command.start();
+    try {
+      var said = dev.inputReader().lines().takeWhile(line -> !line.contains("Ctrl-C")).toList();
+
+      assertThat(said).anyMatch(line -> line.startsWith("Keelson is ready"));
+      assertThat(folder.resolve("target")).doesNotExist();
+    } finally {
+      dev.destroy();
+      dev.waitFor();
+    }
+  }
+
+  private static String run(String... words) throws Exception {
+    Process process = new ProcessBuilder(words).redirectErrorStream(true).start();
+    String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(said).isZero();
+    return said;
+  }
+}
