@@ -6,7 +6,6 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.Placement;
 import dev.keelson.cluster.Topic;
 import dev.keelson.cluster.Verdict;
-import dev.keelson.group.Groups;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -87,8 +86,7 @@ final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
     if (!Topic.isValidName(asked.name())) {
       return Verdicts.of(Verdict.INVALID_NAME);
     }
-    if (org.apache.kafka.common.internals.Topic.isInternal(asked.name())
-        || asked.name().equals(Groups.TOPIC)) {
+    if (org.apache.kafka.common.internals.Topic.isInternal(asked.name())) {
       return Verdicts.INTERNAL_TOPIC;
     }
     return asked.assignments().isEmpty() ? configs.refusal() : Verdicts.NO_ASSIGNMENTS;

@@ -1,12 +1,8 @@
 package dev.keelson.node;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,21 +22,21 @@ final class ClientPorts {
   /** Kept from clients, who could otherwise leave the store unable to open a file. */
   private static final long RESERVED_FILES = 2_048;
 
-  /** At this pace, the least that a stranger has before a full lobby expels it is two seconds. */
-  private static final long ACCEPT_INTERVAL_NANOS = Nanos.millis(1);
-
-  private static final long WARNING_INTERVAL_NANOS = Nanos.seconds(10);
-
   private final EventLoop loop;
   private final Wire wire;
   private final long maxClients;
   private final List<Channel> listeners = new ArrayList<>();
+  private final RareWarning crowded;
   private int clients;
-  private long nextWarningNanos;
 
   ClientPorts(EventLoop loop, Wire wire, Memory memory) {
     this.loop = loop;
     this.wire = wire;
+    this.crowded =
+        new RareWarning(
+            loop,
+            log,
+            "Refusing clients beyond {}. Raise --memory and the limit on open files, or add nodes.");
     long files = maxOpenFiles();
     this.maxClients =
         Math.min(
@@ -53,8 +49,7 @@ final class ClientPorts {
     Channel listener = Listener.bind(loop, address, flag, client -> accept(client, lobby, door));
     listeners.add(listener);
     if (wire instanceof Wire.Encrypted encrypted) {
-      listener.config().setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator());
-      listener.pipeline().addFirst(new Pace(listener, encrypted));
+      AcceptPace.impose(loop, listener, encrypted.forClients());
     }
   }
 
@@ -64,7 +59,7 @@ final class ClientPorts {
 
   private void accept(Channel client, Lobby lobby, Door door) {
     if (clients >= maxClients) {
-      warnOfCrowd();
+      crowded.give(maxClients);
       client.close();
       return;
     }
@@ -77,46 +72,9 @@ final class ClientPorts {
     door.serve(client, () -> lobby.leave(client));
   }
 
-  private void warnOfCrowd() {
-    if (loop.nanos() >= nextWarningNanos) {
-      nextWarningNanos = loop.nanos() + WARNING_INTERVAL_NANOS;
-      log.warn(
-          "Refusing clients beyond {}. Raise --memory and the limit on open files, or add nodes.",
-          maxClients);
-    }
-  }
-
   private static long maxOpenFiles() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
         ? unix.getMaxFileDescriptorCount()
         : Long.MAX_VALUE;
-  }
-
-  /**
-   * Takes one connection at a time. The rest wait in the kernel, where they cost the loop nothing.
-   */
-  private final class Pace extends ChannelInboundHandlerAdapter {
-    private final Channel listener;
-    private final Wire.Encrypted handshakes;
-
-    Pace(Channel listener, Wire.Encrypted handshakes) {
-      this.listener = listener;
-      this.handshakes = handshakes;
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object client) {
-      listener.config().setAutoRead(false);
-      loop.schedule(ACCEPT_INTERVAL_NANOS, this::resume);
-      context.fireChannelRead(client);
-    }
-
-    private void resume() {
-      if (handshakes.isKeepingUp()) {
-        listener.config().setAutoRead(true);
-      } else {
-        loop.schedule(ACCEPT_INTERVAL_NANOS, this::resume);
-      }
-    }
   }
 }

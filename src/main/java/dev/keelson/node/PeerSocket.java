@@ -9,6 +9,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,13 +23,15 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
 
   private final EventLoop loop;
   private final Channel channel;
+  private final RareWarning mistrust;
   private final ArrayDeque<ByteBuf> untilConnected = new ArrayDeque<>(2);
   private Network.@Nullable Handler handler;
   private @Nullable Runnable onGreeted;
   private boolean closed;
 
   /** {@code onGreeted} is null for a connection that this node opened. */
-  PeerSocket(EventLoop loop, Channel channel, @Nullable Runnable onGreeted) {
+  PeerSocket(EventLoop loop, Channel channel, RareWarning mistrust, @Nullable Runnable onGreeted) {
+    this.mistrust = mistrust;
     this.loop = loop;
     this.channel = channel;
     this.onGreeted = onGreeted;
@@ -108,6 +111,8 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof Error) {
       loop.fail(cause);
+    } else if (cause.getCause() instanceof SSLException refusal) {
+      mistrust.give(channel.remoteAddress(), String.valueOf(refusal.getMessage()));
     }
     log.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
     abort();

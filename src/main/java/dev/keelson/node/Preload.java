@@ -1,25 +1,25 @@
 package dev.keelson.node;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.concurrent.CompletionException;
-import org.apache.kafka.common.KafkaException;
 import dev.keelson.boot.ResidentJvm;
 import dev.keelson.kafka.Codecs;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.DefaultChannelId;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.zip.CRC32C;
 import javax.crypto.Mac;
+import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,7 +72,9 @@ final class Preload {
     }
   }
 
-  /** Snappy would leave the library that it unpacks behind, since a node halts rather than exits. */
+  /**
+   * Snappy would leave the library that it unpacks behind, since a node halts rather than exits.
+   */
   private static void loadCodecs() {
     try {
       Path scratch = Files.createTempDirectory("keelson-codecs");

@@ -36,6 +36,7 @@ final class TcpNetwork implements Network {
   private final EventLoop loop;
   private final Wire wire;
   private final Lobby lobby;
+  private final RareWarning mistrust;
   private final Executor resolver = resolver();
   private final Set<Channel> channels = new HashSet<>();
   private @Nullable Function<Connection, Handler> acceptor;
@@ -46,7 +47,16 @@ final class TcpNetwork implements Network {
     this.loop = loop;
     this.wire = wire;
     this.lobby = new Lobby(loop);
-    track(Listener.bind(loop, listenAddress, "--peer-listen", this::accept));
+    this.mistrust =
+        new RareWarning(
+            loop,
+            log,
+            "TLS with {} failed ({}). Every node needs a folder from the same `keelson secure`.");
+    Channel listener = Listener.bind(loop, listenAddress, "--peer-listen", this::accept);
+    if (wire instanceof Wire.Encrypted encrypted) {
+      AcceptPace.impose(loop, listener, encrypted.forPeers());
+    }
+    track(listener);
   }
 
   @Override
@@ -62,7 +72,7 @@ final class TcpNetwork implements Network {
     configure(channel);
     wire.acceptPeer(channel);
     lobby.enter(channel);
-    var socket = new PeerSocket(loop, channel, () -> lobby.leave(channel));
+    var socket = new PeerSocket(loop, channel, mistrust, () -> lobby.leave(channel));
     socket.attach(acceptor.apply(socket));
   }
 
@@ -81,7 +91,7 @@ final class TcpNetwork implements Network {
     configure(channel);
     channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     wire.dialPeer(channel);
-    var socket = new PeerSocket(loop, channel, null);
+    var socket = new PeerSocket(loop, channel, mistrust, null);
     socket.attach(handler);
     connect(channel, address);
     return socket;

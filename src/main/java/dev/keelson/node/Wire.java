@@ -30,18 +30,14 @@ sealed interface Wire {
 
   /**
    * Under TLS. A handshake's arithmetic runs off the loop, and that of peers never waits behind a
-   * crowd of clients. A connection has one task at a time, so the lobbies bound the queues.
+   * crowd of clients. A connection has one task at a time, so AcceptPace and the lobbies bound the
+   * queues.
    */
   record Encrypted(Tls tls, ThreadPoolExecutor forClients, ThreadPoolExecutor forPeers)
       implements Wire {
 
     Encrypted(Tls tls) {
       this(tls, threads("keelson-tls-", 2), threads("keelson-peer-tls-", 1));
-    }
-
-    /** Whether another client's handshake would start without a wait worth the name. */
-    boolean isKeepingUp() {
-      return forClients.getQueue().size() < forClients.getCorePoolSize();
     }
 
     @Override

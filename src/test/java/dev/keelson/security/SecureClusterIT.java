@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.group.Groups;
 import dev.keelson.local.LocalNode;
 import dev.keelson.peer.Address;
 import java.io.IOException;
@@ -215,14 +216,23 @@ class SecureClusterIT {
   @Test
   void nobodyCanMakeTheStreamThatGroupsAreKeptIn() {
     try (var admin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
-      var impostor = List.of(new NewTopic("__consumer_groups", 1, (short) 1));
+      var impostor = List.of(new NewTopic(Groups.TOPIC, 1, (short) 1));
       assertThatThrownBy(() -> admin.createTopics(impostor).all().get())
           .hasCauseInstanceOf(InvalidTopicException.class);
     }
   }
 
   @Test
-  void aStrangerMayNotSendALargeRequest() throws IOException {
+  void aStrangerMaySendNeitherManyRequestsNorALargeOne() throws IOException {
+    try (var wire = new KafkaWire(node.kafka(), cluster.admin())) {
+      assertThatThrownBy(
+              () -> {
+                for (int i = 0; i < 100; i++) {
+                  wire.call(new ApiVersionsRequestData());
+                }
+              })
+          .isInstanceOf(IOException.class);
+    }
     try (var wire = new KafkaWire(node.kafka(), cluster.admin())) {
       var padded = new ApiVersionsRequestData().setClientSoftwareName("x".repeat(2_000));
       assertThatThrownBy(() -> wire.call(padded, 3)).isInstanceOf(IOException.class);
@@ -256,5 +266,6 @@ class SecureClusterIT {
     assertThat(peerPort.greet(Authority.create().issue(asNode))).as("a foreign one").isEmpty();
     var stolen = new Authority.Issued(own.issue(asNode).certificate(), own.issue(asNode).key());
     assertThat(peerPort.greet(stolen)).as("a node's, without its key").isEmpty();
+    node.awaitLog("Every node needs a folder from the same `keelson secure`");
   }
 }

@@ -14,6 +14,11 @@ import org.apache.kafka.common.resource.ResourceType;
 public record SecureGuard(Accounts accounts) implements Guard {
   static final int MAX_STRANGER_REQUEST_BYTES = 1_024;
 
+  /**
+   * Signing in takes five requests at most, but one that arrives in pieces is asked about again.
+   */
+  private static final int MAX_KNOCKS = 64;
+
   /** Guards a door, and adds the calls for signing in and for users and rules. */
   public static void install(KafkaDoor door, Cluster cluster, Accounts accounts) {
     door.guard(new SecureGuard(accounts));
@@ -33,13 +38,13 @@ public record SecureGuard(Accounts accounts) implements Guard {
 
   @Override
   public boolean admits(Client client, ApiKeys api, int frameBytes) {
-    boolean small = frameBytes <= MAX_STRANGER_REQUEST_BYTES;
-    return switch (Session.of(client).stage) {
+    Session session = Session.of(client);
+    return switch (session.stage) {
       case Session.Stranger() ->
-          small
+          isModest(session, frameBytes)
               && accounts.areKnown()
               && (api == ApiKeys.API_VERSIONS || api == ApiKeys.SASL_HANDSHAKE);
-      case Session.Proving _ -> small && api == ApiKeys.SASL_AUTHENTICATE;
+      case Session.Proving _ -> isModest(session, frameBytes) && api == ApiKeys.SASL_AUTHENTICATE;
       case Session.SignedIn(var identity) -> accounts.isCurrent(identity);
     };
   }
@@ -47,5 +52,9 @@ public record SecureGuard(Accounts accounts) implements Guard {
   @Override
   public boolean allows(Client client, AclOperation operation, ResourceType type, String name) {
     return accounts.allows(client.principal(), operation, type, name);
+  }
+
+  private static boolean isModest(Session stranger, int frameBytes) {
+    return frameBytes <= MAX_STRANGER_REQUEST_BYTES && ++stranger.knocks <= MAX_KNOCKS;
   }
 }

@@ -19,6 +19,7 @@ final class Session {
 
   final Runnable onSignIn;
   Stage stage = new Stranger();
+  int knocks;
 
   Session(Runnable onSignIn) {
     this.onSignIn = onSignIn;
