@@ -93,8 +93,9 @@ final class CheckpointCodec {
     List<LogState> logs = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
       LogState log = readLog(in);
-require(log.segments().stream().allMatch(each -> each.serial() < checkpoint.nextSegmentSerial()));
-logs.add(log);
+      require(
+          log.segments().stream().allMatch(each -> each.serial() < checkpoint.nextSegmentSerial()));
+      logs.add(log);
     }
     require((int) crc.getValue() == in.readInt());
     WalFrame.Place from = checkpoint.replayFrom();

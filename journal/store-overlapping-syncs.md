@@ -1,0 +1,24 @@
+# One fsync at a time, or several overlapping
+
+**The problem.** With one sync at a time, an entry waits for the rest of the sync under way and then for
+its own: one and a half syncs on average. With N evenly staggered, it should wait 1 + 1/2N.
+
+**What overlapping takes** (commit 10ead96; `-Dkeelson.overlappingSyncs=N`, default 1).
+
+- Each thread has its own descriptor, because the kernel reports a failed write once to each.
+- A sync counts only after all earlier ones have succeeded.
+- Starts are spaced by a sync's time over N, or they would bunch.
+- A frame can vouch only for what the loop has confirmed, so damage to the last few batches looks like a
+  tear, where with one sync at a time only damage to the very last does.
+
+**The store alone.** `StoreBenchmark FOLDER 150 9000 15 2` on tmpfs, two rounds, on a machine busy with
+other work (load about 30 on 32 cores), so p99 is rough.
+
+| N | syncs/s | until durable, p50 (ms) | p99 (ms) | CPU |
+|---|---|---|---|---|
+| 1 | 465; 468 | 3.44; 3.42 | 4.60; 4.56 | 21%; 20% |
+| 2 | 893; 844 | 2.84; 2.93 | 3.56; 5.66 | 26%; 26% |
+| 4 | 1,657; 1,475 | 2.52; 2.62 | 3.00; 6.55 | 31%; 30% |
+
+A second sync buys about 0.55 ms for 5 or 6 points of a core, before counting the acknowledgments that it
+doubles. An added delay overlaps perfectly, which a real device's flushes may not. The default is 1.
