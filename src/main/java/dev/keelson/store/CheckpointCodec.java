@@ -57,7 +57,7 @@ final class CheckpointCodec {
     for (Segment segment : log.segments()) {
       Point end = segment.end();
       write(out, segment.serial(), end.position(), end.index(), end.offset(), end.maxTimeMillis());
-      write(out, segment.createdMillis(), segment.writtenMillis());
+      write(out, segment.start().position(), segment.createdMillis(), segment.writtenMillis());
     }
     out.writeInt(log.tail().count());
     for (int i = 0; i < log.tail().count(); i++) {
@@ -146,8 +146,10 @@ final class CheckpointCodec {
       long serial = in.readLong();
       Point end = new Point(in.readLong(), in.readLong(), in.readLong(), in.readLong());
       require(Checksum.arePlausible(serial, end.position(), end.index(), end.offset()));
-      require(end.position() > 0 && end.index() > index && end.offset() >= offset);
-      segments.add(new Segment(log, serial, index, offset, end, in.readLong(), in.readLong()));
+      Point start = new Point(in.readLong(), index, offset, Long.MIN_VALUE);
+      require(start.position() >= 0 && end.position() > start.position());
+      require(end.index() > index && end.offset() >= offset);
+      segments.add(new Segment(log, serial, start, end, in.readLong(), in.readLong()));
       index = end.index();
       offset = end.offset();
     }

@@ -121,7 +121,7 @@ final class Checkpointer {
         || !catalog.discarded.isEmpty()
         || (loop.nanos() >= dueNanos && wal.end() > cutPosition)
         || catalog.logs.values().stream()
-            .anyMatch(log -> log.retention().expired(log.state(), nowMillis) > 0);
+            .anyMatch(log -> log.state().hasFoundStart() || log.retention().expired(log.state(), nowMillis) > 0);
   }
 
   private void takeSnapshots(Queue<DiskLog> left, Runnable then) {
@@ -149,6 +149,7 @@ final class Checkpointer {
     List<LogState.Image> images = new ArrayList<>();
     for (DiskLog log : catalog.logs.values()) {
       LogState state = log.state();
+      catalog.discarded.addAll(state.takeNewStart());
       List<Segment> segments = state.segments();
       long covered = state.snapshot().index();
       int droppable = Search.last(segments.size(), i -> segments.get(i).lastIndex() <= covered) + 1;

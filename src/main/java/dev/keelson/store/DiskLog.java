@@ -242,6 +242,11 @@ final class DiskLog implements StoredLog, Wal.Writer {
   }
 
   @Override
+  public long startAt(Base peersBase, List<Entry> entries) {
+    return state.findStart(peersBase, entries);
+  }
+
+  @Override
   public void delete() {
     if (!deleted) {
       deleted = true;

@@ -32,6 +32,7 @@ final class LogState {
   private Tail tail;
   private Base base;
   private Snapshot snapshot;
+  private @Nullable NewStart newStart;
   private long commitIndex;
   private long endOffset;
   private long segmentBytes;
@@ -183,20 +184,54 @@ final class LogState {
   List<Segment> dropOldest(int count) {
     List<Segment> dropped = List.copyOf(segments.subList(0, count));
     if (count > 0) {
-      Segment last = dropped.getLast();
-      base = new Base(last.lastIndex(), terms.at(last.lastIndex()), last.end().offset());
+      moveBaseTo(dropped.getLast().end());
       segments.subList(0, count).clear();
       segmentBytes -= dropped.stream().mapToLong(Segment::bytes).sum();
-      terms.dropBefore(base.index());
-      tail.dropThrough(base.index());
     }
     return dropped;
+  }
+
+  /** See {@link StoredLog#startAt}. */
+  long findStart(Base wanted, List<Entry> entries) {
+    if (wanted.index() <= base.index() || segments.isEmpty()) {
+      return 0;
+    }
+    if (newStart == null || !newStart.base.equals(wanted)) {
+      newStart = new NewStart(wanted);
+    }
+    return newStart.measure(this, entries);
+  }
+
+  boolean hasFoundStart() {
+    return newStart != null && newStart.point() != null;
+  }
+
+  /** Drops all before a start that has been found, and returns the segments that go with it. */
+  List<Segment> takeNewStart() {
+    Point point = newStart == null ? null : newStart.point();
+    if (point == null || point.index() - 1 > snapshot.index()) {
+      return List.of();
+    }
+    newStart = null;
+    List<Segment> dropped =
+        dropOldest((int) segments.stream().filter(s -> s.lastIndex() < point.index()).count());
+    if (point.index() - 1 > base.index()) {
+      segments.set(0, segments.getFirst().startingAt(point));
+      moveBaseTo(point);
+    }
+    return dropped;
+  }
+
+  private void moveBaseTo(Point point) {
+    base = new Base(point.index() - 1, terms.at(point.index() - 1), point.offset());
+    terms.dropBefore(base.index());
+    tail.dropThrough(base.index());
   }
 
   /** Gives up everything after a point in a segment, committed or not. */
   void cutAt(Segment segment, Point point) {
     segments.removeIf(other -> other.firstIndex() >= segment.firstIndex());
-    if (point.position() > 0) {
+    if (point.index() > segment.firstIndex()) {
       segments.add(segment.endingAt(point, segment.writtenMillis()));
     }
     endAtSegments();

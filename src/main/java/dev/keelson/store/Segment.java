@@ -8,14 +8,14 @@ import java.util.regex.Pattern;
  * What it holds is known from checkpoints, never from the file, so damage cannot move its bounds.
  *
  * @param serial tells it from every other segment in the folder
+ * @param start at position 0, unless damage that could not be repaired has been left behind
  * @param createdMillis by this node's clock, as is {@code writtenMillis}. Retention goes by these,
  *     so that a device with a wrong clock can neither lose its messages nor keep them for ever.
  */
 record Segment(
     long log,
     long serial,
-    long firstIndex,
-    long firstOffset,
+    Point start,
     Point end,
     long createdMillis,
     long writtenMillis) {
@@ -40,7 +40,7 @@ record Segment(
 
   static Segment empty(long log, long serial, long index, long offset, long nowMillis) {
     Point start = new Point(0, index, offset, Long.MIN_VALUE);
-    return new Segment(log, serial, index, offset, start, nowMillis, nowMillis);
+    return new Segment(log, serial, start, start, nowMillis, nowMillis);
   }
 
   static boolean isFileName(String name) {
@@ -55,8 +55,12 @@ record Segment(
     return "stream" + log + "-" + serial + ".index";
   }
 
-  Point start() {
-    return new Point(0, firstIndex, firstOffset, Long.MIN_VALUE);
+  long firstIndex() {
+    return start.index();
+  }
+
+  long firstOffset() {
+    return start.offset();
   }
 
   long bytes() {
@@ -68,7 +72,11 @@ record Segment(
   }
 
   Segment endingAt(Point point, long nowMillis) {
-    return new Segment(log, serial, firstIndex, firstOffset, point, createdMillis, nowMillis);
+    return new Segment(log, serial, start, point, createdMillis, nowMillis);
+  }
+
+  Segment startingAt(Point point) {
+    return new Segment(log, serial, point, end, createdMillis, writtenMillis);
   }
 
   /** Mixes in the serial, so that bytes which belong in another segment do not pass. */

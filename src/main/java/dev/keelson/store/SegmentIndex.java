@@ -42,6 +42,9 @@ final class SegmentIndex {
       Search.last(
           slots,
           slot -> {
+            if ((slot + 1L) * strideBytes < segment.start().position()) {
+              return true;
+            }
             Point point = read(file, slot);
             damaged |= point == null;
             if (point == null || !early.test(point)) {

@@ -107,6 +107,13 @@ public interface StoredLog extends Log {
   /** Writes a peer's copies of consecutive committed entries over the damaged ones. */
   void repair(List<Entry> entries);
 
+  /**
+   * Gets past damage that no peer can mend, because retention has taken those entries there: this
+   * log will soon begin at the peer's base too. To find that place it needs some of the peer's
+   * entries, in order from the base on. Returns the index of the next that it needs, or 0.
+   */
+  long startAt(Base peersBase, List<Entry> entries);
+
   /** Removes the log and its files. The owner hears nothing more. */
   void delete();
 }

@@ -3,6 +3,7 @@ package dev.keelson.stream;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Peers.Service;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import dev.keelson.stream.Assignment.Seat;
@@ -42,13 +43,14 @@ final class Repairs {
               .map(Seat::nodeOf)
               .filter(node.links::isUp)
               .toList();
-      ask(replica, index, peers);
+      ask(replica, index, index, peers);
     }
   }
 
-  private void ask(Replica replica, long index, List<Integer> peers) {
-    if (peers.isEmpty()) {
-      node.loop.schedule(RETRY_NANOS, () -> checkFrom(replica, index));
+  /** Asks for the entries from {@code index} on, to deal with the damage at {@code damaged}. */
+  private void ask(Replica replica, long damaged, long index, List<Integer> peers) {
+    if (peers.isEmpty() || replica.isDeleted()) {
+      checkLater(replica, damaged);
       return;
     }
     var request = ByteBuffer.allocate(16).putLong(replica.stream).putLong(index).flip();
@@ -58,16 +60,42 @@ final class Repairs {
         request,
         REPLY_WITHIN_NANOS,
         reply -> {
-          if (reply == null || !reply.hasRemaining() || replica.isDeleted()) {
-            ask(replica, index, peers.subList(1, peers.size()));
-            return;
+          if (reply == null
+              || !reply.hasRemaining()
+              || replica.isDeleted()
+              || !take(replica, damaged, peers, reply)) {
+            ask(replica, damaged, damaged, peers.subList(1, peers.size()));
           }
-          var copy = ByteBuffer.allocate(reply.remaining()).put(reply).flip();
-          List<Entry> entries = RaftCodec.entries(index, copy);
-          replica.log.repair(entries);
-          node.emit(StreamEvent.Kind.REPAIRED, replica.stream, peers.getFirst());
-          checkFrom(replica, index + entries.size());
         });
+  }
+
+  /** Returns whether the first of the peers has been of use. */
+  private boolean take(Replica replica, long damaged, List<Integer> peers, ByteBuffer reply) {
+    var base = new Base(reply.getLong(), reply.getLong(), reply.getLong());
+    long first = reply.getLong();
+    var copy = ByteBuffer.allocate(reply.remaining()).put(reply).flip();
+    List<Entry> entries = RaftCodec.entries(first, copy);
+    if (base.index() >= damaged) {
+      long needed = replica.log.startAt(base, entries);
+      if (needed == 0) {
+        checkLater(replica, damaged);
+      } else if (entries.isEmpty()) {
+        return false;
+      } else {
+        ask(replica, damaged, needed, peers);
+      }
+    } else if (entries.isEmpty()) {
+      return false;
+    } else {
+      replica.log.repair(entries);
+      node.emit(StreamEvent.Kind.REPAIRED, replica.stream, peers.getFirst());
+      checkFrom(replica, first + entries.size());
+    }
+    return true;
+  }
+
+  private void checkLater(Replica replica, long index) {
+    node.loop.schedule(RETRY_NANOS, () -> checkFrom(replica, index));
   }
 
   /** If the damage goes on, the read reports it, and the next repair begins. */
@@ -78,18 +106,26 @@ final class Repairs {
     }
   }
 
-  private void lend(long stream, long index, Consumer<ByteBuffer> reply) {
+  /** Lends what it has from {@code wanted} on, which may begin later than that, or be nothing. */
+  private void lend(long stream, long wanted, Consumer<ByteBuffer> reply) {
     Replica replica = node.replica(stream);
-    if (replica == null || !holdsCommitted(replica, index)) {
-      reply.accept(encode(List.of()));
+    if (replica == null) {
+      reply.accept(ByteBuffer.allocate(0));
+      return;
+    }
+    Base base = replica.log.base();
+    long index = Math.max(wanted, base.index() + 1);
+    Consumer<List<Entry>> send = entries -> reply.accept(encode(base, index, entries));
+    if (!holdsCommitted(replica, index)) {
+      send.accept(List.of());
     } else if (replica.log.cached(index) != null) {
-      reply.accept(encode(replica.cached(index, replica.log.commitIndex(), CHUNK_BYTES)));
+      send.accept(replica.cached(index, replica.log.commitIndex(), CHUNK_BYTES));
     } else {
       replica.log.readFromIndex(
           index,
           CHUNK_BYTES,
           Priority.BACKGROUND,
-          read -> reply.accept(encode(read instanceof Read.Entries e ? e.entries() : List.of())));
+          read -> send.accept(read instanceof Read.Entries found ? found.entries() : List.of()));
     }
   }
 
@@ -99,7 +135,9 @@ final class Repairs {
         && index <= replica.log.commitIndex();
   }
 
-  private static ByteBuffer encode(List<Entry> entries) {
-    return RaftCodec.encode(entries, ByteBuffer.allocate(RaftCodec.encodedBytes(entries))).flip();
+  private static ByteBuffer encode(Base base, long first, List<Entry> entries) {
+    var out = ByteBuffer.allocate(32 + RaftCodec.encodedBytes(entries));
+    out.putLong(base.index()).putLong(base.term()).putLong(base.offset()).putLong(first);
+    return RaftCodec.encode(entries, out).flip();
   }
 }

@@ -236,7 +236,7 @@ final class Ending {
         CONVERGE_WITHIN_NANOS,
         () -> {
           WatchedLog log = node.log(stream);
-          scan.next = Math.max(scan.next, highestBase(stream) + 1);
+          scan.next = Math.max(scan.next, log == null ? 0 : log.baseIndex() + 1);
           if (log == null || scan.next > log.commitIndex()) {
             return null;
           }
@@ -256,16 +256,6 @@ final class Ending {
           return "%s cannot read entry %d of s%d".formatted(node, scan.next, stream);
         },
         millis(2));
-  }
-
-  /** What retention has taken from one replica may be gone from all that could lend a copy. */
-  private long highestBase(long stream) {
-    long base = 0;
-    for (SimNode node : simulation.nodes()) {
-      WatchedLog log = node.log(stream);
-      base = Math.max(base, log == null ? 0 : log.baseIndex());
-    }
-    return base;
   }
 
   private void demand(Invariant invariant, long withinNanos, Supplier<@Nullable String> problem) {

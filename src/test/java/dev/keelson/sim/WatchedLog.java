@@ -276,6 +276,11 @@ final class WatchedLog implements StoredLog {
   }
 
   @Override
+  public long startAt(Base peersBase, List<Entry> entries) {
+    return log.startAt(peersBase, entries);
+  }
+
+  @Override
   public void repair(List<Entry> entries) {
     log.repair(entries);
   }
