@@ -121,7 +121,10 @@ final class Checkpointer {
         || !catalog.discarded.isEmpty()
         || (loop.nanos() >= dueNanos && wal.end() > cutPosition)
         || catalog.logs.values().stream()
-            .anyMatch(log -> log.state().hasFoundStart() || log.retention().expired(log.state(), nowMillis) > 0);
+            .anyMatch(
+                log ->
+                    log.state().hasFoundStart()
+                        || log.retention().expired(log.state(), nowMillis) > 0);
   }
 
   private void takeSnapshots(Queue<DiskLog> left, Runnable then) {

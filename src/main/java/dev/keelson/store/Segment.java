@@ -13,12 +13,7 @@ import java.util.regex.Pattern;
  *     so that a device with a wrong clock can neither lose its messages nor keep them for ever.
  */
 record Segment(
-    long log,
-    long serial,
-    Point start,
-    Point end,
-    long createdMillis,
-    long writtenMillis) {
+    long log, long serial, Point start, Point end, long createdMillis, long writtenMillis) {
   static final int RECORD_HEADER_BYTES = 8;
 
   private static final Pattern NAME = Pattern.compile("stream-?[0-9]+-[0-9]+\\.(segment|index)");

@@ -40,6 +40,7 @@ final class Forwarding {
     var request = ByteBuffer.allocate(8 + publish.payload.remaining());
     request.putLong(stream).put(publish.payload.duplicate()).flip();
     publish.attempts++;
+    publish.forwarded = true;
     node.links.call(
         leader,
         Service.FORWARD,
@@ -55,6 +56,7 @@ final class Forwarding {
   }
 
   private static void onReply(Publish publish, @Nullable ByteBuffer reply) {
+    publish.forwarded = false;
     if (publish.isAnswered()) {
       return;
     }

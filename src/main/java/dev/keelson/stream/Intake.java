@@ -55,8 +55,7 @@ final class Intake {
     if (unanswered.isEmpty()) {
       progressAtNanos = nowNanos;
     }
-    if (gateway.isOverfull()
-        || (gateway.isHalfFull() && nowNanos - progressAtNanos > STUCK_AFTER_NANOS)) {
+    if (gateway.isOverfull() || takesOthersRoom(nowNanos)) {
       done.accept(new Outcome.Refused(Outcome.Reason.OVERLOADED));
       return null;
     }
@@ -66,9 +65,26 @@ final class Intake {
     return publish;
   }
 
+  private boolean takesOthersRoom(long nowNanos) {
+    return gateway.isHalfFull() && nowNanos - progressAtNanos > STUCK_AFTER_NANOS;
+  }
+
+  /**
+   * Gives back what was admitted before the stream was known to be stuck. The oldest publish stays,
+   * so that the stream is still known to be.
+   */
+  private void shed(long nowNanos) {
+    while (unanswered.size() > 1 && takesOthersRoom(nowNanos)) {
+      unanswered.removeLast().giveUp();
+    }
+  }
+
+  void progressed() {
+    progressAtNanos = node.loop.nanos();
+  }
+
   void answered(Publish publish) {
     gateway.charge(-publish.sizeBytes);
-    progressAtNanos = node.loop.nanos();
     while (!unanswered.isEmpty() && unanswered.getFirst().isAnswered()) {
       unanswered.removeFirst();
     }
@@ -152,8 +168,9 @@ final class Intake {
     }
     while (!unanswered.isEmpty()
         && nowNanos - unanswered.getFirst().arrivedNanos > ANSWER_WITHIN_NANOS) {
-      unanswered.getFirst().answer(new Outcome.Unknown());
+      unanswered.getFirst().giveUp();
     }
+    shed(nowNanos);
     resting = false;
     drain();
     hint = -1;

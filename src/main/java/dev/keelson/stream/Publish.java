@@ -26,6 +26,9 @@ final class Publish {
   /** Whether an earlier attempt was lost on its way, and so may have been stored. */
   boolean perhapsStored;
 
+  /** Whether another node has it now, and may store it. */
+  boolean forwarded;
+
   int attempts;
   private final Intake intake;
   private @Nullable Consumer<Outcome> done;
@@ -57,6 +60,9 @@ final class Publish {
 
   /** Only the first answer counts. */
   void answer(Outcome outcome) {
+    if (outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate) {
+      intake.progressed();
+    }
     Consumer<Outcome> waiting = finish();
     if (waiting != null) {
       boolean uncertain = perhapsStored && outcome instanceof Outcome.Refused;
@@ -66,6 +72,15 @@ final class Publish {
 
   void refuse(Outcome.Reason reason) {
     answer(new Outcome.Refused(reason));
+  }
+
+  /** Stops waiting. What has not been appended or sent on never will be, and so is refused. */
+  void giveUp() {
+    boolean appended = !payload.hasRemaining();
+    answer(
+        appended || forwarded
+            ? new Outcome.Unknown()
+            : new Outcome.Refused(Outcome.Reason.OVERLOADED));
   }
 
   /** This node will not append it. {@code leader} is the node to try next, or -1. */
