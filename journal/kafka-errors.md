@@ -9,7 +9,7 @@ fetch with no leader here waits up to 500 ms, until the node either leads or can
 and a request for an unknown topic waits 250 ms. Answers on a connection go in order, so that second
 wait delays other publishes: a connection on which it was fruitless does not wait again for 30 s.
 When a slow disk made one of three nodes hand off 50 streams, the benchmark's producers saw no error,
-and its two live readers one `NOT_LEADER_OR_FOLLOWER` for each stream.
+and its readers 100 `NOT_LEADER_OR_FOLLOWER` in all.
 
 **An old epoch is not fenced.** Kafka refuses a fetch that names an older leader epoch, because its
 log may have been truncated since. We serve only what is saved, so we just answer.
@@ -23,3 +23,8 @@ Java client, which names itself in ApiVersions, gets `NETWORK_EXCEPTION`, and ot
 
 **Two batches for one partition are refused,** as Kafka does. They could be saved apart, or only one of
 them, and the answer has room for one offset.
+
+**A node that is cut off closes its clients' connections,** since nothing else makes them ask another
+node. Under the referee's `crash` workload at commit 2202b4a, shortened and at 3,000 messages a second,
+with two nodes cut off in turn, the longest wait for an acknowledgment was 672 ms. (Its limit on p99
+was missed: 347 ms on the affected streams. The machine was shared, with a load average near 30.)

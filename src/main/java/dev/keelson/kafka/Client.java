@@ -45,11 +45,11 @@ public final class Client {
   }
 
   public void onClose(Runnable task) {
-    var _ = channel.closeFuture().addListener(_ -> task.run());
+    channel.closeFuture().addListener(_ -> task.run());
   }
 
   public void disconnect() {
-    var _ = channel.close();
+    channel.close();
   }
 
   /** Whether this is Kafka's own client, which reads some errors differently from the others. */

@@ -281,8 +281,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void awaitSocket(ChannelFuture write, int bytes) {
     writesInProgress++;
     outflow.backedUp(this);
-    var _ =
-        write.addListener(
+    write.addListener(
             _ -> {
               chargeUnsent(-bytes);
               if (--writesInProgress == 0) {

@@ -85,7 +85,7 @@ public final class KafkaDoor {
     // A node that has yet to catch up would tell clients that their topics do not exist.
     wasReady = wasReady || cluster.isReady();
     if (!wasReady || streams.isCutOff() || connections.size() >= settings.maxConnections()) {
-      var _ = channel.close();
+      channel.close();
       return;
     }
     var connection = new Connection(loop, channel, dispatcher, intake, outflow, onClosed);
