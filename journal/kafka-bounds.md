@@ -38,4 +38,5 @@ the topic APIs, and inputs of up to 4 KiB; it does not cover the group or sign-i
 
 The first attempt failed after 11 inputs, on the allocation limit. That was Jazzer rewriting classes as
 they loaded, so an input that passes the limit is now run a second time. Then: 6,530,267 inputs in
-601 s on one core, 6,389 edges covered, and no finding.
+601 s on one core, and no finding. Again at commit 2407086, after the change to finishers: 8,173,755
+inputs, 6,409 edges covered, and no finding.

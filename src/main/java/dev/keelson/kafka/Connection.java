@@ -282,13 +282,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     writesInProgress++;
     outflow.backedUp(this);
     write.addListener(
-            _ -> {
-              chargeUnsent(-bytes);
-              if (--writesInProgress == 0) {
-                outflow.cleared(this);
-              }
-              flushAtCycleEnd();
-            });
+        _ -> {
+          chargeUnsent(-bytes);
+          if (--writesInProgress == 0) {
+            outflow.cleared(this);
+          }
+          flushAtCycleEnd();
+        });
   }
 
   private @Nullable ByteBuf removeOldest(Call call) {
