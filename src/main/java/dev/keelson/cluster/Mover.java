@@ -32,7 +32,7 @@ final class Mover {
   private final long rebuildAfterNanos;
   private final List<Move> planned = new ArrayList<>();
   private final Set<Long> moving = new TreeSet<>();
-  private List<Integer> down = List.of();
+  private List<Integer> unfit = List.of();
   private long planAtNanos;
   private long lookAtNanos;
 
@@ -74,12 +74,13 @@ final class Mover {
   }
 
   private void watchNodes(Draft draft) {
-    List<Integer> downNow = health.downFor(0);
-    // A node that returns may be owed streams. One that goes down can only spoil a plan.
-    if (!downNow.containsAll(down) || (!downNow.equals(down) && !planned.isEmpty())) {
+    List<Integer> unfitNow =
+        draft.committed().nodes().stream().map(Node::id).filter(id -> !health.keepsUp(id)).toList();
+    // A node that is up and well again may be owed streams. One that is not can only spoil a plan.
+    if (!unfitNow.containsAll(unfit) || (!unfitNow.equals(unfit) && !planned.isEmpty())) {
       reconsider();
     }
-    down = downNow;
+    unfit = unfitNow;
     for (int id : health.downFor(rebuildAfterNanos)) {
       Node node = draft.node(id);
       if (node != null && node.state() == State.ACTIVE) {
