@@ -63,6 +63,14 @@ final class Feeder {
   }
 
   void drain() {
+    // Live entries could take all the credit for ever, so a waiting commit gets one turn first.
+    for (int turns = behind.size(); turns > 0; turns--) {
+      Feed feed = behind.removeFirst();
+      if (feed.isUrgent() && feed.hasEntriesToSend()) {
+        catchUp(feed);
+      }
+      requeue(feed);
+    }
     for (int turns = live.size(); turns > 0; turns--) {
       Feed feed = live.removeFirst();
       while (feed.hasEntriesToSend() && !feed.isBehind() && mayBeSent(feed)) {
@@ -143,7 +151,7 @@ final class Feeder {
     } else if (feed.hasEntriesToSend()
         && feed.follower.nextIndex() == index
         && index > feed.replica.log.baseIndex()
-        && mayBeSent(feed)) {
+        && (mayBeSent(feed) || feed.isUrgent())) {
       pace.spend(RaftCodec.encodedBytes(found.entries()));
       send(feed, found.entries());
     }
