@@ -89,6 +89,11 @@ final class Ending {
 
   private boolean hasMajorityIn(List<SimNode> healthy, long stream) {
     Placement placement = simulation.metadata().placement(stream);
+    // Damaged segments can be mended only if the node with the good copy is among the healthy.
+    List<SimNode> sound =
+        healthy.size() == simulation.nodes().size()
+            ? healthy
+            : healthy.stream().filter(node -> !nemesis.isRotten(node)).toList();
     return placement != null
         && healthy.stream().anyMatch(n -> n.isRunning() && n.metadata().placement(stream) != null)
         && simulation.history.of(stream).votersInPlay().stream()
@@ -97,7 +102,7 @@ final class Ending {
                     Members.isMajority(
                         voters,
                         voter ->
-                            healthy.contains(simulation.node(Seat.nodeOf(voter)))
+                            sound.contains(simulation.node(Seat.nodeOf(voter)))
                                 && Members.exists(voter, placement, simulation)));
   }
 

@@ -80,6 +80,10 @@ final class LyingDisks {
     }
   }
 
+  boolean isRotten(SimNode node) {
+    return node.equals(rotten);
+  }
+
   private void damage(SimDisk disk, Kind kind) {
     for (long blows = dice.scaled(1, 6); blows > 0; blows--) {
       switch (dice.below(8)) {

@@ -67,6 +67,10 @@ final class Nemesis {
     return doomed.contains(node.id());
   }
 
+  boolean isRotten(SimNode node) {
+    return lyingDisks.isRotten(node);
+  }
+
   int inflicted() {
     return inflicted;
   }
