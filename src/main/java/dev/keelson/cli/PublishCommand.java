@@ -34,10 +34,10 @@ final class PublishCommand implements Callable<Integer> {
 
   @Mixin ApiOptions api = new ApiOptions();
 
-  @Parameters(index = "0", paramLabel = "STREAM")
+  @Parameters(index = "0", paramLabel = "STREAM", description = "Its name.")
   String stream = "";
 
-  @Parameters(index = "1..*", paramLabel = "MESSAGE")
+  @Parameters(index = "1..*", paramLabel = "MESSAGE", description = "One message.")
   List<String> messages = List.of();
 
   @Option(names = "--partition", paramLabel = "N", description = "Needed if there are several.")

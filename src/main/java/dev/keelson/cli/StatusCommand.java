@@ -57,7 +57,7 @@ final class StatusCommand implements Callable<Integer> {
     %s
 
       nodes      %d of %d up; the controller is led by %s
-      streams    %d, %d with no leader, %d with too few replicas
+      streams    %d in all, %d with no leader, %d with too few replicas
       publishes  %s\
     """
         .formatted(

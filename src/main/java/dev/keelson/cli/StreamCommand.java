@@ -70,7 +70,7 @@ final class StreamCommand {
 
   @Command(name = "create", description = "Create a stream, unless it exists as asked.")
   void create(
-      @Mixin ApiOptions api, @Parameters(paramLabel = "NAME") String name, @Mixin Settings settings)
+      @Mixin ApiOptions api, @Parameters(paramLabel = "NAME", description = "Its name.") String name, @Mixin Settings settings)
       throws IOException {
     JsonNode made = api.client().send("PUT", ApiClient.streamPath(name), settings.asJson());
     api.print(
@@ -86,7 +86,7 @@ final class StreamCommand {
   @Command(name = "list", description = "List streams, with their size and state.")
   void list(
       @Mixin ApiOptions api,
-      @Parameters(paramLabel = "PREFIX", arity = "0..1", defaultValue = "") String prefix)
+      @Parameters(paramLabel = "PREFIX", arity = "0..1", defaultValue = "", description = "Only names that begin so.") String prefix)
       throws IOException {
     ApiClient client = api.client();
     ObjectNode all = JsonNodeFactory.instance.objectNode();
@@ -104,29 +104,23 @@ final class StreamCommand {
   }
 
   @Command(name = "describe", description = "Show a stream's settings, leaders, offsets and lag.")
-  void describe(@Mixin ApiOptions api, @Parameters(paramLabel = "NAME") String name)
+  void describe(@Mixin ApiOptions api, @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
     JsonNode answer = api.client().get(ApiClient.streamPath(name));
     StreamView stream = ApiClient.as(StreamView.class, answer);
     var table = new Table("PARTITION", "LEADER", "EPOCH", "START", "END", "SIZE", "REPLICAS");
     stream.partitions().forEach(partition -> addDetail(table, partition));
-    api.print(
-        answer,
-        "%s keeps messages %s, %s; each may have %d bytes.%n%n%s"
-            .formatted(
-                name,
-                stream.retentionMillis() < 0
-                    ? "for ever"
-                    : "for " + Words.span(stream.retentionMillis()),
-                stream.retentionBytes() < 0
-                    ? "however many"
-                    : "up to " + Words.size(stream.retentionBytes()) + " a partition",
-                stream.maxMessageBytes(),
-                table));
+    long millis = stream.retentionMillis();
+    long bytes = stream.retentionBytes();
+    var settings = new Table("Name", name);
+    settings.add("Retention", millis < 0 ? "unlimited" : Words.span(millis));
+    settings.add("Retention size", bytes < 0 ? "unlimited" : Words.size(bytes) + " a partition");
+    settings.add("Max message size", Words.size(stream.maxMessageBytes()));
+    api.print(answer, settings + "\n\n" + table);
   }
 
   @Command(name = "delete", description = "Delete a stream and all its messages, for good.")
-  void delete(@Mixin ApiOptions api, @Parameters(paramLabel = "NAME") String name)
+  void delete(@Mixin ApiOptions api, @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
     api.client().send("DELETE", ApiClient.streamPath(name), null);
     api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");

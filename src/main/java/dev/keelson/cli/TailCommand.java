@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 final class TailCommand implements Callable<Integer> {
   @Mixin ApiOptions api = new ApiOptions();
 
-  @Parameters(paramLabel = "STREAM")
+  @Parameters(paramLabel = "STREAM", description = "Its name.")
   String stream = "";
 
   @Option(names = "--partition", paramLabel = "N", description = "Needed if there are several.")

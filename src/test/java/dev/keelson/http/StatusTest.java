@@ -35,9 +35,12 @@ class StatusTest {
 
   @Test
   void aDeadNodeDegradesTheCluster() {
+    cluster.runFor(seconds(2));
     cluster.node(3).cutPower();
     cluster.runFor(seconds(5));
 
+    assertThat(doors.connect(cluster.node(1)).get("/v1/status").body())
+        .contains("{\"kind\":\"lost_contact\",\"node\":2,\"other\":3");
     assertThat(verdict()).isEqualTo("degraded: node 3 is down; 6 streams have too few replicas");
     assertThat(doors.connect(cluster.node(1)).get("/v1/streams/s0").body())
         .contains("{\"node\":3,\"role\":\"down\"");

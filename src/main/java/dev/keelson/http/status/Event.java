@@ -28,7 +28,9 @@ public record Event(
     STARTED,
     DISK_SLOW,
     DISK_FULL,
-    DISK_RECOVERED;
+    DISK_RECOVERED,
+    /** A neighbour is now believed to be down. */
+    LOST_CONTACT;
 
     static Kind of(StreamEvent.Kind kind) {
       return switch (kind) {

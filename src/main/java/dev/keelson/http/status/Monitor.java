@@ -20,6 +20,8 @@ public final class Monitor {
   /** However many ask, the replicas are walked no more often than this. */
   private static final long FRESH_NANOS = Nanos.millis(200);
 
+  private static final long BELIEF_NANOS = Nanos.seconds(10);
+
   private final Loop loop;
   private final Store store;
   private final Streams streams;
@@ -28,6 +30,7 @@ public final class Monitor {
   private final Publishes publishes = new Publishes();
   private final SyncTimes syncs = new SyncTimes();
   private final Timeline timeline;
+  private final TreeMap<Integer, Long> neighbourSeenNanos = new TreeMap<>();
   private Event.Kind diskState = Event.Kind.DISK_RECOVERED;
   private long secondBeganNanos;
 
@@ -100,6 +103,22 @@ public final class Monitor {
     secondBeganNanos = loop.nanos();
     syncs.endSecond();
     noteDisk();
+    noteLostNeighbours();
+  }
+
+  /** A neighbour may also just have been replaced, and its death takes a while to be believed. */
+  private void noteLostNeighbours() {
+    cluster.neighbours().forEach(node -> neighbourSeenNanos.put(node, loop.nanos()));
+    for (var seen = neighbourSeenNanos.entrySet().iterator(); seen.hasNext(); ) {
+      var neighbour = seen.next();
+      long goneNanos = loop.nanos() - neighbour.getValue();
+      if (goneNanos > 0 && !cluster.isUp(neighbour.getKey())) {
+        timeline.add(Event.Kind.LOST_CONTACT, neighbour.getKey(), neighbour.getValue());
+        seen.remove();
+      } else if (goneNanos > BELIEF_NANOS) {
+        seen.remove();
+      }
+    }
   }
 
   /** The controller's stream is in no count of streams, but damage to it matters like any other. */

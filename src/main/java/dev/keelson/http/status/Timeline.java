@@ -6,7 +6,7 @@ import java.util.List;
 
 /** A node's latest events. Fifty streams that move in one second are one event. */
 final class Timeline {
-  static final int MAX_EVENTS = 24;
+  private static final int MAX_EVENTS = 24;
   private static final long BURST_GAP_NANOS = Nanos.seconds(3);
 
   private static final class Burst {
@@ -20,6 +20,7 @@ final class Timeline {
       this.kind = kind;
       this.other = other;
       this.firstNanos = nowNanos;
+      this.lastNanos = nowNanos;
     }
   }
 
@@ -35,7 +36,7 @@ final class Timeline {
     totals[kind.ordinal()]++;
     Burst burst = burstFor(kind, other, nowNanos);
     burst.count++;
-    burst.lastNanos = nowNanos;
+    burst.lastNanos = Math.max(burst.lastNanos, nowNanos);
     burst.other = burst.other == other ? other : -1;
   }
 

@@ -7,7 +7,7 @@ import { byId, latency, number, size } from './page.js';
 const SPANS_SECONDS = [30, 60, 120];
 const GAP_MILLIS = 5000;
 const PROMISE_MILLIS = 20;
-const MARGIN = { left: 46, top: 10, bottom: 20 };
+const MARGIN = { left: 50, top: 10, bottom: 20 };
 
 let history = [];
 
@@ -95,7 +95,7 @@ function draw(id, { figure, tone, note, scale, traces, limit }) {
   chart.querySelector('.quiet').textContent = note;
 
   const svg = chart.querySelector('svg');
-  const right = svg.clientWidth - 2;
+  const right = svg.clientWidth - 4;
   const floor = svg.clientHeight - MARGIN.bottom;
   const secondsAgo = at => (history.at(-1).at - at) / 1000;
   const spanSeconds = SPANS_SECONDS.find(span => span >= secondsAgo(history[0].at));
@@ -122,6 +122,8 @@ function draw(id, { figure, tone, note, scale, traces, limit }) {
       if (colour !== 'plain') shapes.push(shape('path', { class: `area ${colour}`, d: `${d}V${floor}H${x(run[0].at)}Z` }));
       shapes.push(shape('path', { class: `trace ${colour}`, d }));
     }
+    const newest = history.at(-1)[field];
+    if (colour !== 'plain' && newest !== undefined) shapes.push(shape('circle', { class: colour, cx: right, cy: y(newest), r: 3 }));
   }
   svg.replaceChildren(...shapes);
 }

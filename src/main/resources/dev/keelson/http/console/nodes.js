@@ -32,7 +32,11 @@ function conditionOf(node) {
   return node.disk.fitness === 'recovering' ? ['settling', 'info'] : ['well', 'good'];
 }
 
-const summaryOf = node => `Node ${node.id}: ${node.disk ? `${latency(node.disk.latencyMillis)}, ` : ''}${conditionOf(node)[0]}`;
+function summaryOf(node) {
+  const [condition, tone] = conditionOf(node);
+  const facts = [node.disk && latency(node.disk.latencyMillis), tone !== 'good' && condition];
+  return `Node ${node.id}: ${facts.filter(Boolean).join(', ')}`;
+}
 
 byId('legend').append(
   'Disk latency',

@@ -25,6 +25,7 @@ const KINDS = {
   catch_up_ended: ['good', event => `brought ${replicas(event)} level${on(event)}`],
   damage_found: ['bad', event => `found damage in ${replicas(event)}`],
   repaired: ['good', event => `repaired ${replicas(event)}`],
+  lost_contact: ['bad', ({ other }) => `lost contact with ${other < 0 ? 'several nodes' : `node ${other}`}`],
   started: ['plain', () => 'started'],
 };
 
