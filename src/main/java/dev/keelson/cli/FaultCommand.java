@@ -38,13 +38,17 @@ final class FaultCommand {
   }
 
   @Command(name = "stall", description = "Block every read, write and fsync.")
-  void stall(@Mixin ApiOptions api, @Parameters(paramLabel = "NODE", description = "Its id.") int node) throws IOException {
+  void stall(
+      @Mixin ApiOptions api, @Parameters(paramLabel = "NODE", description = "Its id.") int node)
+      throws IOException {
     api.client().stallDisk(node);
     report(api, node, "stall", "is stalled");
   }
 
   @Command(name = "heal", description = "End the fault.")
-  void heal(@Mixin ApiOptions api, @Parameters(paramLabel = "NODE", description = "Its id.") int node) throws IOException {
+  void heal(
+      @Mixin ApiOptions api, @Parameters(paramLabel = "NODE", description = "Its id.") int node)
+      throws IOException {
     api.client().healDisk(node);
     report(api, node, "none", "has no fault");
   }

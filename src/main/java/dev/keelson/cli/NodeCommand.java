@@ -71,13 +71,17 @@ final class NodeCommand {
   }
 
   @Command(name = "resume", description = "Undo a drain: the node takes its share again.")
-  void resume(@Mixin ApiOptions api, @Parameters(paramLabel = "NODE", description = "Its id.") int node) throws IOException {
+  void resume(
+      @Mixin ApiOptions api, @Parameters(paramLabel = "NODE", description = "Its id.") int node)
+      throws IOException {
     api.client().send("DELETE", "/v1/nodes/" + node + "/drain", null);
     report(api, node, "active", "takes its share again.");
   }
 
   @Command(name = "remove", description = "Forget a node that has been drained.")
-  void remove(@Mixin ApiOptions api, @Parameters(paramLabel = "NODE", description = "Its id.") int node) throws IOException {
+  void remove(
+      @Mixin ApiOptions api, @Parameters(paramLabel = "NODE", description = "Its id.") int node)
+      throws IOException {
     api.client().send("DELETE", "/v1/nodes/" + node, null);
     report(api, node, "removed", "is removed, and can be switched off.");
   }

@@ -70,7 +70,9 @@ final class StreamCommand {
 
   @Command(name = "create", description = "Create a stream, unless it exists as asked.")
   void create(
-      @Mixin ApiOptions api, @Parameters(paramLabel = "NAME", description = "Its name.") String name, @Mixin Settings settings)
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NAME", description = "Its name.") String name,
+      @Mixin Settings settings)
       throws IOException {
     JsonNode made = api.client().send("PUT", ApiClient.streamPath(name), settings.asJson());
     api.print(
@@ -86,7 +88,12 @@ final class StreamCommand {
   @Command(name = "list", description = "List streams, with their size and state.")
   void list(
       @Mixin ApiOptions api,
-      @Parameters(paramLabel = "PREFIX", arity = "0..1", defaultValue = "", description = "Only names that begin so.") String prefix)
+      @Parameters(
+              paramLabel = "PREFIX",
+              arity = "0..1",
+              defaultValue = "",
+              description = "Only names that begin so.")
+          String prefix)
       throws IOException {
     ApiClient client = api.client();
     ObjectNode all = JsonNodeFactory.instance.objectNode();
@@ -104,7 +111,9 @@ final class StreamCommand {
   }
 
   @Command(name = "describe", description = "Show a stream's settings, leaders, offsets and lag.")
-  void describe(@Mixin ApiOptions api, @Parameters(paramLabel = "NAME", description = "Its name.") String name)
+  void describe(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
     JsonNode answer = api.client().get(ApiClient.streamPath(name));
     StreamView stream = ApiClient.as(StreamView.class, answer);
@@ -120,7 +129,9 @@ final class StreamCommand {
   }
 
   @Command(name = "delete", description = "Delete a stream and all its messages, for good.")
-  void delete(@Mixin ApiOptions api, @Parameters(paramLabel = "NAME", description = "Its name.") String name)
+  void delete(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NAME", description = "Its name.") String name)
       throws IOException {
     api.client().send("DELETE", ApiClient.streamPath(name), null);
     api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");

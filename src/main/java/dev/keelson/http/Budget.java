@@ -1,21 +1,36 @@
 package dev.keelson.http;
 
-/** A share of memory for all connections together. The last taker may overdraw it. */
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.LinkedHashMap;
+
+/**
+ * A share of memory for all connections together. Large things wait or are refused once half of it
+ * is used, which leaves the rest for small ones. The last taker may overdraw it.
+ */
 final class Budget {
+  private static final int SMALL_BYTES = 64 << 10;
+
+  /** How long a client may keep memory from others by sending or reading slowly. */
+  static final long GRACE_NANOS = Nanos.seconds(2);
+
+  private final Loop loop;
   private final long capacityBytes;
+  private final LinkedHashMap<Runnable, Long> dawdlingSinceNanos = new LinkedHashMap<>();
   private long usedBytes;
 
-  Budget(long capacityBytes) {
+  Budget(Loop loop, long capacityBytes) {
+    this.loop = loop;
     this.capacityBytes = capacityBytes;
   }
 
-  boolean isSpent() {
-    return isSpentByOthers(0);
+  /** Whether something may grow to {@code bytes}, of which it holds {@code heldBytes} already. */
+  boolean hasRoomFor(long bytes, long heldBytes) {
+    return hasRoomBelow((bytes <= SMALL_BYTES ? capacityBytes : capacityBytes / 2) + heldBytes);
   }
 
-  /** For one who holds some already, and must not be stopped by that alone. */
-  boolean isSpentByOthers(long ownBytes) {
-    return usedBytes - ownBytes >= capacityBytes;
+  boolean hasRoomForAnything() {
+    return hasRoomBelow(capacityBytes / 2);
   }
 
   void take(long bytes) {
@@ -26,7 +41,28 @@ final class Budget {
     usedBytes -= bytes;
   }
 
+  /** Says that memory is waiting on a client, and how to get it back if others need it. */
+  void dawdles(Runnable evict) {
+    dawdlingSinceNanos.putIfAbsent(evict, loop.nanos());
+  }
+
+  void caughtUp(Runnable evict) {
+    dawdlingSinceNanos.remove(evict);
+  }
+
   long usedBytes() {
     return usedBytes;
+  }
+
+  /** An eviction waits for the cycle's end, because whoever asks may be the one evicted. */
+  private boolean hasRoomBelow(long limitBytes) {
+    if (usedBytes < limitBytes) {
+      return true;
+    }
+    while (!dawdlingSinceNanos.isEmpty()
+        && loop.nanos() - dawdlingSinceNanos.firstEntry().getValue() > GRACE_NANOS) {
+      loop.atCycleEnd(dawdlingSinceNanos.pollFirstEntry().getKey());
+    }
+    return false;
   }
 }

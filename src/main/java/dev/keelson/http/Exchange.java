@@ -18,7 +18,8 @@ final class Exchange {
   private final Workers workers;
   private final Request request;
   private final String user;
-  private final byte[] body;
+  private byte[] body;
+  private Runnable onAnswer = () -> {};
   private boolean streaming;
   private boolean answered;
 
@@ -42,9 +43,20 @@ final class Exchange {
     return body;
   }
 
+  /** Gives the body's memory back before the answer, which may be long in coming. */
+  void dropBody() {
+    body = new byte[0];
+    connection.releaseBody();
+  }
+
+  void whenAnswered(Runnable task) {
+    onAnswer = task;
+  }
+
   void reply(Response response) {
     if (!answered) {
       answered = true;
+      onAnswer.run();
       connection.reply(response);
     }
   }
@@ -95,6 +107,7 @@ final class Exchange {
       reply(problem.response());
     } else if (!answered) {
       answered = true;
+      onAnswer.run();
       String event = "event: problem\ndata: " + new String(problem.json(), UTF_8) + "\n\n";
       connection.endEvents(event.getBytes(UTF_8));
     }

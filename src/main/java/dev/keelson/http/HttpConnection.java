@@ -5,6 +5,7 @@ import dev.keelson.loop.Nanos;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -37,7 +38,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       Loop loop,
       Router router,
       Workers workers,
-      Congestion congestion,
+      Turnstile congestion,
       Budget bodies,
       Budget answers) {}
 
@@ -55,13 +56,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private record Closing() implements State {}
 
-  static final long FIRST_REQUEST_NANOS = Nanos.seconds(10);
-  static final long IDLE_NANOS = Nanos.seconds(300);
+  private static final long FIRST_REQUEST_NANOS = Nanos.seconds(10);
+  private static final long IDLE_NANOS = Nanos.seconds(300);
   static final long TRANSFER_NANOS = Nanos.seconds(60);
-  static final long CONGESTION_NANOS = Nanos.seconds(10);
+  private static final long CONGESTION_NANOS = Nanos.seconds(10);
   private static final long LINGER_NANOS = Nanos.seconds(2);
   private static final long DEADLINE_CHECK_NANOS = Nanos.seconds(10);
   private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  /** Every answer to a change is shorter, so that what was done is never reported as not done. */
+  private static final int ALWAYS_SENT_BYTES = 1024;
 
   /** More than one read can hold. Only a client that hangs up gets its input read regardless. */
   private static final int MAX_INBOX_PARTS = 4096;
@@ -70,6 +74,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Gate gate;
   private final ArrayDeque<HttpObject> inbox = new ArrayDeque<>(2);
+  private final Runnable evict = this::close;
   private State state = new AwaitingHead();
   private long deadlineNanos;
   private Loop.Timer deadlineCheck;
@@ -79,6 +84,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean keepAlive;
   private boolean headOnly;
   private boolean bodyUnread;
+  private long declaredBytes;
   private long bodyBytesHeld;
 
   HttpConnection(Shared shared, Channel channel, Gate gate) {
@@ -151,7 +157,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest head) {
-    long declaredBytes = HttpUtil.getContentLength(head, 0L);
+    declaredBytes = HttpUtil.getContentLength(head, 0L);
     keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().equals(HttpVersion.HTTP_1_1);
     headOnly = head.method().equals(HttpMethod.HEAD);
     bodyUnread = declaredBytes > 0 || HttpUtil.isTransferEncodingChunked(head);
@@ -164,7 +170,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           Runnable proceed = () -> awaitBody(head, request, user);
           if (request.route().carriesMessages() && !isClosing()) {
             enter(new AwaitingRoom(proceed), CONGESTION_NANOS);
-            shared.congestion().await(proceed);
+            shared.congestion().pass(proceed);
           } else {
             proceed.run();
           }
@@ -201,7 +207,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     int bytes = content.content().readableBytes();
     checkSize(awaited.request(), (long) awaited.body().size() + bytes);
     if (route.carriesMessages()) {
-      if (shared.bodies().isSpentByOthers(bodyBytesHeld)) {
+      long sizeBytes = Math.max(declaredBytes, bodyBytesHeld + bytes);
+      if (!shared.bodies().hasRoomFor(sizeBytes, bodyBytesHeld)) {
         throw Problem.unavailable("This node is receiving too much at once. Nothing was stored.");
       }
       shared.bodies().take(bytes);
@@ -210,10 +217,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     awaited.body().writeBytes(ByteBufUtil.getBytes(content.content()));
     if (content instanceof LastHttpContent) {
       bodyUnread = false;
+      shared.bodies().caughtUp(evict);
       enter(new Busy(), NO_DEADLINE);
       byte[] body = awaited.body().toByteArray();
       var exchange = new Exchange(this, shared.workers(), awaited.request(), awaited.user(), body);
       exchange.attempt(() -> route.handler().accept(exchange));
+    } else if (bodyBytesHeld > 0) {
+      shared.bodies().dawdles(evict);
     }
   }
 
@@ -232,6 +242,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   void reply(Response response) {
     releaseBody();
     FullHttpResponse message = response.message();
+    int bytes = message.content().readableBytes();
+    if (bytes > ALWAYS_SENT_BYTES && !shared.answers().hasRoomFor(0, 0)) {
+      message = Problem.unavailable("This node has too many answers unread.").response().message();
+    }
     if (headOnly) {
       message = message.replace(Unpooled.EMPTY_BUFFER);
     }
@@ -265,24 +279,28 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return state instanceof Closing;
   }
 
-  private void send(HttpObject message, int bytes, Runnable whenSent) {
+  /** {@code next} runs when the message has left, or never will. */
+  private void send(HttpObject message, int bytes, Runnable next) {
     if (isClosing()) {
+      next.run();
       return;
     }
     enter(new Busy(), TRANSFER_NANOS);
     shared.answers().take(bytes);
-    channel
-        .writeAndFlush(message)
-        .addListener(
-            written -> {
-              shared.answers().giveBack(bytes);
-              if (written.isSuccess()) {
-                enter(new Busy(), NO_DEADLINE);
-                whenSent.run();
-              } else {
-                close();
-              }
-            });
+    ChannelFuture written = channel.writeAndFlush(message);
+    if (!written.isDone()) {
+      shared.answers().dawdles(evict);
+    }
+    written.addListener(
+        _ -> {
+          shared.answers().caughtUp(evict);
+          shared.answers().giveBack(bytes);
+          enter(written.isSuccess() ? new Busy() : new Closing(), NO_DEADLINE);
+          if (!written.isSuccess()) {
+            close();
+          }
+          next.run();
+        });
   }
 
   /** A request that came with the last one waits a cycle, or one client could fill this one. */
@@ -332,7 +350,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void releaseBody() {
+  void releaseBody() {
+    shared.bodies().caughtUp(evict);
     shared.bodies().giveBack(bodyBytesHeld);
     bodyBytesHeld = 0;
   }

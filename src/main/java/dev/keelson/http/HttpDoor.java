@@ -62,11 +62,11 @@ public final class HttpDoor {
     monitor = new Monitor(loop, node.store(), node.streams(), node.hosting(), cluster);
     var overview = new Overview(loop, node.peers(), cluster, monitor, faults != null);
     var catalog = new Catalog(loop, cluster);
-    var bodies = new Budget(bufferBytes);
-    var answers = new Budget(bufferBytes);
+    var bodies = new Budget(loop, bufferBytes);
+    var answers = new Budget(loop, bufferBytes);
 
     routes.addAll(new PublishRoutes(loop, node.streams(), catalog, monitor).routes());
-    routes.addAll(new ReadRoutes(loop, node.streams(), catalog, answers).routes());
+    routes.addAll(new ReadRoutes(loop, node.streams(), catalog, answers, bufferBytes / 2).routes());
     routes.addAll(new StreamRoutes(cluster, catalog, overview).routes());
     routes.addAll(new NodeRoutes(new Commands(cluster), overview).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, overview).routes());
@@ -77,7 +77,7 @@ public final class HttpDoor {
             loop,
             new Router(routes),
             new Workers(background, onLoop),
-            new Congestion(loop, node.streams()::isCongested),
+            new Turnstile(loop, node.streams()::isCongested),
             bodies,
             answers);
 

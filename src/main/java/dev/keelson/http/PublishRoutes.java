@@ -18,6 +18,12 @@ final class PublishRoutes {
   /** Below this, copying and checksumming a body costs less than a trip to another thread. */
   private static final int INLINE_BYTES = 32 << 10;
 
+  private interface Form {
+    List<SimpleRecord> messagesIn(byte[] body);
+  }
+
+  private record Packed(ByteBuffer batch, int messagesInBody) {}
+
   private final Loop loop;
   private final Streams streams;
   private final Catalog catalog;
@@ -39,22 +45,17 @@ final class PublishRoutes {
   }
 
   private void publishOne(Exchange exchange) {
-    String key = exchange.request().parameter("key");
-    var message =
-        new SimpleRecord(
-            loop.wallMillis(), key == null ? null : key.getBytes(UTF_8), exchange.body());
-    catalog.find(
-        exchange, topic -> new Publish(exchange, topic, List.of(message), false).sendFrom(0));
+    String text = exchange.request().parameter("key");
+    byte[] key = text == null ? null : text.getBytes(UTF_8);
+    long nowMillis = loop.wallMillis();
+    Form raw = body -> List.of(new SimpleRecord(nowMillis, key, body));
+    catalog.find(exchange, topic -> new Publish(exchange, topic, raw, false).sendFrom(0));
   }
 
   private void publishBatch(Exchange exchange) {
     long nowMillis = loop.wallMillis();
-    catalog.find(
-        exchange,
-        topic ->
-            exchange.offLoop(
-                () -> Upload.parse(exchange.body(), nowMillis),
-                messages -> new Publish(exchange, topic, messages, true).sendFrom(0)));
+    Form json = body -> Upload.parse(body, nowMillis);
+    catalog.find(exchange, topic -> new Publish(exchange, topic, json, true).sendFrom(0));
   }
 
   /** One request's messages, until each is known to be saved or there is a reason to stop. */
@@ -63,31 +64,39 @@ final class PublishRoutes {
     private final Topic topic;
     private final long stream;
     private final Producer producer;
-    private final List<SimpleRecord> messages;
+    private final Form form;
     private final boolean batchForm;
     private final long startNanos = loop.nanos();
+    private int messages;
 
-    Publish(Exchange exchange, Topic topic, List<SimpleRecord> messages, boolean batchForm) {
+    Publish(Exchange exchange, Topic topic, Form form, boolean batchForm) {
       Catalog.refuseInternal(topic);
       this.exchange = exchange;
       this.topic = topic;
       this.stream = Catalog.streamOf(topic, exchange.request());
       this.producer = Producer.of(exchange.user(), exchange.request());
-      this.messages = messages;
+      this.form = form;
       this.batchForm = batchForm;
     }
 
     /** The first {@code saved} messages are known to have been saved by an earlier request. */
     void sendFrom(int saved) {
-      if (exchange.body().length <= INLINE_BYTES) {
-        send(producer.batchOf(messages, saved), saved);
+      byte[] body = exchange.body();
+      if (batchForm || body.length > INLINE_BYTES) {
+        exchange.offLoop(() -> pack(body, saved), packed -> send(packed, saved));
       } else {
-        exchange.offLoop(() -> producer.batchOf(messages, saved), batch -> send(batch, saved));
+        send(pack(body, saved), saved);
       }
     }
 
-    private void send(ByteBuffer batch, int saved) {
-      int bytes = batch.remaining();
+    /** The body is parsed anew for a second round: parsed, it may be many times its size. */
+    private Packed pack(byte[] body, int saved) {
+      List<SimpleRecord> all = form.messagesIn(body);
+      return new Packed(producer.batchOf(all, saved), all.size());
+    }
+
+    private void send(Packed packed, int saved) {
+      int bytes = packed.batch().remaining();
       int maxBytes = topic.settings().maxMessageBytes();
       if (bytes > maxBytes) {
         throw new Problem(
@@ -96,12 +105,17 @@ final class PublishRoutes {
                     .formatted(bytes, topic.name(), maxBytes))
             .with("maxBytes", maxBytes);
       }
+      messages = packed.messagesInBody();
+      if (messages - saved == 1 || producer.isNameless()) {
+        // There can be no second round.
+        exchange.dropBody();
+      }
       streams.publish(
           stream,
           producer.key(),
-          batch,
+          packed.batch(),
           outcome -> {
-            monitor.published(outcome, messages.size() - saved, bytes, loop.nanos() - startNanos);
+            monitor.published(outcome, messages - saved, bytes, loop.nanos() - startNanos);
             exchange.attempt(() -> conclude(outcome, saved));
           });
     }
@@ -110,8 +124,7 @@ final class PublishRoutes {
       switch (outcome) {
         case Outcome.Saved(long offset) -> acknowledge(offset, saved);
         // After a trim, the offset is not that of the request's first message.
-        case Outcome.Duplicate(long offset) ->
-            acknowledge(saved == 0 ? offset : -1, messages.size());
+        case Outcome.Duplicate(long offset) -> acknowledge(saved == 0 ? offset : -1, messages);
         case Outcome.OutOfSequence(int expected) -> resumeAt(expected, saved);
         case Outcome.Refused(Outcome.Reason reason) -> throw refusal(reason);
         case Outcome.Unknown() ->
@@ -127,8 +140,8 @@ final class PublishRoutes {
     /** Each round skips more than the last, so this ends. */
     private void resumeAt(int expected, int saved) {
       long overlap = (long) expected - producer.sequence();
-      if (overlap >= messages.size()) {
-        acknowledge(-1, messages.size());
+      if (overlap >= messages) {
+        acknowledge(-1, messages);
       } else if (overlap > saved) {
         sendFrom((int) overlap);
       } else {
@@ -143,9 +156,9 @@ final class PublishRoutes {
     private void acknowledge(long offset, int duplicates) {
       var json = new StringBuilder(80).append("{\"offset\":");
       json.append(offset < 0 ? "null" : Long.toString(offset));
-      json.append(",\"duplicate\":").append(duplicates == messages.size());
+      json.append(",\"duplicate\":").append(duplicates == messages);
       if (batchForm) {
-        json.append(",\"stored\":").append(messages.size() - duplicates);
+        json.append(",\"stored\":").append(messages - duplicates);
         json.append(",\"duplicates\":").append(duplicates);
       }
       byte[] body = json.append('}').toString().getBytes(UTF_8);

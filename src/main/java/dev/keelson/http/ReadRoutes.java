@@ -13,29 +13,33 @@ import java.util.function.Consumer;
 
 /** Reading, on any node: a page by long poll, or server-sent events without end. */
 final class ReadRoutes {
-  private static final int READ_BYTES = 256 << 10;
   private static final int MAX_LIMIT = 10_000;
-  private static final int MAX_READS = 20_000;
   private static final long DEFAULT_WAIT_SECONDS = 20;
   private static final long MAX_WAIT_SECONDS = 60;
-
-  /** A wait is cut into these, so that one whose client has gone does not outlive it by much. */
-  private static final long SLICE_NANOS = Nanos.seconds(10);
-
   private static final long RETRY_NANOS = Nanos.millis(50);
   private static final long PATIENCE_NANOS = Nanos.seconds(5);
+  private static final long NOT_FAILING = Long.MAX_VALUE;
+
+  /** Readers outlive their connections by a little, so the limit on those does not bound them. */
+  private static final int MAX_READERS = 20_000;
+
+  private record Rendered(byte[] bytes, long nextOffset, long endOffset) {}
 
   private final Loop loop;
   private final Streams streams;
   private final Catalog catalog;
   private final Budget answers;
-  private int reads;
+  private final Turnstile room;
+  private final Tails tails;
+  private int readers;
 
-  ReadRoutes(Loop loop, Streams streams, Catalog catalog, Budget answers) {
+  ReadRoutes(Loop loop, Streams streams, Catalog catalog, Budget answers, long maxTailBytes) {
     this.loop = loop;
     this.streams = streams;
     this.catalog = catalog;
     this.answers = answers;
+    room = new Turnstile(loop, () -> !answers.hasRoomForAnything());
+    tails = new Tails(streams, room, maxTailBytes);
   }
 
   List<Route> routes() {
@@ -43,6 +47,11 @@ final class ReadRoutes {
   }
 
   private void read(Exchange exchange) {
+    if (readers >= MAX_READERS) {
+      throw Problem.unavailable("This node has too many readers. Try another.");
+    }
+    readers++;
+    exchange.whenAnswered(() -> readers--);
     catalog.find(
         exchange,
         topic -> new Reader(exchange, Catalog.streamOf(topic, exchange.request())).begin());
@@ -55,8 +64,8 @@ final class ReadRoutes {
     private final int limit;
     private final long waitUntilNanos;
     private long offset;
-    private boolean heardFrom;
-    private long patientUntilNanos = loop.nanos() + PATIENCE_NANOS;
+    private long failingSinceNanos = NOT_FAILING;
+    private Loop.Timer waitTimer = () -> {};
 
     /** Whether the client asked for a place in the stream, rather than for this very offset. */
     private boolean approximate;
@@ -94,7 +103,6 @@ final class ReadRoutes {
     private void beginBeforeEnd(long messages) {
       ask(
           Long.MAX_VALUE,
-          0,
           result -> {
             if (result instanceof ReadResult.OutOfRange(long start, long end)) {
               offset = Math.max(start, end - messages);
@@ -106,36 +114,48 @@ final class ReadRoutes {
           });
     }
 
-    /** The first read of an event stream does not wait, so that its head goes out at once. */
     private void read() {
-      long wanted = events ? (heardFrom ? SLICE_NANOS : 0) : waitUntilNanos - loop.nanos();
-      ask(offset, Math.clamp(wanted, 0, SLICE_NANOS), this::received);
+      ask(offset, this::received);
     }
 
-    private void ask(long at, long waitNanos, Consumer<ReadResult> then) {
-      if (exchange.isAbandoned()) {
-        exchange.fail(Problem.unavailable("The client has gone."));
-      } else if (!catalog.exists(stream)) {
-        exchange.fail(Catalog.noSuchStream(exchange.request().name()));
-      } else if (reads >= MAX_READS || answers.isSpent()) {
-        then.accept(new ReadResult.Unavailable());
+    private void ask(long at, Consumer<ReadResult> then) {
+      Runnable step =
+          () -> {
+            checkStillWanted();
+            streams.read(stream, at, Tails.READ_BYTES, 0, attempting(then));
+          };
+      room.pass(() -> exchange.attempt(step));
+    }
+
+    private void awaitMore() {
+      checkStillWanted();
+      Consumer<ReadResult> waiter = attempting(this::woken);
+      if (!events) {
+        Runnable giveUp =
+            () -> {
+              if (tails.cancel(stream, offset, waiter)) {
+                read();
+              }
+            };
+        waitTimer = loop.schedule(waitUntilNanos - loop.nanos(), giveUp);
+      }
+      tails.await(stream, offset, waiter);
+    }
+
+    private void woken(ReadResult result) {
+      waitTimer.cancel();
+      if (result instanceof ReadResult.Batches copy) {
+        serve(copy);
       } else {
-        reads++;
-        streams.read(
-            stream,
-            at,
-            READ_BYTES,
-            waitNanos,
-            result -> {
-              reads--;
-              exchange.attempt(() -> then.accept(result));
-            });
+        retry(this::read);
       }
     }
 
     private void received(ReadResult result) {
       switch (result) {
-        case ReadResult.Batches found -> received(found);
+        case ReadResult.Batches found when answers.hasRoomFor(Tails.sizeOf(found), 0) ->
+            serve(Tails.copyOf(found));
+        case ReadResult.Batches _, ReadResult.Unavailable _ -> retry(this::read);
         case ReadResult.OutOfRange(long start, long _) when approximate && offset < start -> {
           offset = start;
           read();
@@ -146,62 +166,64 @@ final class ReadRoutes {
                     "There is no offset %d. Read from %d to %d.".formatted(offset, start, end))
                 .with("startOffset", start)
                 .with("endOffset", end);
-        case ReadResult.Unavailable() -> retry(this::read);
       }
     }
 
-    private void received(ReadResult.Batches found) {
-      patientUntilNanos = loop.nanos() + SLICE_NANOS + PATIENCE_NANOS;
-      if (!events && found.batches().isEmpty() && loop.nanos() < waitUntilNanos) {
-        loop.schedule(0, this::read);
+    private void serve(ReadResult.Batches copy) {
+      ByteBuffer batches = copy.batches().getFirst().duplicate();
+      int bytes = batches.remaining();
+      if (!events && bytes == 0 && loop.nanos() < waitUntilNanos) {
+        failingSinceNanos = NOT_FAILING;
+        awaitMore();
         return;
       }
-      if (answers.isSpent()) {
-        retry(this::read);
-        return;
-      }
-      ByteBuffer copy = join(found.batches());
       long from = offset;
-      answers.take(copy.capacity());
+      answers.take(bytes);
       exchange.offLoop(
-          () -> render(Page.of(copy, from, limit), found.startOffset(), found.endOffset()),
-          () -> answers.giveBack(copy.capacity()),
+          () -> render(Page.of(batches, from, limit), copy.startOffset(), copy.endOffset()),
+          () -> answers.giveBack(bytes),
           page -> exchange.ifStillAllowed(() -> send(page)));
     }
 
     private Rendered render(Page page, long startOffset, long endOffset) {
       byte[] bytes = events ? page.asEvents() : page.asJson(startOffset, endOffset);
-      return new Rendered(ByteBuffer.wrap(bytes), page.nextOffset());
+      return new Rendered(bytes, page.nextOffset(), endOffset);
     }
 
+    /** Only now is the page's size known: a compressed batch can grow a thousandfold. */
     private void send(Rendered page) {
-      if (events) {
+      if (!answers.hasRoomFor(page.bytes().length, 0)) {
+        retry(this::read);
+      } else if (events) {
         offset = page.nextOffset();
         approximate = false;
-        heardFrom = true;
-        exchange.sendEvents(page.bytes().array(), this::read);
+        failingSinceNanos = NOT_FAILING;
+        exchange.sendEvents(page.bytes(), offset < page.endOffset() ? this::read : this::awaitMore);
       } else {
-        exchange.reply(new Response(HttpResponseStatus.OK, Response.JSON, page.bytes().array()));
+        exchange.reply(new Response(HttpResponseStatus.OK, Response.JSON, page.bytes()));
       }
     }
 
     private void retry(Runnable step) {
-      if (loop.nanos() < patientUntilNanos) {
-        loop.schedule(RETRY_NANOS, () -> exchange.attempt(step));
-      } else {
-        exchange.fail(
-            Problem.unavailable(
-                "The stream has no leader that this node can reach, or the node has too many"
-                    + " readers."));
+      failingSinceNanos = Math.min(failingSinceNanos, loop.nanos());
+      if (loop.nanos() - failingSinceNanos > PATIENCE_NANOS) {
+        throw Problem.unavailable("The stream's leader cannot be reached, or is too busy.");
+      }
+      // At random, or a crowd that failed together would come back together.
+      loop.schedule(loop.random().nextLong(2 * RETRY_NANOS), () -> exchange.attempt(step));
+    }
+
+    private void checkStillWanted() {
+      if (exchange.isAbandoned()) {
+        throw Problem.unavailable("The client has gone.");
+      }
+      if (!catalog.exists(stream)) {
+        throw Catalog.noSuchStream(exchange.request().name());
       }
     }
-  }
 
-  private record Rendered(ByteBuffer bytes, long nextOffset) {}
-
-  private static ByteBuffer join(List<ByteBuffer> batches) {
-    var joined = ByteBuffer.allocate(batches.stream().mapToInt(ByteBuffer::remaining).sum());
-    batches.forEach(batch -> joined.put(batch.duplicate()));
-    return joined.flip();
+    private Consumer<ReadResult> attempting(Consumer<ReadResult> step) {
+      return result -> exchange.attempt(() -> step.accept(result));
+    }
   }
 }

@@ -32,6 +32,7 @@ final class Doors {
       Memory memory,
       @Nullable Accounts accounts,
       @Nullable FaultyDisk faults) {
+    // Apart from the HTTP door's, whose readers could otherwise delay a large publish.
     Executor workers = threads("keelson-work-", 2);
     var limits =
         new DoorSettings(
@@ -52,7 +53,7 @@ final class Doors {
     var parts =
         new HttpDoor.Parts(
             loop, store, core.peers(), core.streams(), core.hosting(), core.cluster());
-    http = new HttpDoor(parts, memory.httpDoorBytes(), faults, workers, loop);
+    http = new HttpDoor(parts, memory.httpDoorBytes(), faults, threads("keelson-http-", 2), loop);
     kafka.onPublish(http.monitor()::published);
 
     Metrics metrics = http.metrics();

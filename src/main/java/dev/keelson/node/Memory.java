@@ -27,7 +27,7 @@ public record Memory(long totalBytes) {
 
   /** Heap: once for requests and once for answers. */
   long httpDoorBytes() {
-    return totalBytes / 40;
+    return totalBytes / 20;
   }
 
   /** As many clients as fit in half the heap. */

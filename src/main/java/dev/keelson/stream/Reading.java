@@ -16,11 +16,15 @@ final class Reading {
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
   private static final long LONGEST_WAIT_NANOS = Nanos.seconds(120);
   private static final int MAX_REMOTE_BYTES = 1 << 20;
+  private static final long ALLOWANCE_BYTES = 4 << 20;
+  private static final long ALLOWANCE_NANOS = Nanos.millis(50);
 
   record Request(long stream, long offset, int maxBytes, long waitNanos) {}
 
   private final Replicas node;
   private final Gateway gateway;
+  private long allowedBytes;
+  private long allowanceEndsNanos;
 
   Reading(Replicas node, Gateway gateway) {
     this.node = node;
@@ -29,8 +33,24 @@ final class Reading {
         Service.READ,
         (_, in, reply) -> {
           var request = new Request(in.getLong(), in.getLong(), in.getInt(), in.getLong());
-          here(request, result -> reply.accept(encode(result)));
+          here(request, result -> reply.accept(encode(withinAllowance(result))));
         });
+  }
+
+  /** One message can end the waits of a whole fleet's readers, and each reply is a copy of it. */
+  private ReadResult withinAllowance(ReadResult result) {
+    if (!(result instanceof Batches found) || found.batches().isEmpty()) {
+      return result;
+    }
+    if (node.loop.nanos() >= allowanceEndsNanos) {
+      allowanceEndsNanos = node.loop.nanos() + ALLOWANCE_NANOS;
+      allowedBytes = ALLOWANCE_BYTES;
+    }
+    if (allowedBytes <= 0) {
+      return new Unavailable();
+    }
+    allowedBytes -= found.batches().stream().mapToLong(ByteBuffer::remaining).sum();
+    return result;
   }
 
   void atLeader(Request request, Consumer<ReadResult> done) {

@@ -96,15 +96,34 @@ class ConnectionTest {
   }
 
   @Test
-  void unfinishedBodiesShareOneBudgetAndGiveItBack() {
-    client.send(head(2 * SimDoors.BUFFER_BYTES, "") + "x".repeat(SimDoors.BUFFER_BYTES));
+  void aStalledUploadHoldsUpOnlyLargeOnesAndOnlyBriefly() {
+    String large = "x".repeat(100_000);
+    client.send(head(SimDoors.BUFFER_BYTES, "") + "x".repeat(SimDoors.BUFFER_BYTES / 2));
 
-    assertThat(doors.connect(node).call(PUBLISH, "a").status()).isEqualTo(503);
-    assertThat(doors.connect(node).get("/healthz").status()).isEqualTo(200);
-
-    client.hangUp();
     assertThat(doors.connect(node).call(PUBLISH, "a").status()).isEqualTo(200);
+    assertThat(doors.connect(node).call(PUBLISH, large).status()).isEqualTo(503);
+
+    cluster.runFor(Budget.GRACE_NANOS + seconds(1));
+    doors.connect(node).call(PUBLISH, large);
+    assertThat(client.isOpen()).isFalse();
+    assertThat(doors.connect(node).call(PUBLISH, large).status()).isEqualTo(200);
     assertThat(doors.metric(node, BODIES)).isZero();
+  }
+
+  @Test
+  void readersThatHaveStoppedMakeWayForOneThatHasNot() {
+    doors.connect(node).call(PUBLISH, "x".repeat(100_000));
+    for (int i = 0; i < 3; i++) {
+      SimClient stalled = doors.connect(node);
+      stalled.stopReading();
+      stalled.send(request("GET /v1/streams/scans/messages", ""));
+    }
+    cluster.runFor(millis(10));
+    assertThat(doors.metric(node, ANSWERS)).isBetween(100_000.0, 1.0 * SimDoors.BUFFER_BYTES);
+    long beganNanos = cluster.nanos();
+
+    assertThat(client.get("/v1/streams/scans/messages").values()).hasSize(1);
+    assertThat(cluster.nanos() - beganNanos).isLessThan(2 * Budget.GRACE_NANOS);
   }
 
   @Test

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.stream.ReadResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Reads through a node that does not lead the stream. */
@@ -56,6 +59,15 @@ class ReadingTest {
     save("a");
 
     assertThat(reader.received()).contains("\"value\":\"a\"");
+  }
+
+  @Test
+  void aLongPollEndsWhenItsOwnWaitDoes() {
+    doors.connect(follower).send(SimClient.request("GET " + MESSAGES + "?wait=60", ""));
+    long beganNanos = cluster.nanos();
+
+    assertThat(reader.get(MESSAGES + "?wait=2").values()).isEmpty();
+    assertThat(cluster.nanos() - beganNanos).isBetween(seconds(2), millis(2100));
   }
 
   @Test
@@ -111,6 +123,32 @@ class ReadingTest {
     doors.connect(follower).call("DELETE /v1/streams/scans", "");
 
     reader.awaitText("urn:keelson:no-such-stream");
+  }
+
+  @Test
+  void aCrowdOfListenersCostsTheLeaderOneCopyOfAMessage() {
+    List<SimClient> crowd = Stream.generate(() -> doors.connect(follower)).limit(200).toList();
+    crowd.forEach(each -> each.send(SimClient.request("GET " + MESSAGES, "", EVENTS)));
+    cluster.runFor(seconds(1));
+    long sentBefore = cluster.leaderOf("scans").host().sentBytes();
+
+    save("x".repeat(50_000));
+
+    crowd.forEach(each -> each.awaitText("id: 0\ndata"));
+    assertThat(cluster.leaderOf("scans").host().sentBytes() - sentBefore).isLessThan(4 * 50_000);
+  }
+
+  @Test
+  void aLeaderAnswersOnlySoManyReadsFromOtherNodesAtOnce() {
+    save("x".repeat(50_000));
+    var answers = new ArrayList<ReadResult>();
+
+    for (int i = 0; i < 1000; i++) {
+      cluster.read(follower, cluster.streamOf("scans"), 0, 1 << 20, 0, answers::add);
+    }
+    cluster.await("every answer", () -> answers.size() == 1000);
+
+    assertThat(answers).filteredOn(ReadResult.Batches.class::isInstance).hasSizeBetween(1, 200);
   }
 
   private void save(String... texts) {

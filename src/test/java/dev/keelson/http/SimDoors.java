@@ -9,7 +9,7 @@ import java.util.Objects;
 
 /** The real HTTP door, on every node of a simulation. The loop stands in for the workers. */
 final class SimDoors {
-  static final int BUFFER_BYTES = 64 << 10;
+  static final int BUFFER_BYTES = 256 << 10;
 
   private final Simulation cluster;
   private final Map<Integer, HttpDoor> doors = new HashMap<>();

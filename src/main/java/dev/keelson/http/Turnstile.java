@@ -1,0 +1,58 @@
+package dev.keelson.http;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
+
+/** Holds work back while memory is short, then lets it through in order, a little each cycle. */
+final class Turnstile {
+  private static final long RECHECK_NANOS = Nanos.millis(1);
+  private static final int PASSES_AT_ONCE = 32;
+
+  private final Loop loop;
+  private final BooleanSupplier isShut;
+  private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
+  private boolean rechecking;
+
+  Turnstile(Loop loop, BooleanSupplier isShut) {
+    this.loop = loop;
+    this.isShut = isShut;
+  }
+
+  /** Runs {@code proceed} now if there is room and no queue, and otherwise in its turn. */
+  void pass(Runnable proceed) {
+    if (waiting.isEmpty() && !isShut.getAsBoolean()) {
+      proceed.run();
+    } else {
+      queue(proceed);
+    }
+  }
+
+  /** For one of a crowd, which must not all go through in one cycle even if there is room. */
+  void queue(Runnable proceed) {
+    waiting.add(proceed);
+    recheckIn(0);
+  }
+
+  void cancel(Runnable proceed) {
+    waiting.remove(proceed);
+  }
+
+  private void recheckIn(long delayNanos) {
+    if (!rechecking && !waiting.isEmpty()) {
+      rechecking = true;
+      loop.schedule(delayNanos, this::recheck);
+    }
+  }
+
+  private void recheck() {
+    int passed = 0;
+    for (; passed < PASSES_AT_ONCE && !waiting.isEmpty() && !isShut.getAsBoolean(); passed++) {
+      waiting.removeFirst().run();
+    }
+    rechecking = false;
+    recheckIn(passed == PASSES_AT_ONCE ? 0 : RECHECK_NANOS);
+  }
+}
