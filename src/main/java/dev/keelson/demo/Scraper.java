@@ -10,6 +10,7 @@ import java.time.Duration;
 /** Reads one node's metrics once a second, as Prometheus would. */
 final class Scraper {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final double STUCK_SECONDS = 0.5;
 
   private final HttpClient http;
   private final HttpRequest request;
@@ -31,16 +32,17 @@ final class Scraper {
     fsyncs += finished;
     fsyncSeconds += spentSeconds;
     secondsWithNoFsync = finished > 0 ? 0 : secondsWithNoFsync + 1;
-    fsyncMillis =
-        finished > 0
-            ? 1000 * spentSeconds / finished
-            : Math.max(fsyncMillis, 1000.0 * secondsWithNoFsync);
+    if (finished > 0) {
+      fsyncMillis = 1000 * spentSeconds / finished;
+    }
+    double pendingSeconds = value("keelson_disk_pending_seconds");
+    if (pendingSeconds > STUCK_SECONDS) {
+      // The oldest write may also have waited for the fsync before this one.
+      fsyncMillis = Math.max(fsyncMillis, 1000 * Math.min(pendingSeconds, secondsWithNoFsync + 1));
+    }
   }
 
-  /**
-   * The mean of the last second's fsyncs. If none finished: the last that did, or the time since
-   * then if that is longer.
-   */
+  /** The mean of the latest fsyncs, or about how long one has been stuck if that is longer. */
   double fsyncMillis() {
     return fsyncMillis;
   }
