@@ -2,7 +2,7 @@ package dev.keelson.cluster;
 
 import static dev.keelson.cluster.Stories.DONE;
 import static dev.keelson.cluster.Stories.controllerOf;
-import static dev.keelson.cluster.Stories.create;
+import static dev.keelson.cluster.Stories.createTopic;
 import static dev.keelson.cluster.Stories.submitAndCarryOn;
 import static dev.keelson.loop.Nanos.micros;
 import static dev.keelson.loop.Nanos.millis;
@@ -23,7 +23,7 @@ class ControllerTest {
     var cluster = Simulation.ofNodes(6);
 
     for (SimNode node : cluster.nodes()) {
-      assertThat(cluster.submit(node, create("from-" + node))).isEqualTo(DONE);
+      assertThat(cluster.submit(node, createTopic("from-" + node))).isEqualTo(DONE);
       assertThat(node.metadata().topic("from-" + node)).isNotNull();
     }
   }
@@ -45,7 +45,7 @@ class ControllerTest {
       SimNode controller = controllerOf(cluster);
       cluster.runFor(millis(500));
 
-      List<Result> answer = submitAndCarryOn(cluster.node(4), create("scans"));
+      List<Result> answer = submitAndCarryOn(cluster.node(4), createTopic("scans"));
       cluster.runFor(afterNanos);
       controller.cutPower();
       cluster.runUntil(() -> !answer.isEmpty(), seconds(1));
@@ -97,7 +97,7 @@ class ControllerTest {
       assertThat(requireNonNull(node.core().cluster().leaderOf(cluster.streamOf(name))).node())
           .isEqualTo(cluster.leaderOf(name).id());
     }
-    assertThat(cluster.submit(create("new"))).isNotInstanceOf(Result.Decided.class);
+    assertThat(cluster.submit(createTopic("new"))).isNotInstanceOf(Result.Decided.class);
   }
 
   @Test
@@ -162,7 +162,7 @@ class ControllerTest {
     cluster.nodes().forEach(SimNode::cutPower);
     cluster.nodes().forEach(SimNode::start);
 
-    assertThat(cluster.submit(controller, create("more"))).isEqualTo(DONE);
+    assertThat(cluster.submit(controller, createTopic("more"))).isEqualTo(DONE);
     assertThat(requireNonNull(controller.metadata().value("big")).getInt(0)).isEqualTo(99);
     assertThat(requireNonNull(controller.metadata().node(controller.id())).incarnation())
         .isEqualTo(controller.core().peers().incarnation());

@@ -33,9 +33,9 @@ class LargeClusterTest {
   @Test
   void itFormsKeepsFewLinksAndLosesTenNodesWithoutAStorm() {
     cluster.awaitReady();
-    report("formed after %d ms", Nanos.toMillis(cluster.nanos()));
+    report("formed after %d ms".formatted(Nanos.toMillis(cluster.nanos())));
     cluster.withStreams("s", 16 * NODES);
-    report("every node knew every leader after %d ms", Nanos.toMillis(cluster.nanos()));
+    report("every node knew every leader after %d ms".formatted(Nanos.toMillis(cluster.nanos())));
     assertThat(cluster.nanos()).isLessThan(seconds(120));
 
     cluster.runFor(seconds(12));
@@ -43,8 +43,8 @@ class LargeClusterTest {
         cluster.nodes().stream().mapToInt(n -> n.core().peers().up().size()).summaryStatistics();
     long frames = sentFrames();
     cluster.runFor(seconds(3));
-    report("links a node: %s", links);
-    report("idle frames a second a node: %d", (sentFrames() - frames) / 3 / NODES);
+    report("links a node: %s".formatted(links));
+    report("idle frames a second a node: %d".formatted((sentFrames() - frames) / 3 / NODES));
     // Six in copysets and four on the rings. The controller's three replicas have each other too.
     assertThat(cluster.nodes())
         .allMatch(node -> node.core().peers().up().size() <= (node.id() <= 3 ? 12 : 10));
@@ -71,7 +71,9 @@ class LargeClusterTest {
             running(cluster).stream()
                 .allMatch(node -> orphans.stream().allMatch(p -> epochOf(node, p) > 1)));
     long tookNanos = cluster.nanos() - startNanos;
-    report("%d new leaders known everywhere in %d ms", orphans.size(), Nanos.toMillis(tookNanos));
+    report(
+        "%d new leaders known everywhere in %d ms"
+            .formatted(orphans.size(), Nanos.toMillis(tookNanos)));
     cluster.runFor(seconds(8));
 
     assertThat(tookNanos).isLessThan(seconds(1));
@@ -80,7 +82,7 @@ class LargeClusterTest {
         .allMatch(p -> epochOf(witness, p) == (dead.contains(p.preferredLeader()) ? 2 : 1));
     assertThat(cluster.nodes())
         .allMatch(n -> witness.core().cluster().isUp(n.id()) == n.isRunning());
-    assertThat(cluster.submit(Stories.create("after"))).isEqualTo(Stories.DONE);
+    assertThat(cluster.submit(Stories.createTopic("after"))).isEqualTo(Stories.DONE);
   }
 
   private static int epochOf(SimNode node, Placement placement) {
@@ -91,7 +93,7 @@ class LargeClusterTest {
     return cluster.nodes().stream().mapToLong(node -> node.host().sentFrames()).sum();
   }
 
-  private static void report(String format, Object... values) {
-    System.out.println(NODES + " nodes: " + format.formatted(values));
+  private static void report(String line) {
+    System.out.println(NODES + " nodes: " + line);
   }
 }

@@ -124,7 +124,7 @@ class MovingTest {
 
     cluster.node(1).cutPower();
 
-    assertThat(cluster.submit(Stories.create("scans"))).isEqualTo(DONE);
+    assertThat(cluster.submit(Stories.createTopic("scans"))).isEqualTo(DONE);
   }
 
   @Test

@@ -18,7 +18,7 @@ final class Stories {
 
   private Stories() {}
 
-  static Command create(String name) {
+  static Command createTopic(String name) {
     return new Command.CreateTopics(List.of(NewTopic.named(name)));
   }
 
