@@ -119,6 +119,9 @@ final class Coordinator {
       // Before version 3 a request names one member, and not in a list.
       return response.setErrorCode(group.leave(request.memberId(), null).code());
     }
+    if (request.members().size() > Limits.MEMBERS_PER_GROUP) {
+      return response.setErrorCode(Errors.INVALID_REQUEST.code());
+    }
     for (var member : request.members()) {
       response
           .members()

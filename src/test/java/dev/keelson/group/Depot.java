@@ -103,7 +103,7 @@ final class Depot {
     throw new AssertionError("refused with " + error);
   }
 
-  private Groups groupsOn(SimNode node) {
+  Groups groupsOn(SimNode node) {
     return Objects.requireNonNull(groupsByNode.get(node.id()));
   }
 }

@@ -1,0 +1,259 @@
+package dev.keelson.group;
+
+import static dev.keelson.group.Depot.GROUP;
+import static dev.keelson.group.Depot.TOPIC;
+import static dev.keelson.loop.Nanos.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.kafka.Client;
+import dev.keelson.kafka.DoorSettings;
+import dev.keelson.kafka.Guard;
+import dev.keelson.kafka.KafkaDoor;
+import dev.keelson.kafka.groups.GroupApis;
+import dev.keelson.sim.SimNode;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The group APIs as bytes, through the door of the coordinator's node. */
+class GroupApisTest {
+  private final Depot depot = new Depot();
+  private final SimNode node = depot.coordinator();
+  private final Set<String> forbidden = new HashSet<>();
+  private final Map<ApiKeys, ApiVersion> advertised = new EnumMap<>(ApiKeys.class);
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+
+  /** Each API is used at the version that it advertises nearest to this. */
+  private int version;
+
+  GroupApisTest() {
+    var core = node.core();
+    var door =
+        new KafkaDoor(
+            node.loop(),
+            core.streams(),
+            core.cluster(),
+            DoorSettings.DEFAULTS,
+            Runnable::run,
+            node.loop());
+    GroupApis.register(door, depot.groupsOn(node));
+    door.guard(
+        new Guard() {
+          @Override
+          public boolean admits(Client client, ApiKeys api, int frameBytes) {
+            return true;
+          }
+
+          @Override
+          public boolean allows(
+              Client client, AclOperation operation, ResourceType type, String name) {
+            return type != ResourceType.CLUSTER && !forbidden.contains(name);
+          }
+        });
+    door.serve(channel);
+    ApiVersionsResponseData apis = ask(new ApiVersionsRequestData());
+    apis.apiKeys().forEach(api -> advertised.put(ApiKeys.forId(api.apiKey()), api));
+  }
+
+  /** The other member is static, which old versions have no way to say. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
+  void groupLivesAndDiesInEveryVersion(int nearestVersion) {
+    version = nearestVersion;
+    assertThat(findCoordinator()).isEqualTo(depot.coordinator().id());
+    Reader other = depot.reader();
+    other.instance = "other";
+    String me = version >= 4 ? join("").memberId() : "";
+    var _ = other.join();
+    JoinGroupResponseData joined = join(me);
+    me = joined.memberId();
+    int generation = joined.generationId();
+    depot.cluster.runFor(millis(10));
+    var _ = other.sync();
+    SyncGroupResponseData synced =
+        ask(
+            new SyncGroupRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(me)
+                .setGenerationId(generation));
+    HeartbeatResponseData beat =
+        ask(
+            new HeartbeatRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(me)
+                .setGenerationId(generation));
+    assertThat(List.of(joined.errorCode(), synced.errorCode(), beat.errorCode()))
+        .containsOnly((short) 0);
+
+    assertThat(commit(me, generation)).isEqualTo(Errors.NONE);
+    assertThat(fetch().committedOffset()).isEqualTo(7);
+    assertThat(fetch().metadata()).isEqualTo("halfway");
+    assertThat(describe().members()).hasSize(2);
+    assertThat(list()).containsExactly(GROUP);
+    assertThat(deleteGroup()).isEqualTo(Errors.NON_EMPTY_GROUP);
+
+    leave(me);
+    depot.await(other.leave());
+    assertThat(deleteOffset()).isEqualTo(Errors.NONE);
+    assertThat(fetch().committedOffset()).isEqualTo(-1);
+    assertThat(deleteGroup()).isEqualTo(Errors.NONE);
+    assertThat(list()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void forbiddenTopicsAndGroupsAreNeitherShownNorChanged(int nearestVersion) {
+    version = nearestVersion;
+    commit("", -1);
+
+    forbidden.add(TOPIC);
+    assertThat(commit("", -1)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    assertThat(deleteOffset()).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    assertThat(fetch().committedOffset()).isEqualTo(-1);
+
+    forbidden.remove(TOPIC);
+    forbidden.add(GROUP);
+    assertThat(findCoordinator()).isEqualTo(-1);
+    assertThat(Errors.forCode(join("").errorCode())).isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED);
+    assertThat(commit("", -1)).isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED);
+    assertThat(fetch().committedOffset()).isEqualTo(-1);
+    assertThat(describe().groupState()).isEmpty();
+    assertThat(deleteGroup()).isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED);
+    assertThat(list()).isEmpty();
+
+    forbidden.clear();
+    assertThat(fetch().committedOffset()).isEqualTo(7);
+  }
+
+  private int findCoordinator() {
+    var request = new FindCoordinatorRequestData();
+    FindCoordinatorResponseData found =
+        ask(version < 4 ? request.setKey(GROUP) : request.setCoordinatorKeys(List.of(GROUP)));
+    return version < 4 ? found.nodeId() : found.coordinators().getFirst().nodeId();
+  }
+
+  private JoinGroupResponseData join(String member) {
+    var request = new JoinGroupRequestData().setGroupId(GROUP).setMemberId(member);
+    request.setProtocolType("consumer").setSessionTimeoutMs(10_000).setRebalanceTimeoutMs(10_000);
+    request.protocols().add(new JoinGroupRequestProtocol().setName("range"));
+    return ask(request);
+  }
+
+  private void leave(String member) {
+    var request = new LeaveGroupRequestData().setGroupId(GROUP);
+    var identity = new MemberIdentity().setMemberId(member);
+    ask(version < 3 ? request.setMemberId(member) : request.setMembers(List.of(identity)));
+  }
+
+  private Errors commit(String member, int generation) {
+    var partition = new OffsetCommitRequestPartition().setCommittedOffset(7);
+    var topic = new OffsetCommitRequestTopic().setName(TOPIC);
+    topic.partitions().add(partition.setCommittedLeaderEpoch(1).setCommittedMetadata("halfway"));
+    var request = new OffsetCommitRequestData().setGroupId(GROUP).setMemberId(member);
+    OffsetCommitResponseData response =
+        ask(request.setGenerationIdOrMemberEpoch(generation).setTopics(List.of(topic)));
+    return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
+  }
+
+  private OffsetFetchResponsePartition fetch() {
+    var topic = new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0));
+    OffsetFetchResponseData response =
+        ask(new OffsetFetchRequestData().setGroupId(GROUP).setTopics(List.of(topic)));
+    return response.topics().getFirst().partitions().getFirst();
+  }
+
+  private Errors deleteOffset() {
+    var request = new OffsetDeleteRequestData().setGroupId(GROUP);
+    var topic = new OffsetDeleteRequestTopic().setName(TOPIC);
+    request.topics().add(topic.setPartitions(List.of(new OffsetDeleteRequestPartition())));
+    OffsetDeleteResponseData response = ask(request);
+    return Errors.forCode(response.topics().find(TOPIC).partitions().find(0).errorCode());
+  }
+
+  private DescribedGroup describe() {
+    DescribeGroupsResponseData response =
+        ask(new DescribeGroupsRequestData().setGroups(List.of(GROUP)));
+    return response.groups().getFirst();
+  }
+
+  private Errors deleteGroup() {
+    DeleteGroupsResponseData response =
+        ask(new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)));
+    return Errors.forCode(response.results().find(GROUP).errorCode());
+  }
+
+  private List<String> list() {
+    ListGroupsResponseData response = ask(new ListGroupsRequestData());
+    return response.groups().stream().map(ListedGroup::groupId).toList();
+  }
+
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  private <R extends ApiMessage> R ask(ApiMessage request) {
+    ApiKeys key = ApiKeys.forId(request.apiKey());
+    ApiVersion range = advertised.getOrDefault(key, new ApiVersion());
+    short used = (short) Math.clamp(version, range.minVersion(), range.maxVersion());
+    var header = new RequestHeader(key, used, "test", 1);
+    ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, used);
+    node.loop()
+        .execute(
+            () ->
+                channel.writeInbound(
+                    Unpooled.buffer().writeInt(body.remaining()).writeBytes(body)));
+    depot.cluster.await("an answer to " + key, () -> !channel.outboundMessages().isEmpty());
+    ByteBuf frame = channel.readOutbound();
+    var response =
+        AbstractResponse.parseResponse(frame.skipBytes(Integer.BYTES).nioBuffer(), header);
+    frame.release();
+    return (R) response.data();
+  }
+}
