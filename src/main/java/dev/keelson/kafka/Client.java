@@ -53,7 +53,7 @@ public final class Client {
   }
 
   /** Whether this is Kafka's own client, which reads some errors differently from the others. */
-  boolean isJava() {
+  public boolean isJava() {
     return java;
   }
 

@@ -65,6 +65,7 @@ class MovingCoordinatorTest {
     south.joinVersion = 3;
     var joined = south.join();
     moveCoordinator();
+    assertThat(depot.describe().members()).hasSize(2);
     assertThat(depot.await(north.join())).isEqualTo(Errors.NONE);
     assertThat(depot.await(joined)).isEqualTo(Errors.NONE);
 
@@ -75,7 +76,6 @@ class MovingCoordinatorTest {
 
     assertThat(south.generation).isEqualTo(2);
     assertThat(south.assignment).isEqualTo(south.expectedAssignment());
-    assertThat(depot.describe().members()).hasSize(2);
   }
 
   @Test

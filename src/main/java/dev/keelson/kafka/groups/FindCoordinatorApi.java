@@ -45,7 +45,7 @@ record FindCoordinatorApi(Groups groups) implements Api<FindCoordinatorRequestDa
   private Coordinator find(Call call, byte keyType, String key) {
     var result = new Coordinator().setKey(key).setNodeId(-1).setPort(-1);
     Errors error = objection(call, keyType, key);
-    if (error == Errors.INVALID_REQUEST) {
+    if (keyType != CoordinatorType.GROUP.id()) {
       result.setErrorMessage(
           "Keelson has no transactions or share groups. Unset transactional.id.");
     }
@@ -60,7 +60,10 @@ record FindCoordinatorApi(Groups groups) implements Api<FindCoordinatorRequestDa
 
   private static Errors objection(Call call, byte keyType, String key) {
     if (keyType != CoordinatorType.GROUP.id()) {
-      return Errors.INVALID_REQUEST;
+      // The Java client shows the message with the first; librdkafka gives up only on the second.
+      return call.client().isJava()
+          ? Errors.INVALID_REQUEST
+          : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
     }
     return call.may(AclOperation.DESCRIBE, ResourceType.GROUP, key)
         ? Errors.NONE
