@@ -1,6 +1,5 @@
 package dev.keelson.group;
 
-import dev.keelson.group.Fact.Key;
 import dev.keelson.stream.Tenure;
 import org.jspecify.annotations.Nullable;
 

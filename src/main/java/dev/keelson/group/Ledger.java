@@ -1,6 +1,5 @@
 package dev.keelson.group;
 
-import dev.keelson.group.Fact.Key;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.stream.Outcome;

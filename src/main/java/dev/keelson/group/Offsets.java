@@ -2,7 +2,6 @@ package dev.keelson.group;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Topic;
-import dev.keelson.group.Fact.Key;
 import dev.keelson.group.Fact.Offset;
 import dev.keelson.group.Fact.Summary;
 import dev.keelson.loop.Loop;

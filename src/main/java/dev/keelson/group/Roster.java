@@ -1,6 +1,5 @@
 package dev.keelson.group;
 
-import dev.keelson.group.Fact.Key;
 import dev.keelson.group.Fact.Membership;
 import dev.keelson.group.Fact.Protocol;
 import dev.keelson.loop.Loop;

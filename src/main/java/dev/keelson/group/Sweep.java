@@ -1,7 +1,6 @@
 package dev.keelson.group;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.group.Fact.Key;
 import dev.keelson.group.Fact.Membership;
 import dev.keelson.group.Fact.Offset;
 import dev.keelson.group.Fact.Phase;

@@ -2,7 +2,6 @@ package dev.keelson.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.group.Fact.Key;
 import dev.keelson.group.Fact.Offset;
 import dev.keelson.group.Fact.Summary;
 import org.junit.jupiter.api.Test;
