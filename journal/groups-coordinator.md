@@ -29,7 +29,7 @@ things decided against it.
 3. Its public methods offer no way to list the live state, since Kafka leaves compaction to the
    log cleaner. We would have kept a second copy of every record in order to write snapshots, and
    to bound memory. With loading, holding answers until saved, and forwarding, which we need either
-   way, the library would have replaced only the rebalance and the offset calls: about 700 lines.
+   way, the library would have replaced only the rebalance and the offset calls: under 1,000 lines.
 
 What we gave up is the new consumer protocol (KIP-848), share groups and streams groups, which the
 library has. Clients still default to the classic protocol. If KIP-848 is wanted, try the library
@@ -50,3 +50,57 @@ again for those groups alone.
   has refused once refuses for ever, so resending in order is safe.
 - **The forwarding node draws a new member's ID**, or a join that is sent twice would leave a ghost
   member for the rebalance to wait for.
+
+## What a hand-off costs
+
+In the simulator (`MovingCoordinatorTest`, 2 ms fsyncs), one member commits every 3 ms while its
+coordinator's disk goes bad, the stream moves, the disk heals and the stream moves back. No request
+fails, and the generation stays.
+
+| coordinator's disk | commits | p50 | p99 | longest |
+|---|---|---|---|---|
+| 2 s an fsync | 20,023 | 2.5 ms | 3.1 ms | 8.0 ms |
+| frozen | 10,382 | 2.5 ms | 3.1 ms | 8.0 ms |
+| loses power for good (clients on another node) | 5,334 | 2.3 ms | 209 ms | 368 ms |
+
+On three real nodes (tmpfs, 2 ms added to each fsync), a throwaway Java consumer called `commitSync`
+in a loop. Each row is one run on fresh nodes, with a load average of 15 to 30 from other work, so
+these are rough. The fault column covers the 10 s in which the coordinator moved. The generation
+stayed at 1 throughout.
+
+| fault | offsets in the group | healthy p99, longest | fault p99, longest |
+|---|---|---|---|
+| 2 s fsync; 128 KB of slack before a compaction | 1 | 4.5, 11 ms | 3.5, 38 ms |
+| 2 s fsync; 32 KB of slack, which was kept | 1 | 3.0, 10 ms | 3.9, 27 ms |
+| stalled | 1 | 5.1, 23 ms | 6.8, 30 ms |
+| 2 s fsync | 2,000 | 4.6, 9 ms | 7.5, 43 ms |
+
+So a real hand-off does hold up the commits in flight, by some tens of milliseconds. The likely
+cause is that the successor loads the stream with code that has never run; it was not profiled.
+Followers that kept the table up to date would remove the load, at three times the memory. That was
+not built, and a full 32 MiB stream was not timed.
+
+## Do the tests notice?
+
+Each rule was broken in turn, and the package's tests run.
+
+| broken | fails |
+|---|---|
+| answer before the change is saved | `OffsetsTest`, `CompactionTest` |
+| answer a read without asking a majority | `deposedCoordinatorTellsNoStaleOffset` |
+| trim before the copies are saved | `CompactionTest` |
+| pass `NOT_COORDINATOR` on to the client | `MovingCoordinatorTest`, `CompactionTest` |
+| return the offsets of a deleted topic | `offsetsOfADeletedTopicNeverApplyToItsNamesake` |
+| a resent join gets another member ID | Nothing at first: the test waited out the ghost's session. Now `successorFinishesTheRebalanceThatItInherits`. |
+
+`CompactionTest` has passed 200 seeds (`-Dseeds=200`). An earlier run failed 18 of 100 with a
+refused fetch, and the 7 looked into were alike: after a power cut, a node was ready with metadata
+older than the groups' topic, and answered `NOT_COORDINATOR`. A real client then sends
+FindCoordinator, which brings the node up to date; the simulated one now does too.
+
+## What real clients showed
+
+- librdkafka retried a transactional FindCoordinator refused with `INVALID_REQUEST` until it timed
+  out. It now gets `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`, and prints our message.
+- kafkajs took 35 s over a story that took the others 4. It sends everything, even its LeaveGroup,
+  to a dead coordinator until its retries run out. No server can help that; the test shortens them.
