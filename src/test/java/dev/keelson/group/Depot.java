@@ -78,9 +78,7 @@ final class Depot {
 
   DescribedGroup describe() {
     var request = new DescribeGroupsRequestData().setGroups(List.of(GROUP));
-    return await(call(coordinator(), request, 5, Depot::<DescribeGroupsResponseData>fail))
-        .groups()
-        .getFirst();
+    return await(call(coordinator(), request, 5, Depot::undescribed)).groups().getFirst();
   }
 
   /** Never completes if the node's process ends first. */
@@ -99,7 +97,7 @@ final class Depot {
     return answer.join();
   }
 
-  static <R> R fail(Errors error) {
+  private static DescribeGroupsResponseData undescribed(Errors error) {
     throw new AssertionError("refused with " + error);
   }
 
