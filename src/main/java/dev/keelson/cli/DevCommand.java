@@ -62,26 +62,30 @@ final class DevCommand implements Callable<Integer> {
     }
   }
 
-  private static void welcome(LocalCluster cluster) {
+  private void welcome(LocalCluster cluster) {
+    boolean secured = serverOptions.stream().anyMatch(word -> word.startsWith("--security"));
+    String scheme = secured ? "https" : "http";
     System.out.printf("%n  %-5s %-8s %-16s %s%n", "node", "pid", "Kafka", "HTTP");
     for (LocalNode node : cluster.nodes()) {
       System.out.printf(
-          "  %-5d %-8d %-16s %s%n", node.id(), node.pid(), node.kafka(), node.httpUri("/"));
+          "  %-5d %-8d %-16s %s://%s/%n", node.id(), node.pid(), node.kafka(), scheme, node.http());
     }
-    LocalNode first = cluster.node(1);
-    System.out.printf(
+    System.out.printf("%nKeelson is ready. Data and logs are in %s.%n%n", cluster.directory());
+    System.out.println(
+        secured ? "  docs/security.md says how to sign in.\n" : hints(cluster.node(1)));
+    System.out.println("Ctrl-C stops every node.");
+  }
+
+  private static String hints(LocalNode node) {
+    return """
+          Watch it:       open http://%2$s/ in a browser
+          Make a stream:  bin/keelson stream create scans -s %2$s
+          Publish:        bin/keelson publish scans 'parcel 7 left the depot' -s %2$s
+          Read:           bin/keelson tail scans -s %2$s
+            or by Kafka:  kcat -C -e -b %1$s -t scans
+          Slow a disk:    bin/keelson fault slow 1 --delay 2s -s %2$s
+          See its effect: bin/keelson status -s %2$s
         """
-
-        Keelson is ready. Data and logs are in %3$s.
-
-          Watch it:       open %2$s in a browser
-          Make a stream:  curl -X PUT %2$sv1/streams/scans
-          Publish:        echo 'parcel 7 left the depot' | kcat -P -b %1$s -t scans
-          Read:           kcat -C -e -b %1$s -t scans
-          Slow a disk:    bin/keelson fault --help
-
-        Ctrl-C stops every node.
-        """,
-        first.kafka(), first.httpUri("/"), cluster.directory());
+        .formatted(node.kafka(), node.http());
   }
 }
