@@ -5,7 +5,9 @@ import dev.keelson.peer.Address;
 import io.netty.channel.Channel;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +29,7 @@ final class ClientPorts {
   private final long maxClients;
   private final List<Channel> listeners = new ArrayList<>();
   private final RareWarning crowded;
-  private int clients;
+  private final Set<Channel> clients = new HashSet<>();
 
   ClientPorts(EventLoop loop, Wire wire, Memory memory) {
     this.loop = loop;
@@ -53,18 +55,23 @@ final class ClientPorts {
     }
   }
 
-  void close() {
+  void stopListening() {
     listeners.forEach(Channel::close);
   }
 
+  /** Exiting would not close them, while a thread is stuck in a frozen disk. */
+  void closeClients() {
+    List.copyOf(clients).forEach(Channel::close);
+  }
+
   private void accept(Channel client, Lobby lobby, Door door) {
-    if (clients >= maxClients) {
+    if (clients.size() >= maxClients) {
       crowded.give(maxClients);
       client.close();
       return;
     }
-    clients++;
-    client.closeFuture().addListener(_ -> clients--);
+    clients.add(client);
+    client.closeFuture().addListener(_ -> clients.remove(client));
     if (wire instanceof Wire.Encrypted) {
       lobby.enter(client);
     }

@@ -37,13 +37,14 @@ record Departure(
   }
 
   private void drain(Runnable exit) {
-    ports.close();
+    ports.stopListening();
     Consumer<Runnable> awaitSilence = done -> awaitSilence(loop.nanos(), done);
     step("see every client off", DRAIN_NANOS, awaitSilence, () -> close(exit));
   }
 
   private void close(Runnable exit) {
     doors.dismissClients();
+    ports.closeClients();
     network.close();
     step("write a last checkpoint", CHECKPOINT_NANOS, store::close, exit);
   }
