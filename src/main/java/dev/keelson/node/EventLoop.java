@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -46,6 +47,9 @@ final class EventLoop implements Loop, Executor {
   private long timersMade;
   private long longestCycleNanos;
   private boolean stopped;
+  private volatile boolean summoned;
+  private final Thread thread = Thread.currentThread();
+  private static final long REST = Long.getLong("rest", 0) * 1000;
 
   /** {@code onFailure} must end the process: after an exception, no state can be trusted. */
   EventLoop(Consumer<Throwable> onFailure) {
@@ -67,6 +71,10 @@ final class EventLoop implements Loop, Executor {
   void cycle() {
     long endedNanos = clock();
     longestCycleNanos = Math.max(longestCycleNanos, endedNanos - nanos());
+    if (cycleEnd.isEmpty()) {
+      endedNanos = rest(endedNanos, nanos() + REST);
+    }
+    summoned = false;
     long waitNanos = timers.isEmpty() ? MAX_WAIT_NANOS : timers.first().dueNanos - endedNanos;
 
     // Netty waits and handles in one call, so the clock is read by whoever first needs it.
@@ -86,6 +94,15 @@ final class EventLoop implements Loop, Executor {
     for (Runnable task; (task = cycleEnd.poll()) != null; ) {
       task.run();
     }
+  }
+
+  private long rest(long fromNanos, long untilNanos) {
+    long now = fromNanos;
+    while (now < untilNanos && !summoned) {
+      LockSupport.parkNanos(untilNanos - now);
+      now = clock();
+    }
+    return now;
   }
 
   void stop() {
@@ -108,6 +125,8 @@ final class EventLoop implements Loop, Executor {
             fail(failure);
           }
         });
+    summoned = true;
+    LockSupport.unpark(thread);
   }
 
   @Override

@@ -55,6 +55,7 @@ final class Wal {
   private int nextThread;
   private long nextTurnNanos;
   private long gapNanos;
+  private static final boolean LOCKSTEP = Boolean.getBoolean("lockstep");
   private boolean publishScheduled;
   private Place durable;
 
@@ -150,6 +151,9 @@ final class Wal {
 
   private void publish() {
     publishScheduled = false;
+    if (LOCKSTEP && !turns.isEmpty()) {
+      return;
+    }
     if (writer.publish(memory.end())) {
       Turn turn = new Turn(loop.nanos());
       turns.add(turn);
@@ -184,6 +188,9 @@ final class Wal {
     for (Turn first = turns.peek(); first != null && first.synced != null; first = turns.peek()) {
       turns.remove();
       onTurn(first.synced, first.tookNanos);
+    }
+    if (LOCKSTEP && durable.position() < end()) {
+      schedulePublish();
     }
   }
 
