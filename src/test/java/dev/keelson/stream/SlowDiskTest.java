@@ -1,0 +1,127 @@
+package dev.keelson.stream;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.stream.StreamEvent.Kind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The reason that Keelson exists. All limits are in simulated time. */
+class SlowDiskTest {
+  @Test
+  void slowDiskHandsOffItsStreamsAndLaterTakesThemBack() {
+    var depot = new Depot(60, 20);
+    SimNode slow = depot.cluster.node(2);
+    List<String> led = depot.ledBy(slow);
+    long elections = depot.events(event -> event.kind() == Kind.ELECTED);
+
+    slow.disk().setSyncNanos(seconds(2));
+    depot.cluster.runFor(seconds(3));
+    assertThat(depot.ledBy(slow)).isEmpty();
+    assertThat(led.stream().map(depot.cluster::leaderOf).distinct()).hasSizeGreaterThan(2);
+
+    depot.cluster.runFor(seconds(12));
+    slow.disk().setSyncNanos(millis(2));
+    depot.cluster.runFor(seconds(30)); // Writes under way end, the debt is paid, the hold-down passes.
+
+    assertThat(depot.ledBy(slow)).isEqualTo(led);
+    assertThat(depot.events(event -> event.kind() == Kind.ELECTED)).isEqualTo(elections);
+    assertThat(depot.streams)
+        .allMatch(name -> depot.leaderChangesOf(name) == (led.contains(name) ? 2 : 0));
+    depot.assertNobodyNoticed(depot.touching(slow));
+  }
+
+  @Test
+  void frozenDiskFallsFarBehindWithinItsMemoryAndCatchesUpUnnoticed() {
+    var depot = new Depot(60, 20);
+    SimNode frozen = depot.cluster.node(1);
+
+    frozen.disk().freeze();
+    depot.cluster.runFor(seconds(40)); // About six times its memory is published meanwhile.
+    assertThat(frozen.store().appendedPosition() - frozen.store().durablePosition())
+        .isLessThan(Depot.STORE_BYTES);
+
+    frozen.disk().thaw();
+    depot.cluster.runFor(seconds(10));
+
+    assertThat(depot.isLevel(frozen)).isTrue();
+    assertThat(depot.events(event -> event.kind() == Kind.CATCH_UP_ENDED)).isPositive();
+    depot.assertNobodyNoticed(depot.touching(frozen));
+  }
+
+  @Test
+  void controllerOnAFrozenDiskStillCreatesStreamsAndStartsNoElection() {
+    var depot = new Depot(12, 20);
+    SimNode controller = depot.cluster.leaderOf(Cluster.CONTROLLER_STREAM);
+    long elections = depot.events(event -> event.kind() == Kind.ELECTED);
+
+    controller.disk().freeze();
+    long frozenAtNanos = depot.cluster.nanos();
+    depot.cluster.withStream("late");
+    assertThat(depot.cluster.nanos() - frozenAtNanos).isLessThan(millis(500));
+    depot.cluster.runFor(seconds(3));
+
+    assertThat(controller.tenure(Cluster.CONTROLLER_STREAM)).isNull();
+    assertThat(depot.events(event -> event.kind() == Kind.ELECTED)).isEqualTo(elections + 1);
+    depot.assertNobodyNoticed(depot.touching(controller));
+  }
+
+  @Test
+  void diskThatFlapsForTenMinutesMovesNoStreamMoreThanSixTimes() {
+    var depot = new Depot(12, 2);
+    SimNode flapping = depot.cluster.node(3);
+    long endNanos = depot.cluster.nanos() + seconds(600);
+
+    for (int round = 0; depot.cluster.nanos() < endNanos; round++) {
+      flapping.disk().setSyncNanos(seconds(2));
+      depot.cluster.runFor(seconds(2 + round % 4));
+      flapping.disk().setSyncNanos(millis(2));
+      depot.cluster.runFor(seconds(round % 5 == 4 ? 25 : 3 + round % 3));
+    }
+
+    assertThat(depot.streams).allMatch(name -> depot.leaderChangesOf(name) <= 6);
+    depot.assertNobodyNoticed(depot.touching(flapping));
+  }
+
+  @Test
+  void nobodyMovesWhenEveryDiskIsSlow() {
+    var depot = new Depot(30, 2);
+
+    depot.cluster.nodes().forEach(node -> node.disk().setSyncNanos(seconds(2)));
+    depot.cluster.runFor(seconds(30));
+    depot.cluster.nodes().forEach(node -> node.disk().setSyncNanos(millis(2)));
+    depot.cluster.runFor(seconds(20));
+
+    assertThat(depot.streams).allMatch(name -> depot.leaderChangesOf(name) == 0);
+  }
+
+  @Test
+  void electionFinishesWithEveryDiskFrozen() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode leader = cluster.leaderOf("scans");
+    cluster.nodes().forEach(node -> node.disk().freeze());
+
+    leader.cutPower();
+    cluster.runFor(millis(500));
+
+    assertThat(cluster.electionsOf("scans")).isEqualTo(2);
+  }
+
+  @Test
+  void handOffFinishesWithEveryDiskFrozen() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode leader = cluster.leaderOf("scans");
+    cluster.runFor(seconds(1));
+    cluster.nodes().forEach(node -> node.disk().freeze());
+
+    leader.leave();
+    cluster.runFor(millis(100));
+
+    assertThat(cluster.electionsOf("scans")).isEqualTo(2);
+  }
+}
