@@ -154,7 +154,8 @@ final class Intake {
   /** A reachable node that seems to lead, or -1. The local replica knows best, if it knows. */
   int leader(@Nullable Replica replica) {
     if (replica != null && replica.leaderNode() >= 0) {
-      return replica.leaderNode();
+      int leader = replica.leaderNode();
+      return leader == node.links.self() || node.links.isUp(leader) ? leader : -1;
     }
     int guess = hint >= 0 ? hint : node.directory.leaderOf(stream);
     return guess >= 0 && guess != node.links.self() && node.links.reach(guess) ? guess : -1;

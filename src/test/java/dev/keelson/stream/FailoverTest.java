@@ -49,6 +49,20 @@ class FailoverTest {
   }
 
   @Test
+  void publishThatWasBeingForwardedToADeadLeaderGoesToTheNextAtOnce() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode forwarder = cluster.followersOf("scans").getLast();
+    var producer = cluster.producer("scans").via(() -> forwarder).sendSteadily(1000, 100);
+    cluster.runFor(seconds(1));
+
+    cluster.leaderOf("scans").crash();
+    cluster.runFor(seconds(3));
+
+    assertThat(producer.errors()).isZero();
+    assertThat(producer.timings()).allMatch(timing -> timing.waitNanos() < millis(200));
+  }
+
+  @Test
   void restartedFollowerChangesNoLeaderAndDelaysNoPublish() {
     var cluster = Simulation.ofNodes(3).withStream("scans");
     SimNode leader = cluster.leaderOf("scans");
