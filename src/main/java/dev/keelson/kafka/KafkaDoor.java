@@ -94,6 +94,11 @@ public final class KafkaDoor {
     channel.pipeline().addLast(connection);
   }
 
+  /** For a node that is about to stop: sends producers to their leaders, instead of forwarding. */
+  public void redirectProducers() {
+    produce.redirect();
+  }
+
   /** Answers what is pending and closes every connection, so that clients look elsewhere. */
   public void dismissClients() {
     List.copyOf(connections).forEach(Connection::dismiss);

@@ -45,6 +45,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
   private final Unpacker unpacker;
   private final MessageDigest sha256;
   private PublishListener listener = (_, _, _, _) -> {};
+  private boolean redirecting;
 
   ProduceApi(Loop loop, Streams streams, Routing routing, News news, Unpacker unpacker) {
     this.loop = loop;
@@ -57,6 +58,10 @@ final class ProduceApi implements Api<ProduceRequestData> {
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every Java runtime has SHA-256", e);
     }
+  }
+
+  void redirect() {
+    redirecting = true;
   }
 
   void onPublish(PublishListener listener) {
@@ -268,6 +273,10 @@ final class ProduceApi implements Api<ProduceRequestData> {
       void publish(DefaultRecordBatch batch, RecordScan.Result scan) {
         switch (scan) {
           case RecordScan.Unsound(Refusal refusal) -> refuse(refusal);
+          case RecordScan.Sound _ when shouldGoElsewhere(batch) -> {
+            refuse(Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER));
+            hintAtLeader(stream, answer);
+          }
           case RecordScan.Sound sound -> {
             // The search by time trusts this field, and some clients leave it unset.
             batch.setMaxTimestamp(TimestampType.CREATE_TIME, sound.maxTimeMillis());
@@ -281,6 +290,17 @@ final class ProduceApi implements Api<ProduceRequestData> {
             bytes = NO_BYTES;
           }
         }
+      }
+
+      /**
+       * An idempotent producer is sure to retry, and in order. With a hint it does so at once,
+       * whereas a closed connection would make it back off.
+       */
+      private boolean shouldGoElsewhere(DefaultRecordBatch batch) {
+        return redirecting
+            && batch.hasProducerId()
+            && streams.tenure(stream) == null
+            && routing.otherLeaderOf(stream) != null;
       }
 
       private void refuse(Refusal refusal) {

@@ -33,6 +33,7 @@ record Departure(
 
   void begin(Runnable exit) {
     log.info("Stopping: handing off streams");
+    doors.redirectClients();
     step("hand off every stream", HAND_OFF_NANOS, hosting::leave, () -> drain(exit));
   }
 

@@ -89,6 +89,10 @@ final class Doors {
         (channel, onSignIn) -> http.serve(channel, gate.telling(onSignIn)));
   }
 
+  void redirectClients() {
+    kafka.redirectProducers();
+  }
+
   void dismissClients() {
     kafka.dismissClients();
   }
