@@ -13,5 +13,5 @@ import dev.keelson.loop.Nanos;
 public record DoorSettings(
     int maxConnections, long requestBytes, long responseBytes, long fetchIntervalNanos) {
   public static final DoorSettings DEFAULTS =
-      new DoorSettings(100_000, 48L << 20, 48L << 20, Nanos.millis(Long.getLong("fetch", 2)));
+      new DoorSettings(100_000, 48L << 20, 48L << 20, Nanos.millis(2));
 }

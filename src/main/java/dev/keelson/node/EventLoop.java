@@ -31,6 +31,8 @@ import java.util.random.RandomGenerator;
  */
 final class EventLoop implements Loop, Executor {
   private static final long MAX_WAIT_NANOS = Nanos.seconds(1);
+  private static final long MAX_GATHER_NANOS = Nanos.micros(Long.getLong("gather", 500));
+  private static final int CYCLES_PER_SYNC = Integer.getInteger("cycles", 5);
   private static final long UNREAD = -1;
 
   private final boolean epoll = Epoll.isAvailable();
@@ -40,6 +42,7 @@ final class EventLoop implements Loop, Executor {
   private final TreeSet<ScheduledTask> timers = new TreeSet<>();
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Thread thread = Thread.currentThread();
   private final long originNanos = System.nanoTime();
   private final Consumer<Throwable> onFailure;
 
@@ -48,8 +51,7 @@ final class EventLoop implements Loop, Executor {
   private long longestCycleNanos;
   private boolean stopped;
   private volatile boolean summoned;
-  private final Thread thread = Thread.currentThread();
-  private static final long REST = Long.getLong("rest", 0) * 1000;
+  private long gatherNanos;
 
   /** {@code onFailure} must end the process: after an exception, no state can be trusted. */
   EventLoop(Consumer<Throwable> onFailure) {
@@ -72,7 +74,7 @@ final class EventLoop implements Loop, Executor {
     long endedNanos = clock();
     longestCycleNanos = Math.max(longestCycleNanos, endedNanos - nanos());
     if (cycleEnd.isEmpty()) {
-      endedNanos = rest(endedNanos, nanos() + REST);
+      endedNanos = gather(endedNanos, nanos() + gatherNanos);
     }
     summoned = false;
     long waitNanos = timers.isEmpty() ? MAX_WAIT_NANOS : timers.first().dueNanos - endedNanos;
@@ -96,7 +98,16 @@ final class EventLoop implements Loop, Executor {
     }
   }
 
-  private long rest(long fromNanos, long untilNanos) {
+  /**
+   * Spaces cycles by a fraction of an fsync. What arrives meanwhile would mostly have waited for
+   * the disk anyway, and now shares a wake-up and its packets. An idle loop is never held back.
+   */
+  void paceFor(long syncNanos) {
+    gatherNanos = Math.min(syncNanos / CYCLES_PER_SYNC, MAX_GATHER_NANOS);
+  }
+
+  /** Sleeps, deaf to sockets but not to other threads: a finished fsync is acted on at once. */
+  private long gather(long fromNanos, long untilNanos) {
     long now = fromNanos;
     while (now < untilNanos && !summoned) {
       LockSupport.parkNanos(untilNanos - now);

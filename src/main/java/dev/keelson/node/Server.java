@@ -2,6 +2,7 @@ package dev.keelson.node;
 
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Links;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.NodeSecrets;
 import dev.keelson.store.Disk;
@@ -61,6 +62,7 @@ public final class Server {
             settings.memory().unansweredBytes(),
             Server::quit);
     core = new Core(loop, network, store, coreSettings);
+    loop.every(Links.TICK_NANOS, () -> loop.paceFor(core.hosting().disk().typicalSyncNanos()));
     var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
     var doors = new Doors(loop, store, core, settings.memory(), accounts, faults);
     var ports = new ClientPorts(loop, wire, settings.memory());

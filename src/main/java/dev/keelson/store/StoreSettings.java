@@ -46,6 +46,6 @@ public record StoreSettings(
         64 << 20,
         2 * memoryBytes + (128 << 20),
         Nanos.seconds(2),
-        Integer.getInteger("keelson.overlappingSyncs", 1));
+        2);
   }
 }

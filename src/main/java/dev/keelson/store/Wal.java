@@ -55,7 +55,6 @@ final class Wal {
   private int nextThread;
   private long nextTurnNanos;
   private long gapNanos;
-  private static final boolean LOCKSTEP = Boolean.getBoolean("lockstep");
   private boolean publishScheduled;
   private Place durable;
 
@@ -151,9 +150,6 @@ final class Wal {
 
   private void publish() {
     publishScheduled = false;
-    if (LOCKSTEP && !turns.isEmpty()) {
-      return;
-    }
     if (writer.publish(memory.end())) {
       Turn turn = new Turn(loop.nanos());
       turns.add(turn);
@@ -188,9 +184,6 @@ final class Wal {
     for (Turn first = turns.peek(); first != null && first.synced != null; first = turns.peek()) {
       turns.remove();
       onTurn(first.synced, first.tookNanos);
-    }
-    if (LOCKSTEP && durable.position() < end()) {
-      schedulePublish();
     }
   }
 

@@ -27,7 +27,8 @@ class SlowDiskTest {
 
     depot.cluster.runFor(seconds(12));
     slow.disk().setSyncNanos(millis(2));
-    depot.cluster.runFor(seconds(30)); // Writes under way end, the debt is paid, the hold-down passes.
+    depot.cluster.runFor(
+        seconds(30)); // Writes under way end, the debt is paid, the hold-down passes.
 
     assertThat(depot.ledBy(slow)).isEqualTo(led);
     assertThat(depot.events(event -> event.kind() == Kind.ELECTED)).isEqualTo(elections);
