@@ -59,3 +59,6 @@ The seeds are those of the test as it then was. To test the tests, twelve bugs w
 | work goes on after a failed sync | nothing at first; then seed 282 |
 
 The last two were caught after `CheckpointTest` was added, and early syncs were made to happen at simulated sizes too.
+
+After these fixes the model test passed seeds 0 to 19,999 (before the last, which only adds a check), and
+`bin/fuzz store.RecoveryFuzzTest` ran 817,514 inputs in 10 minutes without a failure.
