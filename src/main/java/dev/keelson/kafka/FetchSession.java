@@ -38,6 +38,7 @@ final class FetchSession {
   private static final int NODE_CURSORS = 200_000;
 
   private static final int SMALL_SESSION_CURSORS = 256;
+  private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
   private static final int MAX_TOPIC_NAME_LENGTH = 249;
 
   /** What all sessions on a node have in common. */
@@ -79,6 +80,7 @@ final class FetchSession {
 
   private int id = FetchMetadata.INVALID_SESSION_ID;
   private int nextEpoch;
+  private boolean usesTopicIds;
   private long fetches;
   private @Nullable Fetch fetch;
   private long notBeforeNanos;
@@ -109,7 +111,8 @@ final class FetchSession {
     }
     int epoch = request.sessionEpoch();
     boolean full = epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH;
-    Errors error = full ? restart(epoch) : advance(request.sessionId(), epoch);
+    boolean byId = call.version() >= FIRST_VERSION_WITH_TOPIC_IDS;
+    Errors error = full ? restart(epoch, byId) : advance(request.sessionId(), epoch, byId);
     if (error != Errors.NONE) {
       call.reply(new FetchResponseData().setErrorCode(error.code()));
       return;
@@ -133,7 +136,8 @@ final class FetchSession {
     serve();
   }
 
-  private Errors restart(int epoch) {
+  private Errors restart(int epoch, boolean byId) {
+    usesTopicIds = byId;
     id =
         epoch == FetchMetadata.FINAL_EPOCH
             ? FetchMetadata.INVALID_SESSION_ID
@@ -142,12 +146,16 @@ final class FetchSession {
     return Errors.NONE;
   }
 
-  private Errors advance(int sessionId, int epoch) {
+  /** An answer by name cannot speak of a partition that was asked for by ID, nor the reverse. */
+  private Errors advance(int sessionId, int epoch, boolean byId) {
     if (sessionId != id || id == FetchMetadata.INVALID_SESSION_ID) {
       return Errors.FETCH_SESSION_ID_NOT_FOUND;
     }
     if (epoch != nextEpoch) {
       return Errors.INVALID_FETCH_SESSION_EPOCH;
+    }
+    if (byId != usesTopicIds) {
+      return Errors.FETCH_SESSION_TOPIC_ID_ERROR;
     }
     nextEpoch = FetchMetadata.nextEpoch(epoch);
     return Errors.NONE;

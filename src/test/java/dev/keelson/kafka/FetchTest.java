@@ -183,6 +183,17 @@ class FetchTest {
         .isEqualTo(Errors.INVALID_FETCH_SESSION_EPOCH.code());
   }
 
+  /** The Java client does this when a leader hint makes it forget its topics' IDs. */
+  @Test
+  void sessionMayNotChangeBetweenTopicNamesAndIds() {
+    openSession();
+    FetchRequestData byId = next();
+    byId.topics().clear();
+
+    assertThat(consumer.ask(13, byId.setMaxWaitMs(0), FetchResponseData.class).errorCode())
+        .isEqualTo(Errors.FETCH_SESSION_TOPIC_ID_ERROR.code());
+  }
+
   @Test
   void readThatWaitsForTheDiskHoldsUpNoOtherPartitionAndIsNotWasted() {
     openSession();
