@@ -24,44 +24,33 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "stream", description = "Create, list, describe and delete streams.")
+@Command(name = "stream", description = "Create, list, describe, change and delete streams.")
 final class StreamCommand {
-  static final class Settings {
-    @Option(names = "--partitions", paramLabel = "N", description = "Default: 1.")
-    @Nullable Integer partitions;
-
-    @Option(
-        names = "--replicas",
-        paramLabel = "N",
-        description = "Default: 3, or as many as there are nodes.")
-    @Nullable Integer replicas;
-
+  static final class Limits {
     @Option(
         names = "--retention",
         paramLabel = "TIME",
         converter = Quantities.Millis.class,
-        description = "How long messages are kept, or 'unlimited' (default: 7d).")
+        description = "How long messages are kept, or 'unlimited' (at first: 7d).")
     @Nullable Long retentionMillis;
 
     @Option(
         names = "--retention-size",
         paramLabel = "SIZE",
         converter = Quantities.Bytes.class,
-        description = "How much each partition keeps (default: unlimited).")
+        description = "How much each partition keeps (at first: unlimited).")
     @Nullable Long retentionBytes;
 
     @Option(
         names = "--max-message-size",
         paramLabel = "SIZE",
         converter = Quantities.Bytes.class,
-        description = "The longest message or batch (default: 1M).")
+        description = "The longest message or batch (at first: 1M).")
     @Nullable Long maxMessageBytes;
 
     ObjectNode asJson() {
       return JsonNodeFactory.instance
           .objectNode()
-          .put("partitions", partitions)
-          .put("replicas", replicas)
           .put("retentionMillis", retentionMillis)
           .put("retentionBytes", retentionBytes)
           .put("maxMessageBytes", maxMessageBytes);
@@ -72,9 +61,17 @@ final class StreamCommand {
   void create(
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name.") String name,
-      @Mixin Settings settings)
+      @Option(names = "--partitions", paramLabel = "N", description = "Default: 1.")
+          @Nullable Integer partitions,
+      @Option(
+              names = "--replicas",
+              paramLabel = "N",
+              description = "Default: 3, or as many as there are nodes.")
+          @Nullable Integer replicas,
+      @Mixin Limits limits)
       throws IOException {
-    JsonNode made = api.client().send("PUT", ApiClient.streamPath(name), settings.asJson());
+    ObjectNode wanted = limits.asJson().put("partitions", partitions).put("replicas", replicas);
+    JsonNode made = api.client().send("PUT", ApiClient.streamPath(name), wanted);
     api.print(
         made,
         (made.path("created").asBoolean() ? "Created " + name : name + " exists already")
@@ -126,6 +123,21 @@ final class StreamCommand {
     settings.add("Retention size", bytes < 0 ? "unlimited" : Words.size(bytes) + " a partition");
     settings.add("Max message size", Words.size(stream.maxMessageBytes()));
     api.print(answer, settings + "\n\n" + table);
+  }
+
+  @Command(
+      name = "set",
+      description = "Change a stream's limits. Those not given stay as they are.")
+  void set(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NAME", description = "Its name.") String name,
+      @Mixin Limits limits)
+      throws IOException {
+    if (limits.asJson().valueStream().allMatch(JsonNode::isNull)) {
+      throw api.misuse("Give a limit to change");
+    }
+    api.client().send("PATCH", ApiClient.streamPath(name), limits.asJson());
+    api.print(JsonNodeFactory.instance.objectNode().put("changed", name), "Changed " + name + ".");
   }
 
   @Command(name = "delete", description = "Delete a stream and all its messages, for good.")

@@ -12,6 +12,17 @@ record Commands(Cluster cluster) {
     cluster.submit(command, result -> exchange.attempt(() -> decided.accept(verdictOf(result))));
   }
 
+  /** Answers 204 once it is done. */
+  void carryOut(Exchange exchange, Command command, Problem missing) {
+    submit(
+        exchange,
+        command,
+        verdict -> {
+          expectDone(verdict, missing);
+          exchange.reply(Response.noContent());
+        });
+  }
+
   private static Verdict verdictOf(Result result) {
     return switch (result) {
       case Result.Decided decided -> decided.verdict();

@@ -31,13 +31,7 @@ record NodeRoutes(Commands commands, Overview overview) {
 
   private void change(Exchange exchange, IntFunction<Command> command) {
     int node = nodeIn(exchange.request());
-    commands.submit(
-        exchange,
-        command.apply(node),
-        verdict -> {
-          Commands.expectDone(verdict, noSuchNode(node));
-          exchange.reply(Response.noContent());
-        });
+    commands.carryOut(exchange, command.apply(node), noSuchNode(node));
   }
 
   static int nodeIn(Request request) {

@@ -1,5 +1,6 @@
 package dev.keelson.http;
 
+import static org.apache.kafka.common.acl.AclOperation.ALTER_CONFIGS;
 import static org.apache.kafka.common.acl.AclOperation.CREATE;
 import static org.apache.kafka.common.acl.AclOperation.DELETE;
 import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
@@ -16,12 +17,13 @@ import dev.keelson.http.status.StreamList;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Creating, listing, describing and deleting streams. */
+/** Creating, listing, describing, changing and deleting streams. */
 final class StreamRoutes {
-  /** The body of a PUT. What it leaves out takes its default, or stays as it is. */
+  /** The body of a PUT. What it leaves out takes its default. */
   record Wanted(
       @Nullable Integer partitions,
       @Nullable Integer replicas,
@@ -52,6 +54,18 @@ final class StreamRoutes {
     }
   }
 
+  /** The body of a PATCH. What it leaves out stays as it is. */
+  record Changes(
+      @Nullable Long retentionMillis,
+      @Nullable Long retentionBytes,
+      @Nullable Integer maxMessageBytes) {
+
+    Command to(Topic topic) {
+      return new Command.AlterSettings(
+          topic.id(), retentionMillis, retentionBytes, maxMessageBytes);
+    }
+  }
+
   record Created(String name, int partitions, int replicas, boolean created) {}
 
   private final Cluster cluster;
@@ -71,6 +85,7 @@ final class StreamRoutes {
         Route.of("GET /v1/streams", Route.onCluster(DESCRIBE), this::list),
         Route.of("GET /v1/streams/*", Route.onStream(DESCRIBE), this::describe),
         Route.of("PUT /v1/streams/*", Route.onStream(CREATE), this::create),
+        Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), this::alter),
         Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), this::delete));
   }
 
@@ -111,18 +126,21 @@ final class StreamRoutes {
         () -> Response.json(isNew ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, answer));
   }
 
+  private void alter(Exchange exchange) {
+    exchange.offLoop(
+        () -> Json.read(exchange.body(), Changes.class), changes -> change(exchange, changes::to));
+  }
+
   private void delete(Exchange exchange) {
+    change(exchange, topic -> new Command.DeleteTopics(List.of(topic.id())));
+  }
+
+  private void change(Exchange exchange, Function<Topic, Command> command) {
     catalog.find(
         exchange,
         topic -> {
           Catalog.refuseInternal(topic);
-          commands.submit(
-              exchange,
-              new Command.DeleteTopics(List.of(topic.id())),
-              verdict -> {
-                Commands.expectDone(verdict, Catalog.noSuchStream(topic.name()));
-                exchange.reply(Response.noContent());
-              });
+          commands.carryOut(exchange, command.apply(topic), Catalog.noSuchStream(topic.name()));
         });
   }
 

@@ -151,13 +151,28 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Stream"}
         default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: changeStream
+      summary: Change some of a stream's limits
+      x-needs: ALTER_CONFIGS on the stream
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                retentionMillis: {type: integer, minimum: -1}
+                retentionBytes: {type: integer, minimum: -1}
+                maxMessageBytes: {type: integer, minimum: 1, maximum: 8388608}
+      responses: &done
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteStream
       summary: Delete a stream and its messages
       x-needs: DELETE on the stream
-      responses: &done
-        "204": {description: Done.}
-        default: {$ref: "#/components/responses/Problem"}
+      responses: *done
 
   /v1/streams:
     get:

@@ -36,7 +36,8 @@ class OperatorIT {
 
     assertThat(keelson("tail scans -n 2").output()).isEqualTo("parcel 4999\none more\n");
     assertThat(keelson("tail scans --from start").output()).isEqualTo(lines + "one more\n");
-    assertThat(keelson("stream describe scans").output()).contains("12 hours", "5001");
+    keelson("stream set scans --retention-size 1G").output();
+    assertThat(keelson("stream describe scans").output()).contains("12 hours", "1.1 GB", "5001");
     assertThat(keelson("stream list").output()).containsPattern("scans +1 +5001 ");
 
     keelson("stream delete scans").output();

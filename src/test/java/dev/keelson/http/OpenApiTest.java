@@ -49,7 +49,7 @@ class OpenApiTest {
       String key = line.strip().replaceFirst(":.*", "");
       if (line.startsWith("  /")) {
         path = key.replaceAll("\\{\\w+}", "*");
-      } else if (line.matches("    (get|put|post|delete):")) {
+      } else if (line.matches("    (get|put|post|patch|delete):")) {
         method = key.toUpperCase(Locale.ROOT);
       } else if (key.equals("x-needs")) {
         operations.add(method + " " + path + " needs " + line.replaceFirst(".*: ", ""));

@@ -138,6 +138,25 @@ class PublishingTest {
   }
 
   @Test
+  void fullDisksRefusePlainlyAndTakeMessagesAgainOnceRetentionHasMadeRoom() {
+    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(8 << 20));
+    int sequence = 0;
+    Answer last;
+    while ((last = scan(device, sequence, "x".repeat(8000))).status() == 200) {
+      sequence++;
+    }
+    assertThat(last.status()).isEqualTo(507);
+    cluster.runFor(seconds(2));
+    assertThat(device.get("/v1/status").text("/reason")).contains("full disk");
+
+    assertThat(device.call("PATCH /v1/streams/scans", "{\"retentionBytes\":100000}").status())
+        .isEqualTo(204);
+    cluster.runFor(seconds(90));
+
+    assertThat(scan(doors.connect(cluster.node(1)), sequence, "a").status()).isEqualTo(200);
+  }
+
+  @Test
   void aMalformedRequestStoresNothing() {
     assertThat(device.call(ONE, "a", "Producer-Id: scanner").status()).isEqualTo(400);
     assertThat(device.call(ONE, "a", "Producer-Id: s", "Sequence: -1").status()).isEqualTo(400);
