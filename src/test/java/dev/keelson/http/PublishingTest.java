@@ -141,9 +141,10 @@ class PublishingTest {
   void fullDisksRefusePlainlyAndTakeMessagesAgainOnceRetentionHasMadeRoom() {
     cluster.nodes().forEach(node -> node.disk().setCapacityBytes(8 << 20));
     int sequence = 0;
-    Answer last;
-    while ((last = scan(device, sequence, "x".repeat(8000))).status() == 200) {
+    Answer last = scan(device, sequence, "a");
+    while (last.status() == 200) {
       sequence++;
+      last = scan(device, sequence, "x".repeat(8000));
     }
     assertThat(last.status()).isEqualTo(507);
     cluster.runFor(seconds(2));
