@@ -1,0 +1,43 @@
+package dev.keelson.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.raft.Message.Append;
+import dev.keelson.raft.Message.Appended;
+import dev.keelson.raft.Message.AskVote;
+import dev.keelson.raft.Message.Vote;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The parts of the safety rules whose breach random runs seldom reach. */
+class SafetyRulesTest {
+  @Test
+  void acknowledgmentOfAnEarlierTermCommitsNothing() {
+    var replica = new LoneReplica(0);
+    replica.getElected();
+    replica.raft.propose(Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(0));
+    var delayed = new Appended(1, 2, 2);
+    var rivalsFirst = new Entry(1, 2, Entry.Kind.LEADER, 0, 0, ByteBuffer.allocate(0));
+    replica.raft.receive(3, new Append(2, 0, 0, 0, false, List.of(rivalsFirst)));
+    replica.getElected();
+    assertThat(replica.termAt(2)).isEqualTo(3);
+
+    replica.raft.receive(2, delayed);
+    assertThat(replica.commitIndex()).isZero();
+
+    replica.raft.receive(2, new Appended(3, 2, 2));
+    assertThat(replica.commitIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void restartedReplicaHasAlreadyVotedInTheTermOfItsCeiling() {
+    var replica = new LoneReplica(1_000);
+
+    replica.raft.receive(2, new AskVote(1_000, 0, 0));
+    assertThat(replica.sent).isEmpty();
+
+    replica.raft.receive(2, new AskVote(1_001, 0, 0));
+    assertThat(replica.sent).containsExactly(new Vote(1_001));
+  }
+}
