@@ -9,13 +9,18 @@ import dev.keelson.stream.Outcome.Refused;
 import dev.keelson.stream.Outcome.Saved;
 import dev.keelson.stream.Outcome.Unknown;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.agrona.collections.LongHashSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries a publish to the leader's node, and its outcome back. A node that does not lead after all
  * sends it back instead of on, so that the node that took it stays in charge of the order.
+ * It then sends back all that were on their way behind that one too, even if it has come to lead.
  */
 final class Forwarding {
   private static final int SAVED = 0;
@@ -30,15 +35,19 @@ final class Forwarding {
   private final Replicas node;
   private final Gateway gateway;
 
+  /** For each node with a link, the streams whose publishes are being sent back to it. */
+  private final Map<Integer, LongHashSet> sendingBack = new HashMap<>();
+
   Forwarding(Replicas node, Gateway gateway) {
     this.node = node;
     this.gateway = gateway;
-    node.links.respond(Service.FORWARD, (_, request, reply) -> receive(request, reply));
+    node.links.respond(Service.FORWARD, this::receive);
   }
 
-  void send(int leader, long stream, Publish publish, Intake intake) {
-    var request = ByteBuffer.allocate(8 + publish.payload.remaining());
-    request.putLong(stream).put(publish.payload.duplicate()).flip();
+  /** {@code isFirst} if no other publish to the stream is on its way from this node. */
+  void send(int leader, Publish publish, boolean isFirst, Intake intake) {
+    var request = ByteBuffer.allocate(9 + publish.payload.remaining());
+    request.putLong(intake.stream).put((byte) (isFirst ? 1 : 0)).put(publish.payload.duplicate()).flip();
     publish.attempts++;
     publish.forwarded = true;
     node.links.call(
@@ -74,19 +83,33 @@ final class Forwarding {
     }
   }
 
-  private void receive(ByteBuffer request, Consumer<ByteBuffer> reply) {
+  void onLinkDown(int peer) {
+    sendingBack.remove(peer);
+  }
+
+  private void receive(int from, ByteBuffer request, Consumer<ByteBuffer> reply) {
     long stream = request.getLong();
+    boolean isFirst = request.get() != 0;
     Payload.requireValid(request);
+    LongHashSet turnedAway = sendingBack.computeIfAbsent(from, _ -> new LongHashSet());
+    if (isFirst) {
+      turnedAway.remove(stream);
+    }
+    IntConsumer sendBack =
+        leader -> {
+          turnedAway.add(stream);
+          reply.accept(encode(SENT_BACK, leader));
+        };
     Replica replica = node.replica(stream);
-    if (replica == null) {
-      reply.accept(encode(SENT_BACK, node.directory.leaderOf(stream)));
+    if (replica == null || turnedAway.contains(stream)) {
+      sendBack.accept(replica == null ? node.directory.leaderOf(stream) : replica.leaderNode());
       return;
     }
     var payload = ByteBuffer.allocate(request.remaining()).put(request).flip();
     Publish publish =
         gateway.intake(stream).admit(Entry.Kind.DATA, payload, done -> reply.accept(encode(done)));
     if (publish != null) {
-      publish.sendBack = leader -> reply.accept(encode(SENT_BACK, leader));
+      publish.sendBack = sendBack;
       replica.writer.offer(publish);
     }
   }

@@ -146,7 +146,7 @@ final class Intake {
     } else {
       forwarded++;
       forwardedTo = leader;
-      gateway.forwarding.send(leader, stream, queue.removeFirst(), this);
+      gateway.forwarding.send(leader, queue.removeFirst(), forwarded == 1, this);
     }
     return true;
   }

@@ -79,6 +79,7 @@ public final class Replicas implements Hosting {
 
           @Override
           public void down(int node) {
+            gateway.forwarding.onLinkDown(node);
             all.forEach(replica -> replica.onLinkChanged(node));
           }
         });
