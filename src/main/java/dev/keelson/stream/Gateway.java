@@ -56,6 +56,10 @@ final class Gateway implements Streams {
     return unansweredBytes >= budgetBytes / 2;
   }
 
+  boolean isNearlyFull() {
+    return unansweredBytes >= budgetBytes - budgetBytes / 4;
+  }
+
   /** Doors stop reading at the budget, but other nodes cannot be made to stop forwarding. */
   boolean isOverfull() {
     return unansweredBytes >= budgetBytes + budgetBytes / 2;

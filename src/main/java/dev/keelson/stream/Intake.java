@@ -55,7 +55,7 @@ final class Intake {
     if (unanswered.isEmpty()) {
       progressAtNanos = nowNanos;
     }
-    if (gateway.isOverfull() || takesOthersRoom(nowNanos)) {
+    if (gateway.isOverfull() || (gateway.isHalfFull() && isStuck(nowNanos))) {
       done.accept(new Outcome.Refused(Outcome.Reason.OVERLOADED));
       return null;
     }
@@ -65,8 +65,8 @@ final class Intake {
     return publish;
   }
 
-  private boolean takesOthersRoom(long nowNanos) {
-    return gateway.isHalfFull() && nowNanos - progressAtNanos > STUCK_AFTER_NANOS;
+  private boolean isStuck(long nowNanos) {
+    return nowNanos - progressAtNanos > STUCK_AFTER_NANOS;
   }
 
   /**
@@ -74,7 +74,7 @@ final class Intake {
    * so that the stream is still known to be.
    */
   private void shed(long nowNanos) {
-    while (unanswered.size() > 1 && takesOthersRoom(nowNanos)) {
+    while (unanswered.size() > 1 && isStuck(nowNanos) && gateway.isNearlyFull()) {
       unanswered.removeLast().giveUp();
     }
   }

@@ -16,6 +16,7 @@ import java.util.List;
 final class Writer {
   private static final long PARK_NANOS = Nanos.millis(200);
   private static final long WAIT_FOR_SUCCESSOR_NANOS = Nanos.millis(300);
+  private static final long TAKE_WHILE_STUCK_NANOS = Nanos.seconds(5);
   private static final int MAX_PARKED = 1024;
 
   /** An outcome that is true once the entry now at {@code index} has committed. */
@@ -40,9 +41,13 @@ final class Writer {
     leaderKnownAtNanos = node.loop.nanos();
   }
 
-  /** No one stream may fill the store with entries that it cannot commit. */
+  /**
+   * No one stream may fill the store with entries that it cannot commit. Nor may many together, as
+   * they would if each publish that timed out made room for another.
+   */
   boolean canTake() {
     return replica.raft.isAccepting()
+        && replica.raft.stuckNanos() < TAKE_WHILE_STUCK_NANOS
         && node.store.roomBytes() > 0
         && replica.ledger.uncommittedBytes() < node.store.capacityBytes() / 8;
   }
