@@ -12,15 +12,15 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.agrona.collections.LongHashSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries a publish to the leader's node, and its outcome back. A node that does not lead after all
- * sends it back instead of on, so that the node that took it stays in charge of the order.
- * It then sends back all that were on their way behind that one too, even if it has come to lead.
+ * sends it back instead of on, so that the node that took it stays in charge of the order. It then
+ * sends back all that were on their way behind that one too, even if it has come to lead.
  */
 final class Forwarding {
   private static final int SAVED = 0;
@@ -47,7 +47,11 @@ final class Forwarding {
   /** {@code isFirst} if no other publish to the stream is on its way from this node. */
   void send(int leader, Publish publish, boolean isFirst, Intake intake) {
     var request = ByteBuffer.allocate(9 + publish.payload.remaining());
-    request.putLong(intake.stream).put((byte) (isFirst ? 1 : 0)).put(publish.payload.duplicate()).flip();
+    request
+        .putLong(intake.stream)
+        .put((byte) (isFirst ? 1 : 0))
+        .put(publish.payload.duplicate())
+        .flip();
     publish.attempts++;
     publish.forwarded = true;
     node.links.call(

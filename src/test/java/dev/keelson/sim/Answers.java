@@ -29,6 +29,7 @@ final class Answers {
   /** What each producer must store next. */
   private final Map<Long, Sequence> next = new HashMap<>();
 
+  private final Map<Long, Publish> lastSavedVia = new HashMap<>();
   private final Map<Long, Integer> highestEpochSent = new HashMap<>();
   private final Map<Integer, Integer> leaderByEpoch = new HashMap<>();
   private final TreeMap<Long, Integer> epochByTerm = new TreeMap<>();
@@ -78,6 +79,7 @@ final class Answers {
           "%s of %s was answered with %s".formatted(entry, stream, publish.outcome()));
     }
     publish.storedAt = entry.firstOffset();
+    requireNoGapBefore(publish);
     if (sequence != null) {
       Sequence expected = next.get(sequence.producer());
       if (sequence.first() != savedInEpoch(sequence)
@@ -92,7 +94,31 @@ final class Answers {
     }
   }
 
+  private void requireNoGapBefore(Publish publish) {
+    Publish earlier = publish.appendedAfter;
+    while (earlier != null && isRefusal(earlier.outcome())) {
+      earlier = earlier.appendedAfter;
+    }
+    if (earlier != null && earlier.storedAt < 0) {
+      throw Invariant.TENURE_LEAVES_NO_GAP.broken(
+          "%s is in %s, but not %s, which got %s"
+              .formatted(publish, stream, earlier, earlier.outcome()));
+    }
+  }
+
+  private void requireCallOrder(Publish saved) {
+    Publish other = lastSavedVia.put(saved.via, saved);
+    if (other != null && (other.id < saved.id) != (other.storedAt < saved.storedAt)) {
+      throw Invariant.CALLS_KEEP_THEIR_ORDER.broken(
+          "%s has %s at %d and %s at %d"
+              .formatted(stream, other, other.storedAt, saved, saved.storedAt));
+    }
+  }
+
   void check(Publish publish, Outcome outcome) {
+    if (publish.sequence == null && publish.via > 0 && publish.storedAt >= 0 && publish.isSaved()) {
+      requireCallOrder(publish);
+    }
     Sequence sequence = publish.sequence;
     Publish original = sequence == null ? publish : stored.get(sequence);
     long storedAt = original == null ? -1 : original.storedAt;
@@ -219,6 +245,27 @@ final class Answers {
           "n%d and %s both led epoch %d of %s".formatted(leader, node, tenure.epoch(), stream));
     }
     checkEpoch(term, tenure.epoch());
+  }
+
+  /** A consumer that has read up to some offset must be told exactly where that epoch ended. */
+  void checkEndOfEpoch(Tenure tenure, long offset) {
+    Integer epoch =
+        offset < tenure.endOffset() ? epochByTerm.get(stream.holding(offset).term) : null;
+    if (epoch == null) {
+      return;
+    }
+    Tenure.EpochEnd end = tenure.endOfEpoch(epoch);
+    long endOffset = end.endOffset();
+    int last = epochByTerm.getOrDefault(stream.holding(endOffset - 1).term, epoch);
+    int following =
+        endOffset < tenure.endOffset()
+            ? epochByTerm.getOrDefault(stream.holding(endOffset).term, Integer.MAX_VALUE)
+            : Integer.MAX_VALUE;
+    if (end.epoch() != epoch || endOffset <= offset || last != epoch || following <= epoch) {
+      throw EPOCHS_NEVER_FALL.broken(
+          "offset %d of %s is in epoch %d, whose end is given as %s"
+              .formatted(offset, stream, epoch, end));
+    }
   }
 
   private void checkEpoch(long term, int epoch) {

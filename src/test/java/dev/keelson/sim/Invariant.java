@@ -30,6 +30,10 @@ public enum Invariant {
   SEQUENCE_ADVICE_IS_TRUE,
   NO_DUPLICATE,
   PRODUCER_ORDER,
+  /** Publishes through one node keep their order, unless it has given one up as unknown. */
+  CALLS_KEEP_THEIR_ORDER,
+  /** An append within a tenure is saved only after every earlier one that was not refused. */
+  TENURE_LEAVES_NO_GAP,
   ANSWERED_ONCE_IN_TIME,
   /** Readers get consecutive committed batches, exactly as they were published. */
   GAP_FREE_PREFIX,

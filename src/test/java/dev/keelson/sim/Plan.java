@@ -44,6 +44,8 @@ record Plan(
             .filter(fault -> fault.lies() ? disksLie && dice.chance(0.5) : dice.chance(share))
             .toList();
     int seedNodes = nodes >= 5 && dice.chance(0.3) ? 5 : !disksLie && dice.chance(0.1) ? 1 : 3;
+    // Some runs are long enough for moves to overlap, and for the longest timeouts to fire.
+    boolean lengthy = dice.chance(0.12);
     return new Plan(
         nodes,
         seedNodes,
@@ -57,12 +59,12 @@ record Plan(
         dice.chance(0.3) ? dice.scaled(millis(500), seconds(4)) : seconds(600),
         faults.isEmpty() ? List.of(Fault.POWER_CUT, Fault.ISOLATION) : faults,
         Arrays.stream(Moment.values()).filter(_ -> dice.chance(0.3)).toList(),
-        dice.scaled(millis(120), millis(1_500)),
-        dice.scaled(millis(400), seconds(5)),
-        dice.scaled(seconds(4), seconds(16)),
-        dice.scaled(millis(2), millis(40)),
+        dice.scaled(millis(lengthy ? 400 : 60), millis(lengthy ? 3_000 : 1_500)),
+        dice.scaled(millis(200), seconds(lengthy ? 40 : 5)),
+        lengthy ? dice.scaled(seconds(25), seconds(70)) : dice.scaled(seconds(4), seconds(16)),
+        dice.scaled(millis(lengthy ? 20 : 2), millis(lengthy ? 200 : 40)),
         (int) dice.scaled(20, 12_000),
-        dice.chance(0.4));
+        dice.chance(lengthy ? 0.8 : 0.4));
   }
 
   private static StoreSettings drawStore(Dice dice) {

@@ -1,9 +1,12 @@
 package dev.keelson.sim;
 
+import dev.keelson.node.Core;
 import dev.keelson.stream.Outcome;
 import dev.keelson.stream.Streams;
+import dev.keelson.stream.Tenure;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +31,14 @@ public final class Publish {
   /** How many of its producer's records were committed, in its epoch, when it was sent. */
   int savedBefore;
 
+  /** The process that it was sent to. */
+  long via;
+
+  /** The append before it in the same tenure, if it is one. */
+  @Nullable Publish appendedAfter;
+
+  final long id;
   private final Simulation simulation;
-  private final long id;
   private final long sentNanos;
   private @Nullable Consumer<Outcome> listener;
   private @Nullable Outcome outcome;
@@ -76,17 +85,30 @@ public final class Publish {
   }
 
   void send(SimNode node, List<byte[]> values) {
+    ByteBuffer batch = prepare(node, values);
+    long producerKey = sequence == null ? Streams.NO_PRODUCER : sequence.producer();
+    via = node.processId();
+    request(
+        node, (core, reply) -> core.streams().publish(stream.stream, producerKey, batch, reply));
+  }
+
+  void append(SimNode node, Tenure tenure, List<byte[]> values) {
+    ByteBuffer batch = prepare(node, values);
+    request(node, (_, reply) -> tenure.append(batch, reply));
+  }
+
+  private ByteBuffer prepare(SimNode node, List<byte[]> values) {
     ByteBuffer batch = Batches.build(id, simulation.wallMillis(), sequence, values);
     checksum = Batches.checksum(batch);
     stream.answers.sent(this);
-    simulation.trace.add(node, () -> "is asked to publish " + this + " to " + stream);
-    long producerKey = sequence == null ? Streams.NO_PRODUCER : sequence.producer();
+    node.trace(() -> "is asked to publish " + this + " to " + stream);
+    return batch;
+  }
+
+  private void request(SimNode node, BiConsumer<Core, Consumer<Outcome>> call) {
     Outcome ifDead =
         node.isRunning() ? new Outcome.Unknown() : new Outcome.Refused(Outcome.Reason.NO_LEADER);
-    node.<Outcome>request(
-        (core, reply) -> core.streams().publish(stream.stream, producerKey, batch, reply),
-        ifDead,
-        answer -> answered(node, answer));
+    node.request(call, ifDead, answer -> answered(node, answer));
   }
 
   private void answered(SimNode node, Outcome answer) {

@@ -1,7 +1,5 @@
 package dev.keelson.sim;
 
-import static dev.keelson.loop.Nanos.seconds;
-import static dev.keelson.sim.Invariant.ANSWERED_ONCE_IN_TIME;
 import static dev.keelson.sim.Invariant.MEMORY_IS_BOUNDED;
 import static dev.keelson.sim.Invariant.NO_FALSE_AMNESIA;
 import static dev.keelson.sim.Invariant.NO_UNEXPECTED_FAILURE;
@@ -17,10 +15,8 @@ import dev.keelson.stream.StreamEvent;
 import dev.keelson.stream.Tenure;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,20 +24,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine, with its disk, and the production node that may be running on it. */
 public final class SimNode {
-  private static final long ANSWER_WITHIN_NANOS = seconds(31);
-
   /** What elections, notes and one overdrawn entry for each peer may add to a full buffer. */
   private static final long OVERSHOOT_BYTES = 256 << 10;
 
   private record Process(SimLoop loop, DiskStore disk, WatchedStore store, Core core) {}
 
-  private record Request(long sentNanos, long number, Runnable abandon) {}
-
   final Simulation simulation;
   private final int id;
   private final SimDisk disk;
   private final SimNetwork.Host host;
-  private final Set<Request> requests = new LinkedHashSet<>();
+  private final Requests requests = new Requests(this);
   private final List<StreamEvent> events = new ArrayList<>();
   private @Nullable Process process;
   private @Nullable SimLoop lastLoop;
@@ -51,8 +43,6 @@ public final class SimNode {
 
   private @Nullable String exitReason;
   private long processId;
-  private long requestCount;
-  private long resumedNanos;
   private boolean tamperedWith;
   private boolean rolledBack;
 
@@ -172,7 +162,7 @@ public final class SimNode {
   public void resume() {
     if (process != null && process.loop.isPaused()) {
       trace(() -> "IS RESUMED");
-      resumedNanos = simulation.nanos();
+      requests.excuse();
       process.loop.resume();
     }
   }
@@ -206,15 +196,7 @@ public final class SimNode {
       simulation.after(0, () -> done.accept(ifDead));
       return;
     }
-    var request = new Request(simulation.nanos(), requestCount++, () -> done.accept(ifDead));
-    requests.add(request);
-    Consumer<T> reply =
-        answer -> {
-          if (!requests.remove(request)) {
-            throw ANSWERED_ONCE_IN_TIME.broken(this + " answers again, with " + answer);
-          }
-          done.accept(answer);
-        };
+    Consumer<T> reply = requests.add(ifDead, done);
     asked.loop.execute(() -> call.accept(asked.core, reply));
   }
 
@@ -324,9 +306,7 @@ public final class SimNode {
     if (lastLoop != null) {
       lastLoop.kill();
     }
-    var abandoned = List.copyOf(requests);
-    requests.clear();
-    abandoned.forEach(request -> request.abandon.run());
+    requests.abandonAll();
   }
 
   private void tenureBegan(Tenure tenure) {
@@ -354,13 +334,7 @@ public final class SimNode {
           "%s holds %d bytes unsynced and %d unanswered"
               .formatted(this, unsyncedBytes, unansweredBytes));
     }
-    if (!requests.isEmpty()) {
-      long sinceNanos = Math.max(requests.iterator().next().sentNanos, resumedNanos);
-      if (simulation.nanos() - sinceNanos > ANSWER_WITHIN_NANOS) {
-        throw ANSWERED_ONCE_IN_TIME.broken(
-            "%s has not answered a request of %.6f".formatted(this, sinceNanos / 1e9));
-      }
-    }
+    requests.requireNoneOverdue();
   }
 
   boolean hasRequests() {

@@ -7,7 +7,9 @@ import static dev.keelson.sim.Invariant.CONFIRMED_END_IS_CURRENT;
 import dev.keelson.stream.ReadResult;
 import dev.keelson.stream.Tenure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -22,6 +24,7 @@ final class Workload {
   private final Plan plan;
   private final Dice dice;
   private final List<Clients> clients = new ArrayList<>();
+  private final Map<Tenure, Publish> lastAppended = new HashMap<>();
   private boolean stopped;
 
   Workload(Simulation simulation, Plan plan) {
@@ -126,7 +129,25 @@ final class Workload {
         simulation.read(anyNode(), of.stream, offset, 500, 0, _ -> {});
       }
       case 9 -> simulation.nodes().forEach(node -> findByTime(node, of.stream));
+      case 10 -> {
+        Tenure tenure = simulation.entranceTo(of.stream).tenure(of.stream);
+        if (tenure != null) {
+          simulation.history.of(of.stream).answers.checkEndOfEpoch(tenure, someOffset);
+        }
+      }
+      case 11, 12, 13 -> simulation.nodes().forEach(node -> appendInTenure(node, of.stream));
       default -> simulation.nodes().forEach(node -> confirmEnd(node, of.stream));
+    }
+  }
+
+  /** Writes as the controller and the coordinators of groups do. */
+  private void appendInTenure(SimNode node, long stream) {
+    Tenure tenure = node.tenure(stream);
+    for (int count = dice.between(1, 3); tenure != null && count > 0; count--) {
+      List<byte[]> values = someValues();
+      var publish = new Publish(simulation, stream, null, values.size());
+      publish.appendedAfter = lastAppended.put(tenure, publish);
+      publish.append(node, tenure, values);
     }
   }
 
