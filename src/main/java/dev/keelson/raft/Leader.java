@@ -254,6 +254,8 @@ final class Leader implements Role {
   public void onLinkChanged(long member) {
     Progress follower = progressOf(member);
     if (follower != null) {
+      // It may come back with less than it had, so its word counts again only once it is repeated.
+      follower.durable = Math.min(follower.durable, log.commitIndex());
       follower.heard(host.nanos());
       probeFromEnd(follower);
       checkQuorum(host.nanos());
