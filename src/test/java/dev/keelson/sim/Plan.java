@@ -68,7 +68,7 @@ record Plan(
   }
 
   private static StoreSettings drawStore(Dice dice) {
-    long memoryBytes = 32 << 10 << dice.below(5);
+    long memoryBytes = 32L << 10 << dice.below(5);
     return new StoreSettings(
         0,
         memoryBytes,

@@ -75,7 +75,7 @@ public final class SimNetwork {
     final Set<SimSocket> sockets = new LinkedHashSet<>();
     private final Address address;
     private final Set<Host> cutFrom = new HashSet<>();
-    private @Nullable Process process;
+    private @Nullable Endpoint process;
     private boolean isolated;
     private boolean powered = true;
     private long lagNanos;
@@ -88,7 +88,7 @@ public final class SimNetwork {
 
     /** Powers the machine if need be, and gives a new process its view of the network. */
     public Network start(SimLoop loop) {
-      process = new Process(this, loop);
+      process = new Endpoint(this, loop);
       if (!powered) {
         powered = true;
         retransmitAll();
@@ -170,7 +170,7 @@ public final class SimNetwork {
               && (cutFrom.isEmpty() || !cutFrom.contains(other)));
     }
 
-    @Nullable Process process() {
+    @Nullable Endpoint process() {
       return process;
     }
 
@@ -202,12 +202,12 @@ public final class SimNetwork {
   }
 
   /** The network as one process sees it. */
-  final class Process implements Network {
+  final class Endpoint implements Network {
     final Host host;
     final SimLoop loop;
     @Nullable Function<Connection, Handler> acceptor;
 
-    private Process(Host host, SimLoop loop) {
+    private Endpoint(Host host, SimLoop loop) {
       this.host = host;
       this.loop = loop;
     }

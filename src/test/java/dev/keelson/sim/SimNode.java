@@ -27,7 +27,7 @@ public final class SimNode {
   /** What elections, notes and one overdrawn entry for each peer may add to a full buffer. */
   private static final long OVERSHOOT_BYTES = 256 << 10;
 
-  private record Process(SimLoop loop, DiskStore disk, WatchedStore store, Core core) {}
+  private record Running(SimLoop loop, DiskStore disk, WatchedStore store, Core core) {}
 
   final Simulation simulation;
   private final int id;
@@ -35,7 +35,7 @@ public final class SimNode {
   private final SimNetwork.Host host;
   private final Requests requests = new Requests(this);
   private final List<StreamEvent> events = new ArrayList<>();
-  private @Nullable Process process;
+  private @Nullable Running process;
   private @Nullable SimLoop lastLoop;
 
   /** The last process's store, whose promises the next must keep. */
@@ -149,7 +149,7 @@ public final class SimNode {
   /** As SIGTERM: hands off its streams, closes its store, and then is no longer running. */
   public void leave() {
     trace(() -> "LEAVES");
-    Process leaving = running();
+    Running leaving = running();
     Runnable exit = () -> exitSoon(leaving.loop, null);
     leaving.loop.execute(() -> leaving.core.hosting().leave(() -> leaving.disk.close(exit)));
   }
@@ -191,7 +191,7 @@ public final class SimNode {
    * {@code ifDead} if the process is gone first.
    */
   public <T> void request(BiConsumer<Core, Consumer<T>> call, T ifDead, Consumer<T> done) {
-    Process asked = process;
+    Running asked = process;
     if (asked == null) {
       simulation.after(0, () -> done.accept(ifDead));
       return;
@@ -242,7 +242,7 @@ public final class SimNode {
     var store = new WatchedStore(opened, this);
     promised = store;
     var core = new Core(loop, host.start(loop), store, settings(setup, loop));
-    process = new Process(loop, opened, store, core);
+    process = new Running(loop, opened, store, core);
     core.streams().onTenure(this::tenureBegan);
     core.hosting().onEvent(this::happened);
     loop.afterEachCycle(this::checkBounds);
@@ -363,7 +363,7 @@ public final class SimNode {
     simulation.history.reached(moment, this, stream);
   }
 
-  private Process running() {
+  private Running running() {
     if (process == null) {
       throw new IllegalStateException(this + " is not running");
     }

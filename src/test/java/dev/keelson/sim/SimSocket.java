@@ -3,8 +3,8 @@ package dev.keelson.sim;
 import static dev.keelson.loop.Nanos.seconds;
 
 import dev.keelson.peer.Network;
+import dev.keelson.sim.SimNetwork.Endpoint;
 import dev.keelson.sim.SimNetwork.Host;
-import dev.keelson.sim.SimNetwork.Process;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ final class SimSocket implements Network.Connection {
   private record Packet(long arrivalNanos, byte @Nullable [] frame) {}
 
   private final SimNetwork network;
-  private final Process process;
+  private final Endpoint process;
   private final Host remote;
   private final ArrayDeque<Packet> outbound = new ArrayDeque<>(2);
   private final Runnable pump = this::pump;
@@ -33,14 +33,14 @@ final class SimSocket implements Network.Connection {
   private boolean pumping;
   private long unreadBytes;
 
-  private SimSocket(SimNetwork network, Process process, Host remote) {
+  private SimSocket(SimNetwork network, Endpoint process, Host remote) {
     this.network = network;
     this.process = process;
     this.remote = remote;
     process.host.sockets.add(this);
   }
 
-  static SimSocket dial(SimNetwork network, Process from, Host to, Network.Handler handler) {
+  static SimSocket dial(SimNetwork network, Endpoint from, Host to, Network.Handler handler) {
     var socket = new SimSocket(network, from, to);
     socket.handler = handler;
     long giveUpNanos = network.scheduler.nanos() + CONNECT_TIMEOUT_NANOS;
@@ -111,7 +111,7 @@ final class SimSocket implements Network.Connection {
       }
       return;
     }
-    Process server = remote.process();
+    Endpoint server = remote.process();
     var acceptor = server == null ? null : server.acceptor;
     if (server == null || acceptor == null) {
       reset();

@@ -79,7 +79,7 @@ public final class Simulation {
     return withTopics(List.of(new NewTopic(name, 1, replicas, TopicSettings.DEFAULT)));
   }
 
-  /** Creates the streams {@code prefix0}, {@code prefix1} and so on. */
+  /** Creates streams whose names are {@code prefix} and a number, from 0. */
   public Simulation withStreams(String prefix, int count) {
     var topics = new ArrayList<NewTopic>();
     while (topics.size() < count) {
