@@ -2,6 +2,7 @@ package dev.keelson.local;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.keelson.peer.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,10 @@ public final class LocalCluster implements AutoCloseable {
             : Files.createDirectories(plan.directory.toAbsolutePath());
     reaper = new Reaper(plan.directory == null ? directory : null);
     List<Ports> ports = IntStream.rangeClosed(1, plan.size).mapToObj(plan.ports).toList();
-    seeds = ports.stream().limit(MAX_SEEDS).map(p -> p.peer().toString()).collect(joining(","));
+    seeds =
+        IntStream.rangeClosed(1, Math.min(plan.size, MAX_SEEDS))
+            .mapToObj(id -> plan.detour.apply(id, ports.get(id - 1).peer()).toString())
+            .collect(joining(","));
     ports.forEach(this::define);
   }
 
@@ -111,6 +116,10 @@ public final class LocalCluster implements AutoCloseable {
   private LocalNode define(Ports ports) {
     int id = nodes.size() + 1;
     var flags = new ArrayList<>(List.of("--seeds", seeds));
+    Address reached = plan.detour.apply(id, ports.peer());
+    if (!reached.equals(ports.peer())) {
+      flags.addAll(List.of("--advertise-peer", reached.toString()));
+    }
     plan.flags.forEach(source -> flags.addAll(source.apply(id)));
     var node = new LocalNode(id, ports, directory, flags, plan.environment, reaper);
     nodes.add(node);
@@ -123,6 +132,7 @@ public final class LocalCluster implements AutoCloseable {
     private final List<IntFunction<List<String>>> flags = new ArrayList<>();
     private final Map<String, String> environment = new HashMap<>();
     private IntFunction<Ports> ports = _ -> Ports.free();
+    private BiFunction<Integer, Address, Address> detour = (_, listened) -> listened;
     private @Nullable Path directory;
     private Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -150,6 +160,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Adds options that depend on the node's id, such as its rack. */
     public Builder flagsByNode(IntFunction<List<String>> words) {
       flags.add(words);
+      return this;
+    }
+
+    /** Has nodes reach each other through a proxy, given each one's id and its own peer address. */
+    public Builder peersVia(BiFunction<Integer, Address, Address> proxy) {
+      detour = proxy;
       return this;
     }
 

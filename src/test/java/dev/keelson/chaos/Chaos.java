@@ -1,0 +1,143 @@
+package dev.keelson.chaos;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.keelson.chaos.Inspector.Question;
+import dev.keelson.chaos.Promise.Breach;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** One run: clients work while faults come and go, and then their record is checked. */
+@Command(
+    name = "chaos",
+    mixinStandardHelpOptions = true,
+    description = "Checks Keelson's promises on five real nodes, under load and random faults.")
+final class Chaos implements Callable<Integer> {
+  private static final int EXAMPLES_PER_PROMISE = 5;
+
+  @Option(names = "--minutes", description = "How long faults go on (default: ${DEFAULT-VALUE}).")
+  double minutes = 5;
+
+  @Option(names = "--seed", description = "Decides the faults, though not how processes race.")
+  long seed = ThreadLocalRandom.current().nextLong(1_000_000);
+
+  @Option(
+      names = "--under",
+      description = "Where the nodes' folders go: 80 MB a minute (default: ${DEFAULT-VALUE}).")
+  Path parent = Path.of("target/chaos");
+
+  private final History history = new History();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Chaos()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    return run().isEmpty() ? 0 : 1;
+  }
+
+  /** Returns a few examples for each promise that was broken, and then keeps the nodes' folders. */
+  List<Breach> run() throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory(Files.createDirectories(parent), seed + "-");
+    System.out.printf("Seed %d, for %s minutes, in %s%n", seed, minutes, directory);
+    List<List<Long>> logs;
+    try (var fleet = new Fleet(history, directory)) {
+      logs = torment(fleet);
+      fleet.examineLogs();
+      System.out.printf("Memory: at most %d MiB in a node%n", fleet.peakMib());
+    }
+    summarize();
+    var examples = new ArrayList<Breach>();
+    Checker.check(history, logs).stream()
+        .collect(groupingBy(Breach::promise))
+        .forEach(
+            (promise, all) -> {
+              System.out.printf("BROKEN %d times: %s%n", all.size(), promise);
+              all.stream().limit(EXAMPLES_PER_PROMISE).forEach(examples::add);
+            });
+    examples.forEach(System.out::println);
+    if (examples.isEmpty()) {
+      Vandal.delete(directory);
+      System.out.printf("Seed %d: every promise was kept.%n", seed);
+    } else {
+      System.out.printf("Seed %d FAILED. The nodes' logs and data are in %s.%n", seed, directory);
+    }
+    return examples;
+  }
+
+  /** Returns what the streams hold in the end; nothing if they cannot be read. */
+  private List<List<Long>> torment(Fleet fleet) throws InterruptedException {
+    fleet.open();
+    var nemesis = new Nemesis(fleet, history, seed);
+    List<Client> clients = clients(fleet);
+    clients.forEach(Client::start);
+    try {
+      nemesis.awaitProgress();
+      long endNanos = history.nanos() + Duration.ofSeconds(Math.round(60 * minutes)).toNanos();
+      while (history.nanos() < endNanos && history.breaches.isEmpty()) {
+        nemesis.dealOne();
+      }
+    } catch (Fleet.StuckException | UncheckedIOException e) {
+      history.breach(Promise.PROGRESS, "the faults ended early: " + e.getMessage());
+    }
+    System.out.println("Faults: " + nemesis.counts());
+    clients.forEach(Client::stop);
+    var lastReader = new Inspector("last-reader", Question.END_OFFSET, fleet, history);
+    try {
+      nemesis.mend();
+      for (Client client : clients) {
+        client.join();
+      }
+      return lastReader.readEverything();
+    } catch (RuntimeException e) {
+      history.breach(Promise.PROGRESS, "the streams cannot be read in the end: " + e);
+      return List.of();
+    } finally {
+      lastReader.finish();
+    }
+  }
+
+  private List<Client> clients(Fleet fleet) {
+    var clients =
+        new ArrayList<>(
+            List.of(
+                Publisher.idempotent("idempotent", "none", fleet, history),
+                Publisher.idempotent("idempotent-lz4", "lz4", fleet, history),
+                Publisher.plain("plain", fleet, history),
+                Reader.live("live-reader", fleet, history),
+                Reader.wandering("wandering-reader", fleet, history),
+                new GroupMember("member-1", fleet, history),
+                new GroupMember("member-2", fleet, history),
+                new Inspector("end-inspector-1", Question.END_OFFSET, fleet, history),
+                new Inspector("end-inspector-2", Question.END_OFFSET, fleet, history),
+                new Inspector("commit-inspector", Question.COMMITTED_OFFSET, fleet, history)));
+    for (int stream = 0; stream < Fleet.STREAMS; stream++) {
+      clients.add(new Device(stream, fleet, history));
+    }
+    return clients;
+  }
+
+  private void summarize() {
+    System.out.printf(
+        "Publishes: %s%nReads: %d. End offsets: %d. Commits: %d. Committed offsets: %d.%n",
+        history.publishes.stream()
+            .collect(groupingBy(History.Publish::answer, TreeMap::new, counting())),
+        history.reads.size(),
+        history.endOffsets.size(),
+        history.commits.size(),
+        history.committedOffsets.size());
+  }
+}
