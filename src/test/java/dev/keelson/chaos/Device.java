@@ -70,7 +70,8 @@ final class Device extends Client {
 
   private Reply post() {
     // Some give up while their request is still on its way, and so race with their own retry.
-    Duration patience = ThreadLocalRandom.current().nextInt(4) == 0 ? Duration.ofMillis(40) : TIMEOUT;
+    Duration patience =
+        ThreadLocalRandom.current().nextInt(4) == 0 ? Duration.ofMillis(40) : TIMEOUT;
     String path = "/v1/streams/" + Fleet.TOPIC + "/messages?partition=" + stream;
     Reply reply =
         fleet.send(

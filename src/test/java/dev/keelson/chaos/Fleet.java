@@ -135,7 +135,8 @@ final class Fleet implements AutoCloseable {
           boolean empty =
               nodes
                   .valueStream()
-                  .anyMatch(n -> n.path("id").asInt() == node.id() && n.path("replicas").asInt() == 0);
+                  .anyMatch(
+                      n -> n.path("id").asInt() == node.id() && n.path("replicas").asInt() == 0);
           return empty ? null : "node " + node.id() + " does not drain: " + nodes;
         });
   }

@@ -29,9 +29,12 @@ final class Inspector extends Client {
     consumer =
         consumer(
             Map.of(
-                "group.id", GroupMember.GROUP,
-                "enable.auto.commit", false,
-                "auto.offset.reset", "none"));
+                "group.id",
+                GroupMember.GROUP,
+                "enable.auto.commit",
+                false,
+                "auto.offset.reset",
+                "none"));
   }
 
   @Override

@@ -35,8 +35,7 @@ final class Publisher extends Client {
         name,
         fleet,
         history,
-        Map.of(
-            "linger.ms", 0, "delivery.timeout.ms", 3_600_000, "compression.type", compression));
+        Map.of("linger.ms", 0, "delivery.timeout.ms", 3_600_000, "compression.type", compression));
   }
 
   /** Sends each message once, and asks only for the leader's word, which must be as good. */
