@@ -15,6 +15,8 @@ import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +40,14 @@ final class InMemoryClassLoader extends ClassLoader {
     }
   }
 
-  /** Loads the classes under a folder now, which spares the loop the time that each would take. */
-  void load(String folder) {
-    for (String file : entries.keySet()) {
-      if (file.startsWith(folder) && file.endsWith(CLASS_SUFFIX)) {
+  /** Loads the classes whose files match, and shows each, with its code, to {@code then}. */
+  void load(Predicate<String> files, BiConsumer<Class<?>, byte[]> then) {
+    for (var entry : entries.entrySet()) {
+      String file = entry.getKey();
+      if (file.endsWith(CLASS_SUFFIX) && files.test(file)) {
         String name = file.substring(0, file.length() - CLASS_SUFFIX.length()).replace('/', '.');
         try {
-          loadClass(name);
+          then.accept(loadClass(name), entry.getValue().getFirst().read());
         } catch (ClassNotFoundException e) {
           throw new IllegalStateException(e);
         }

@@ -4,16 +4,30 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 
 /** Runs the command line from a copy of the class path that is held in memory. */
 public final class InMemoryMain {
+  /** Loading these ahead spares the loop the time that each would take. */
+  private static final Pattern RUN_ON_THE_LOOP =
+      Pattern.compile("^dev/keelson/(?!bench|boot|cli|demo|local)");
+
   private InMemoryMain() {}
 
   public static void main(String[] args) throws IOException, ReflectiveOperationException {
     var jars = System.getProperty("java.class.path").split(File.pathSeparator, -1);
     var loader = new InMemoryClassLoader(Arrays.stream(jars).map(Path::of).toList());
     Thread.currentThread().setContextClassLoader(loader);
-    Thread.ofPlatform().name("keelson-preload").daemon().start(() -> loader.load("dev/keelson/"));
+    // Only a class of the same loader may look into the others.
+    @SuppressWarnings("unchecked")
+    var callSites =
+        (BiConsumer<Class<?>, byte[]>)
+            loader.loadClass(CallSites.class.getName()).getConstructor().newInstance();
+    Thread.ofPlatform()
+        .name("keelson-preload")
+        .daemon()
+        .start(() -> loader.load(RUN_ON_THE_LOOP.asPredicate(), callSites));
     loader
         .loadClass("dev.keelson.cli.Keelson")
         .getMethod("main", String[].class)

@@ -1,0 +1,43 @@
+package dev.keelson.boot;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.InvokeDynamicEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.invoke.MethodHandles;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * Rehearses the linking of a class's lambdas, pattern switches and record methods. The JVM links
+ * each when it first runs, in a millisecond or more, and a node's first hand-off runs dozens for
+ * the first time. A call site cannot be linked in advance, but linking a twin of it leaves the
+ * JVM's method handle forms cached and its linker compiled, which is most of the cost.
+ */
+public final class CallSites implements BiConsumer<Class<?>, byte[]> {
+  @Override
+  public void accept(Class<?> type, byte[] code) {
+    try {
+      var lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+      for (PoolEntry entry : ClassFile.of().parse(code).constantPool()) {
+        if (entry instanceof InvokeDynamicEntry site) {
+          link(site.asSymbol(), lookup);
+        }
+      }
+    } catch (Throwable e) {
+      throw new LinkageError("cannot link " + type, e);
+    }
+  }
+
+  /** {@link DynamicCallSiteDesc#resolveCallSiteDesc} would leave the arguments unresolved. */
+  private static void link(DynamicCallSiteDesc site, MethodHandles.Lookup lookup) throws Throwable {
+    var arguments = new ArrayList<Object>(List.of(lookup, site.invocationName()));
+    arguments.add(site.invocationType().resolveConstantDesc(lookup));
+    for (ConstantDesc argument : site.bootstrapArgs()) {
+      arguments.add(argument.resolveConstantDesc(lookup));
+    }
+    site.bootstrapMethod().resolveConstantDesc(lookup).invokeWithArguments(arguments);
+  }
+}
