@@ -131,14 +131,14 @@ public final class LocalNode {
   /** Sends SIGTERM, on which the node hands off its streams, and returns its exit status. */
   public int stop() {
     started().destroy();
-    return onExit().join();
+    return Reaper.awaitExit(started());
   }
 
   /** Ends the process at once, if it is running. What it wrote but did not fsync survives. */
   public void kill() {
     Process current = process;
     if (current != null) {
-      current.destroyForcibly().onExit().join();
+      Reaper.awaitExit(current.destroyForcibly());
     }
   }
 
@@ -191,7 +191,7 @@ public final class LocalNode {
 
   private void signal(String name) {
     try {
-      new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid()).start().onExit().join();
+      Reaper.awaitExit(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid()).start());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -49,7 +49,23 @@ final class Reaper {
     tell();
     closed = true;
     shell.getOutputStream().close();
-    shell.onExit().join();
+    awaitExit(shell);
+  }
+
+  /** Not by {@code onExit}, which needs the common pool: on two cores that is a single thread. */
+  static int awaitExit(Process process) {
+    boolean interrupted = false;
+    while (process.isAlive()) {
+      try {
+        process.waitFor();
+      } catch (InterruptedException e) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    return process.exitValue();
   }
 
   private synchronized void forget(Process node) {
