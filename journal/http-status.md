@@ -40,6 +40,9 @@ scraped and the console's requests were made, each second:
 | watched | 24 | 4.3 ms | 7.9 ms | 10.5 ms |
 | not watched | 24 | 4.5 ms | 7.5 ms | 28.5 ms |
 
+The referee's `slow-disk` was run once (6f5c6e5) with the console open in Chromium and all six nodes scraped
+each second. It passed: p99 6.3 ms before the fault, 7.6 ms on the affected streams, 11.4 ms in the worst second.
+
 ## Figures that misled
 
 - The console first showed a disk with 2 s fsyncs as "4.6 s a sync". It had the figure that nodes
