@@ -12,7 +12,7 @@ runs only when asked. It first went along every open link, which would have kept
 
 In the simulator (`mvn test -Dtest='SurveyTest#every*' -Dnodes=1000`) one survey heard all 1,000 nodes
 in 3 ms of simulated time, from a node that had 6 links before and after. The answer is 342 KB of JSON.
-It has not been run on more than four real nodes.
+It has not been run on more than six real nodes.
 
 Consumer lag has the same problem, since a coordinator knows one half and many leaders the other. Each
 exports its half, and a recording rule subtracts.
@@ -46,7 +46,9 @@ each second. It passed: p99 6.3 ms before the fault, 7.6 ms on the affected stre
 ## Figures that misled
 
 - The console first showed a disk with 2 s fsyncs as "4.6 s a sync". It had the figure that nodes
-  compare, which is how long a write waits, and that includes the sync before. It now shows the sync's own time.
+  compare, which is how long a write waits, and that includes the sync before. It now shows the time of
+  one of the log's batches. Under the referee's heavier load that still read 10 s and more, probably because a
+  backlog spans several files, each with its own fsync.
 - One 409 put a node's p99 at 244 ms, because a leader holds a gap for 200 ms in case it is filled.
   Gaps are now left out of the latency.
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.http.Program;
 import dev.keelson.local.LocalCluster;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,7 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** An operator's day, through bin/keelson. */
+/** An operator's day, against real nodes. */
 @Timeout(300)
 class OperatorIT {
   private final LocalCluster cluster = LocalCluster.ofNodes(4).flags("--faults").start();
@@ -29,19 +31,19 @@ class OperatorIT {
         .isEqualTo("Created scans, with 1 partition and 3 replicas.\n");
     String lines = IntStream.range(0, 5000).mapToObj(i -> "parcel " + i + "\n").collect(joining());
 
-    assertThat(keelson("publish scans --producer-id import", lines).output())
+    assertThat(piped("publish scans --producer-id import", lines).output())
         .isEqualTo("Saved 5,000 messages.\n");
-    assertThat(keelson("publish scans --producer-id import --json", lines + "one more").output())
+    assertThat(piped("publish scans --producer-id import --json", lines + "one more").output())
         .isEqualTo("{\"saved\":5001,\"duplicates\":5000}\n");
 
-    assertThat(keelson("tail scans -n 2").output()).isEqualTo("parcel 4999\none more\n");
-    assertThat(keelson("tail scans --from start").output()).isEqualTo(lines + "one more\n");
+    assertThat(piped("tail scans -n 2", "").output()).isEqualTo("parcel 4999\none more\n");
+    assertThat(piped("tail scans --from start", "").output()).isEqualTo(lines + "one more\n");
     keelson("stream set scans --retention-size 1G").output();
     assertThat(keelson("stream describe scans").output()).contains("12 hours", "1.1 GB", "5001");
     assertThat(keelson("stream list").output()).containsPattern("scans +1 +5001 ");
 
     keelson("stream delete scans").output();
-    assertThat(keelson("tail scans"))
+    assertThat(piped("tail scans", ""))
         .isEqualTo(
             new Program(1, "", "keelson: There is no stream named 'scans'. Create it first.\n"));
     assertThat(keelson("stream create scans --retention soon").exitCode()).isEqualTo(2);
@@ -75,14 +77,24 @@ class OperatorIT {
     }
   }
 
+  /** In this process, which spares a JVM's start. */
   private Program keelson(String words) {
-    return keelson(words, "");
+    var out = new StringWriter();
+    var err = new StringWriter();
+    var command = Keelson.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err));
+    int exitCode = command.execute(arguments(words));
+    return new Program(exitCode, out.toString(), err.toString());
   }
 
-  private Program keelson(String words, String input) {
+  /** Through bin/keelson, for the commands that use standard input and output as bytes. */
+  private Program piped(String words, String input) {
     var command = new ArrayList<>(List.of(LocalCluster.launcher().toString()));
-    command.addAll(List.of(words.split(" ")));
-    command.addAll(List.of("--server", cluster.node(1).http() + "," + cluster.node(2).http()));
+    command.addAll(List.of(arguments(words)));
     return Program.run(input.getBytes(UTF_8), command);
+  }
+
+  private String[] arguments(String words) {
+    return (words + " --server " + cluster.node(1).http() + "," + cluster.node(2).http())
+        .split(" ");
   }
 }
