@@ -123,8 +123,13 @@ final class PublishRoutes {
     private void conclude(Outcome outcome, int saved) {
       switch (outcome) {
         case Outcome.Saved(long offset) -> acknowledge(offset, saved);
+        case Outcome.Duplicate duplicate when duplicate.perhapsOfItself() ->
+            throw new Problem(
+                Problem.Kind.OUTCOME_UNKNOWN,
+                "A node was lost, and with it word of whether this request or an earlier one"
+                    + " stored the message. Send it again with the same Sequence.");
         // After a trim, the offset is not that of the request's first message.
-        case Outcome.Duplicate(long offset) -> acknowledge(saved == 0 ? offset : -1, messages);
+        case Outcome.Duplicate(long offset, _) -> acknowledge(saved == 0 ? offset : -1, messages);
         case Outcome.OutOfSequence(int expected) -> resumeAt(expected, saved);
         case Outcome.Refused(Outcome.Reason reason) -> throw refusal(reason);
         case Outcome.Unknown() ->

@@ -314,7 +314,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
         answer.setErrorCode(error.code());
         if (outcome instanceof Outcome.Saved(long offset)) {
           answer.setBaseOffset(offset);
-        } else if (outcome instanceof Outcome.Duplicate(long offset)) {
+        } else if (outcome instanceof Outcome.Duplicate(long offset, _)) {
           answer.setBaseOffset(offset);
         } else if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
           hintAtLeader(stream, answer);

@@ -48,7 +48,7 @@ final class Producer {
     Errors error =
         switch (outcome) {
           case Outcome.Saved _ -> Errors.NONE;
-          case Outcome.Duplicate(long offset) ->
+          case Outcome.Duplicate(long offset, _) ->
               offset < 0 ? Errors.DUPLICATE_SEQUENCE_NUMBER : Errors.NONE;
           case Outcome.OutOfSequence(int expected) -> outOfSequence(expected);
           case Outcome.Unknown _ -> maybeSaved();

@@ -5,8 +5,18 @@ public sealed interface Outcome {
   /** Fsynced on a majority. {@code offset} is that of the first record. */
   record Saved(long offset) implements Outcome {}
 
-  /** Saved earlier, all of it. {@code offset} is -1 if that was too many batches ago to recall. */
-  record Duplicate(long offset) implements Outcome {}
+  /**
+   * Saved earlier, all of it.
+   *
+   * @param offset -1 if that was too many batches ago to recall
+   * @param perhapsOfItself this node had to send the batch on twice, so this very call may be what
+   *     stored it
+   */
+  record Duplicate(long offset, boolean perhapsOfItself) implements Outcome {
+    public Duplicate(long offset) {
+      this(offset, false);
+    }
+  }
 
   /**
    * Not stored: it does not start at the producer's next sequence number. All before {@code

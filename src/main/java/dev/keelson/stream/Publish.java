@@ -65,9 +65,17 @@ final class Publish {
     }
     Consumer<Outcome> waiting = finish();
     if (waiting != null) {
-      boolean uncertain = perhapsStored && outcome instanceof Outcome.Refused;
-      waiting.accept(uncertain ? new Outcome.Unknown() : outcome);
+      waiting.accept(perhapsStored ? allowingForLostAttempt(outcome) : outcome);
     }
+  }
+
+  /** The outcome is that of the last attempt. An earlier one may have been stored, or yet be. */
+  private static Outcome allowingForLostAttempt(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Saved _, Outcome.Unknown _ -> outcome;
+      case Outcome.Duplicate duplicate -> new Outcome.Duplicate(duplicate.offset(), true);
+      case Outcome.Refused _, Outcome.OutOfSequence _ -> new Outcome.Unknown();
+    };
   }
 
   void refuse(Outcome.Reason reason) {

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.Arrays;
@@ -27,6 +28,19 @@ class PublishingTest {
     assertThat(scan(device, 1, "b").body()).isEqualTo("{\"offset\":1,\"duplicate\":true}");
 
     assertThat(cluster.readAll("scans")).containsExactly("a", "b");
+  }
+
+  @Test
+  void aFirstAttemptIsNotCalledADuplicateOfItself() {
+    var leader = cluster.leaderOf("scans");
+    leader.host().cutTo(cluster.followersOf("scans").getFirst().host());
+
+    device.send(SimClient.request(ONE, "a", "Producer-Id: scanner-7", "Sequence: 0"));
+    cluster.runFor(Nanos.millis(100));
+    leader.crash();
+
+    assertThat(device.answer().status()).isEqualTo(504);
+    assertThat(scan(device, 0, "a").body()).isEqualTo("{\"offset\":0,\"duplicate\":true}");
   }
 
   @Test

@@ -126,7 +126,7 @@ final class Answers {
         switch (outcome) {
           case Outcome.Saved(long offset) ->
               storedAt >= 0 && offset == storedAt ? null : SAVED_MEANS_COMMITTED;
-          case Outcome.Duplicate(long offset) ->
+          case Outcome.Duplicate(long offset, _) ->
               sequence != null && storedAt >= 0 && (offset == storedAt || offset == -1)
                   ? null
                   : DUPLICATE_MEANS_STORED;
