@@ -237,8 +237,8 @@ final class DiskLog implements StoredLog, Wal.Writer {
   }
 
   @Override
-  public void repair(List<Entry> entries) {
-    scrubber.repair(this, entries);
+  public void repair(List<Entry> entries, Runnable whenWritten) {
+    scrubber.repair(this, entries, whenWritten);
   }
 
   @Override

@@ -89,7 +89,7 @@ final class Scrubber {
   }
 
   /** Entries that are in no segment, or are not the ones that belong there, are ignored. */
-  void repair(DiskLog log, List<Entry> entries) {
+  void repair(DiskLog log, List<Entry> entries, Runnable whenWritten) {
     LogState state = log.state();
     Map<Segment, List<Entry>> bySegment = new LinkedHashMap<>();
     long expectedIndex = entries.isEmpty() ? 0 : entries.getFirst().index();
@@ -108,6 +108,7 @@ final class Scrubber {
         (segment, copies) ->
             worker.call(
                 () -> files.repair(segment, copies), from -> hurry(log, segment, from, () -> {})));
+    worker.run(() -> {}, whenWritten);
   }
 
   private void hurry(DiskLog log, Segment segment, Point from, Runnable then) {

@@ -105,7 +105,7 @@ public interface StoredLog extends Log {
   void retain(long ageMillis, long bytes, long startOffset);
 
   /** Writes a peer's copies of consecutive committed entries over the damaged ones. */
-  void repair(List<Entry> entries);
+  void repair(List<Entry> entries, Runnable whenWritten);
 
   /**
    * Gets past damage that no peer can mend, because retention has taken those entries there: this

@@ -87,9 +87,13 @@ final class Repairs {
     } else if (entries.isEmpty()) {
       return false;
     } else {
-      replica.log.repair(entries);
-      node.emit(StreamEvent.Kind.REPAIRED, replica.stream, peers.getFirst());
-      checkFrom(replica, first + entries.size());
+      // Until the copies are written, every read reports the damage again.
+      replica.log.repair(
+          entries,
+          () -> {
+            node.emit(StreamEvent.Kind.REPAIRED, replica.stream, peers.getFirst());
+            checkFrom(replica, first + entries.size());
+          });
     }
     return true;
   }

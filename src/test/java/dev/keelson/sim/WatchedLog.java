@@ -281,7 +281,7 @@ final class WatchedLog implements StoredLog {
   }
 
   @Override
-  public void repair(List<Entry> entries) {
-    log.repair(entries);
+  public void repair(List<Entry> entries, Runnable whenWritten) {
+    log.repair(entries, whenWritten);
   }
 }

@@ -191,7 +191,7 @@ class StoreTest {
     assertThat(rig.read(log, 5, 0)).isEqualTo(new Read.Damaged());
     assertThat(rig.readAll(log)).isEqualTo(entries(1, 4));
 
-    log.repair(entries(5, 5));
+    log.repair(entries(5, 5), () -> {});
     rig.runMillis(10);
     assertThat(rig.readAll(log)).isEqualTo(entries(1, 300));
   }
@@ -208,7 +208,7 @@ class StoreTest {
     assertThat(rig.store.incarnation()).isEqualTo(incarnation);
     assertThat(log.lastIndex()).isEqualTo(300);
     assertThat(rig.read(log, 1, 0)).isEqualTo(new Read.Damaged());
-    log.repair(entries(1, 100));
+    log.repair(entries(1, 100), () -> {});
     rig.runMillis(100);
     assertThat(rig.readAll(log)).isEqualTo(entries(1, 300));
   }
