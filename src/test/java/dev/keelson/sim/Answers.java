@@ -30,6 +30,7 @@ final class Answers {
   private final Map<Long, Sequence> next = new HashMap<>();
 
   private final Map<Long, Publish> lastSavedVia = new HashMap<>();
+  private final Map<Integer, Long> newestSavedSentNanos = new HashMap<>();
   private final Map<Long, Integer> highestEpochSent = new HashMap<>();
   private final Map<Integer, Integer> leaderByEpoch = new HashMap<>();
   private final TreeMap<Long, Integer> epochByTerm = new TreeMap<>();
@@ -115,13 +116,21 @@ final class Answers {
     }
   }
 
-  void check(Publish publish, Outcome outcome) {
+  /** Whether the node has said that a message which was sent since then is saved. */
+  boolean hasSavedThrough(SimNode node, long sinceNanos) {
+    return newestSavedSentNanos.getOrDefault(node.id(), -1L) >= sinceNanos;
+  }
+
+  void check(SimNode node, Publish publish, Outcome outcome) {
     if (publish.sequence == null && publish.via > 0 && publish.storedAt >= 0 && publish.isSaved()) {
       requireCallOrder(publish);
     }
     Sequence sequence = publish.sequence;
     Publish original = sequence == null ? publish : stored.get(sequence);
     long storedAt = original == null ? -1 : original.storedAt;
+    if (original != null && publish.isSaved()) {
+      newestSavedSentNanos.merge(node.id(), original.sentNanos(), Math::max);
+    }
     Invariant broken =
         switch (outcome) {
           case Outcome.Saved(long offset) ->

@@ -65,20 +65,29 @@ final class Ending {
     healthy.forEach(nemesis::heal);
     awaitSlowJobs(healthy);
     simulation.trace.add("", () -> "=== these are healthy, and must make progress: " + healthy);
-    var probes = new ArrayList<Supplier<@Nullable String>>();
+    long sinceNanos = simulation.nanos();
+    var owed = new ArrayList<Long>();
     for (Topic topic : simulation.metadata().topics()) {
       long stream = topic.stream(0);
       if (!administrator.isCondemned(topic.name()) && hasMajorityIn(healthy, stream)) {
         Producer probe = simulation.producer(stream).via(() -> dice.pick(healthy));
         probe.patience(seconds(1), millis(50)).send("still there?");
-        probes.add(
-            () ->
-                probe.unsaved() > 0 && hasMajorityIn(healthy, stream)
-                    ? "s%d saves nothing, though %s are healthy".formatted(stream, healthy)
-                    : null);
+        owed.add(stream);
       }
     }
-    probes.forEach(probe -> demand(PROGRESS, PROGRESS_WITHIN_NANOS, probe));
+    demand(PROGRESS, PROGRESS_WITHIN_NANOS, () -> stuck(owed, healthy, sinceNanos));
+  }
+
+  /** Any client's message will do, as one client may lose every race for an overloaded node. */
+  private @Nullable String stuck(List<Long> streams, List<SimNode> healthy, long sinceNanos) {
+    for (long stream : streams) {
+      Answers answers = simulation.history.of(stream).answers;
+      if (healthy.stream().noneMatch(node -> answers.hasSavedThrough(node, sinceNanos))
+          && hasMajorityIn(healthy, stream)) {
+        return "s%d saves nothing, though %s are healthy".formatted(stream, healthy);
+      }
+    }
+    return null;
   }
 
   /** A disk is healed only when the jobs that it began while it was slow are over. */

@@ -115,7 +115,7 @@ public final class Publish {
     simulation.trace.add(node, () -> "answers " + this + " with " + answer);
     outcome = answer;
     answeredNanos = simulation.nanos();
-    stream.answers.check(this, answer);
+    stream.answers.check(node, this, answer);
     tell(answer);
   }
 
