@@ -71,17 +71,32 @@ final class Feeder {
       }
       requeue(feed);
     }
-    for (int turns = live.size(); turns > 0; turns--) {
-      Feed feed = live.removeFirst();
-      while (feed.hasEntriesToSend() && !feed.isBehind() && mayBeSent(feed)) {
-        send(feed, cached(feed));
-      }
-      requeue(feed);
-    }
+    sendLive();
     for (int idle = 0; idle < behind.size() && node.links.creditBytes(peer) > 0; ) {
       Feed feed = behind.removeFirst();
       idle = !feed.hasEntriesToSend() || catchUp(feed) ? 0 : idle + 1;
       requeue(feed);
+    }
+  }
+
+  /** The stream that uses up the credit goes to the back, or a busy one would always be first. */
+  private void sendLive() {
+    Feed cutShort = null;
+    for (int turns = live.size(); turns > 0; turns--) {
+      Feed feed = live.removeFirst();
+      boolean sent = false;
+      while (feed.hasEntriesToSend() && !feed.isBehind() && mayBeSent(feed)) {
+        send(feed, cached(feed));
+        sent = true;
+      }
+      if (sent && feed.hasEntriesToSend() && cutShort == null) {
+        cutShort = feed;
+      } else {
+        requeue(feed);
+      }
+    }
+    if (cutShort != null) {
+      requeue(cutShort);
     }
   }
 

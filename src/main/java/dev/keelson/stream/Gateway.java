@@ -1,5 +1,6 @@
 package dev.keelson.stream;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the front doors meet the streams. It keeps the budget for publishes not yet answered. */
 final class Gateway implements Streams {
+  private static final long STUCK_AFTER_NANOS = Nanos.seconds(1);
+  private static final int STUCK_AFTER_SYNCS = 4;
+
   final Forwarding forwarding;
   private final Replicas node;
   private final Reading reading;
@@ -17,6 +21,9 @@ final class Gateway implements Streams {
   private final Long2ObjectHashMap<Intake> intakes = new Long2ObjectHashMap<>();
   private final List<Consumer<Tenure>> listeners = new ArrayList<>();
   private long unansweredBytes;
+  private long savedAtNanos;
+  private long newestSavedArrivedNanos;
+  private long patienceNanos = STUCK_AFTER_NANOS;
   private boolean cutOff;
 
   Gateway(Replicas node, long budgetBytes) {
@@ -65,6 +72,21 @@ final class Gateway implements Streams {
     return unansweredBytes >= budgetBytes + budgetBytes / 2;
   }
 
+  void progressed(Publish saved) {
+    savedAtNanos = node.loop.nanos();
+    newestSavedArrivedNanos = Math.max(newestSavedArrivedNanos, saved.arrivedNanos);
+  }
+
+  /**
+   * Whether a stream that has saved nothing since then is getting nowhere: much later publishes
+   * have overtaken it, or nothing is saved at all. Under overload every stream waits long, and
+   * refusing them would only add their retries to the load.
+   */
+  boolean isStuckSince(long sinceNanos, long nowNanos) {
+    return newestSavedArrivedNanos - sinceNanos > patienceNanos
+        || nowNanos - Math.max(sinceNanos, savedAtNanos) > patienceNanos;
+  }
+
   long unansweredBytes() {
     return unansweredBytes;
   }
@@ -104,6 +126,8 @@ final class Gateway implements Streams {
   }
 
   void tick(long nowNanos, boolean leadsAny) {
+    long syncNanos = Math.min(node.disk().latencyNanos(), node.links.health().peersNanos());
+    patienceNanos = STUCK_AFTER_NANOS + STUCK_AFTER_SYNCS * syncNanos;
     cutOff = !leadsAny && node.links.isInMinority();
     for (Intake intake : List.copyOf(intakes.values())) {
       if (!intake.tick(nowNanos) && node.replica(intake.stream) == null) {

@@ -21,7 +21,6 @@ final class Intake {
   static final long PATIENCE_FOR_LEADER_NANOS = Nanos.millis(500);
   static final long ANSWER_WITHIN_NANOS = Nanos.seconds(25);
 
-  private static final long STUCK_AFTER_NANOS = Nanos.seconds(1);
   private static final int PROMPT_ATTEMPTS = 3;
 
   final long stream;
@@ -66,7 +65,7 @@ final class Intake {
   }
 
   private boolean isStuck(long nowNanos) {
-    return nowNanos - progressAtNanos > STUCK_AFTER_NANOS;
+    return gateway.isStuckSince(progressAtNanos, nowNanos);
   }
 
   /**
@@ -79,8 +78,9 @@ final class Intake {
     }
   }
 
-  void progressed() {
+  void progressed(Publish saved) {
     progressAtNanos = node.loop.nanos();
+    gateway.progressed(saved);
   }
 
   void answered(Publish publish) {

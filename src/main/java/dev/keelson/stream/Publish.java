@@ -61,7 +61,7 @@ final class Publish {
   /** Only the first answer counts. */
   void answer(Outcome outcome) {
     if (outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate) {
-      intake.progressed();
+      intake.progressed(this);
     }
     Consumer<Outcome> waiting = finish();
     if (waiting != null) {

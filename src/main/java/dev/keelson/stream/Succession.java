@@ -24,6 +24,7 @@ final class Succession {
   private static final long RETRY_HAND_BACK_NANOS = Nanos.seconds(5);
   private static final long STEADY_LINK_NANOS = Nanos.seconds(5);
   private static final long STUCK_NANOS = Nanos.seconds(2);
+  private static final long STUCK_WHILE_BUSY_NANOS = Nanos.seconds(15);
   private static final int FEWEST_HAND_OFFS_PER_TICK = 3;
 
   private final Replicas node;
@@ -85,14 +86,25 @@ final class Succession {
    * here, or a term above this node's ceiling, or may be out of this node's reach alone.
    */
   private boolean isInTheWay(Replica replica) {
-    return replica.raft.stuckNanos() > STUCK_NANOS
+    long stuckNanos = replica.raft.stuckNanos();
+    return stuckNanos > STUCK_NANOS
+        && (stuckNanos > STUCK_WHILE_BUSY_NANOS || !seemsOnlyBusy(replica))
         && replica.raft.membership().isMajority(m -> m != replica.raft.self() && mayBeWell(m));
+  }
+
+  /** Followers that are short of credit would be no quicker under another leader. */
+  private boolean seemsOnlyBusy(Replica replica) {
+    return isWell(links.health().report())
+        && replica.raft.followers().stream().allMatch(Progress::isStreaming);
   }
 
   private boolean mayBeWell(long member) {
     DiskReport disk = links.diskOf(nodeOf(member));
-    return disk == null
-        || (disk.fitness() != Fitness.FULL && disk.latencyNanos() < STUCK_NANOS / 4);
+    return disk == null || isWell(disk);
+  }
+
+  private static boolean isWell(DiskReport disk) {
+    return disk.fitness() != Fitness.FULL && disk.latencyNanos() < STUCK_NANOS / 4;
   }
 
   private boolean giveWay(Replica replica, Fitness own) {

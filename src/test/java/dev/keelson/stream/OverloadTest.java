@@ -1,0 +1,102 @@
+package dev.keelson.stream;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.Producer;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.store.StoreSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** More is offered than can be saved. The simulator checks the bounds on memory all along. */
+class OverloadTest {
+  private static final int STREAMS = 18;
+
+  @Test
+  void slowDisksMakeProducersWaitAndRefuseNobody() {
+    assertOnlyWaiting(millis(300), 20_000);
+  }
+
+  @Test
+  void disksThatTakeSecondsRefuseNobodyEither() {
+    assertOnlyWaiting(millis(1_500), 20_000);
+  }
+
+  @Test
+  void largeMessagesStarveNoStream() {
+    assertOnlyWaiting(millis(300), 100_000);
+  }
+
+  private static void assertOnlyWaiting(long syncNanos, int messageBytes) {
+    var cluster = Simulation.setup(3).store(OverloadTest::store).start().withStreams("s", STREAMS);
+    List<String> names = IntStream.range(0, STREAMS).mapToObj(i -> "s" + i).toList();
+    cluster.runFor(seconds(1));
+    cluster.nodes().forEach(node -> node.disk().setSyncNanos(syncNanos));
+    var producers = new ArrayList<Producer>();
+    for (String name : names) {
+      // A simulated producer looks for congestion once for a whole window; a door, for each
+      // request.
+      int window = Math.max(1, 100_000 / messageBytes);
+      producers.add(cluster.producer(name).window(window).sendSteadily(10, messageBytes));
+      producers.add(cluster.producer(name).window(window).sendSteadily(10, messageBytes));
+    }
+
+    cluster.runFor(seconds(30));
+
+    long savedBytes = producers.stream().mapToLong(p -> p.timings().size()).sum() * messageBytes;
+    long leastBytes = seconds(30) / syncNanos * (512 << 10);
+    assertThat(savedBytes).as("half a MiB for each sync").isGreaterThan(leastBytes);
+    assertThat(producers).allMatch(producer -> producer.errors() == 0, "see no error");
+    assertThat(names).allMatch(name -> cluster.electionsOf(name) == 1, "keep their leaders");
+  }
+
+  /** Each new log file costs syncs, so the usual tiny ones would be all that these tests saw. */
+  private static StoreSettings store(int node) {
+    return new StoreSettings(
+        node, 4 << 20, 16 << 10, 4 << 20, 4 << 20, 4 << 10, 4 << 20, 12 << 20, seconds(2), 2);
+  }
+
+  @Test
+  void streamWithNoMajorityHoldsUpNoOther() {
+    var cluster = Simulation.ofNodes(5).withStream("stuck").withStreams("s", 30);
+    SimNode leader = cluster.leaderOf("stuck");
+    List<SimNode> frozen = cluster.followersOf("stuck");
+    String healthy =
+        IntStream.range(0, 30)
+            .mapToObj(i -> "s" + i)
+            .filter(name -> leader.equals(cluster.leaderOf(name)))
+            .filter(name -> !cluster.replicasOf(name).containsAll(frozen))
+            .findFirst()
+            .orElseThrow();
+    frozen.forEach(node -> node.disk().freeze());
+    var crowd = new ArrayList<Producer>();
+    while (crowd.size() < 25) {
+      crowd.add(
+          cluster
+              .producer("stuck")
+              .via(() -> leader)
+              .patience(seconds(30), seconds(1))
+              .sendSteadily(2, 10_000));
+    }
+    Producer other = cluster.producer(healthy).via(() -> leader).sendSteadily(100, 1000);
+
+    cluster.runFor(seconds(30));
+
+    assertThat(crowd).allMatch(producer -> producer.timings().isEmpty());
+    assertThat(other.errors()).isZero();
+    assertThat(other.timings())
+        .hasSizeGreaterThan(2_700)
+        .allMatch(t -> t.waitNanos() < millis(1_200), "waits a second at most, at the start");
+    assertThat(other.timings().subList(300, other.timings().size()))
+        .allMatch(t -> t.waitNanos() < millis(20), "is prompt from then on");
+
+    crowd.forEach(Producer::stop);
+    frozen.forEach(node -> node.disk().thaw());
+    cluster.await("the crowd to be saved", () -> crowd.stream().allMatch(p -> p.unsaved() == 0));
+  }
+}
