@@ -14,6 +14,10 @@ final class Pace {
   private static final double SPEED_UP = 1.06;
   private static final double SLOW_DOWN = 0.85;
   private static final long BURST_BYTES = 256 << 10;
+
+  /** Entries may be larger than a burst, and growth that was not counted could never be gained. */
+  private static final long BURST_ENTRIES = 32;
+
   private static final long TOLERANCE_NANOS = Nanos.millis(3);
 
   private final Loop loop;
@@ -32,14 +36,17 @@ final class Pace {
   }
 
   void fellBehindBy(int bytes) {
-    allowanceBytes += bytes;
+    gain(bytes, BURST_BYTES + BURST_ENTRIES * bytes);
   }
 
   boolean allows() {
-    allowanceBytes += bytesPerNano * (double) (loop.nanos() - refilledAtNanos);
-    allowanceBytes = Math.min(allowanceBytes, (double) BURST_BYTES);
+    gain(bytesPerNano * (double) (loop.nanos() - refilledAtNanos), BURST_BYTES);
     refilledAtNanos = loop.nanos();
     return allowanceBytes > 0;
+  }
+
+  private void gain(double bytes, long upToBytes) {
+    allowanceBytes = Math.max(allowanceBytes, Math.min(allowanceBytes + bytes, (double) upToBytes));
   }
 
   /** An urgent catch-up may overspend, and that is not held against the others for long. */
