@@ -26,6 +26,7 @@ public final class Core {
    * What a node is told at start.
    *
    * @param unansweredBytes the memory for publishes that have been taken and not yet answered
+   * @param maxProducers how many producers all its replicas together may remember
    * @param refusal told, in one line, if it turns out that the node must not run
    */
   public record Settings(
@@ -33,6 +34,7 @@ public final class Core {
       List<Address> seeds,
       ClusterSettings cluster,
       long unansweredBytes,
+      long maxProducers,
       Consumer<String> refusal) {}
 
   private final Links links;
@@ -45,7 +47,7 @@ public final class Core {
         new Links.Settings(
             settings.node, settings.cluster.peer(), settings.seeds, settings.refusal);
     links = new Links(loop, network, store, identity);
-    replicas = new Replicas(loop, store, links, settings.unansweredBytes);
+    replicas = new Replicas(loop, store, links, settings.unansweredBytes, settings.maxProducers);
     cluster = new ClusterMember(loop, links, replicas.streams(), replicas, store, settings.cluster);
   }
 

@@ -7,6 +7,7 @@ package dev.keelson.node;
 public record Memory(long totalBytes) {
   public static final long MIN_BYTES = 256L << 20;
 
+  private static final long PRODUCER_BYTES = 400;
   private static final long PLAIN_CONNECTION_BYTES = 3 << 10;
   private static final long TLS_CONNECTION_BYTES = 7 << 10;
 
@@ -18,6 +19,11 @@ public record Memory(long totalBytes) {
   /** Publishes that have been taken and not yet answered. */
   long unansweredBytes() {
     return totalBytes / 20;
+  }
+
+  /** Heap: as many remembered producers as fit in a tenth, with their copies in snapshots. */
+  long maxProducers() {
+    return totalBytes / 10 / PRODUCER_BYTES;
   }
 
   /** Direct: once for requests and once for answers. */

@@ -60,6 +60,7 @@ public final class Server {
             settings.seeds(),
             settings.cluster(),
             settings.memory().unansweredBytes(),
+            settings.memory().maxProducers(),
             Server::quit);
     core = new Core(loop, network, store, coreSettings);
     loop.every(Links.TICK_NANOS, () -> loop.paceFor(core.hosting().disk().typicalSyncNanos()));

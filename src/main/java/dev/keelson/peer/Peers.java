@@ -21,7 +21,8 @@ public interface Peers {
     CONTROLLER,
     GROUPS,
     STATUS,
-    FAULT
+    FAULT,
+    FORGET
   }
 
   /** A seed, as it was when the cluster formed. */

@@ -21,6 +21,8 @@ public record Entry(
     /** A new {@code Membership}, in force as soon as it is in the log. */
     MEMBERSHIP,
     /** Moves the stream's start offset forward. */
-    TRIM
+    TRIM,
+    /** Has the stream forget all but so many of its most recent producers. */
+    FORGET
   }
 }

@@ -43,6 +43,8 @@ final class Ledger {
 
   private record Trimmed(long index, long offset) implements Summary {}
 
+  private record Forgot(long index, int kept) implements Summary {}
+
   private record Published(
       long index, long offset, int records, int bytes, long key, short epoch, long sequence)
       implements Summary {
@@ -60,6 +62,7 @@ final class Ledger {
   private long endOffset;
   private long logEndOffset;
   private long uncommittedBytes;
+  private long forgettingIndex;
   private Epoch logEpoch = epochs.last();
 
   long appliedIndex() {
@@ -89,6 +92,15 @@ final class Ledger {
     return uncommittedBytes;
   }
 
+  int producerCount() {
+    return producers.count();
+  }
+
+  /** Whether an order to forget producers is in the log, and has yet to commit. */
+  boolean isForgetting() {
+    return forgettingIndex > appliedIndex;
+  }
+
   /** After an install, the log is refilled with entries that the state already includes. */
   void appended(Entry entry) {
     if (entry.index() > appliedIndex) {
@@ -97,6 +109,7 @@ final class Ledger {
         case DATA -> add(summarize(entry));
         case LEADER -> add(new Opened(entry.index(), Epoch.decode(payload.duplicate())));
         case TRIM -> add(new Trimmed(entry.index(), payload.getLong(payload.position())));
+        case FORGET -> add(new Forgot(entry.index(), payload.getInt(payload.position())));
         case MEMBERSHIP -> {}
       }
     }
@@ -129,6 +142,7 @@ final class Ledger {
         }
       }
       case Opened opened -> logEpoch = opened.epoch;
+      case Forgot forgot -> forgettingIndex = forgot.index;
       case Trimmed _ -> {}
     }
   }
@@ -140,6 +154,7 @@ final class Ledger {
     newestByProducer.clear();
     logEndOffset = endOffset;
     uncommittedBytes = 0;
+    forgettingIndex = 0;
     logEpoch = epochs.last();
     kept.forEach(this::add);
   }
@@ -149,6 +164,7 @@ final class Ledger {
       switch (uncommitted.removeFirst()) {
         case Published batch -> apply(batch);
         case Opened opened -> epochs.add(opened.epoch);
+        case Forgot forgot -> producers.keepNewest(forgot.kept);
         case Trimmed trim -> startOffset = Math.clamp(trim.offset, startOffset, endOffset);
       }
     }

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * so it outlives failover, restart and retention.
  */
 final class Producers {
-  /** A producer is forgotten once this many others have written to the stream since it last did. */
+  /**
+   * A producer is forgotten once this many others have written to the stream since it last did, or
+   * sooner if a node is short of memory: see {@link Forgetting}.
+   */
   static final int REMEMBERED = 50_000;
 
   /**
@@ -64,7 +67,15 @@ final class Producers {
     producer.nextSequence = sequence + records;
     producer.add(sequence, offset);
     byLastWrite.putLast(boxed, producer);
-    if (byLastWrite.size() > REMEMBERED) {
+    keepNewest(REMEMBERED);
+  }
+
+  int count() {
+    return byLastWrite.size();
+  }
+
+  void keepNewest(int kept) {
+    while (byLastWrite.size() > Math.max(0, kept)) {
       byLastWrite.pollFirstEntry();
     }
   }

@@ -45,6 +45,7 @@ public final class Replicas implements Hosting {
   final Repairs repairs;
   Directory directory = new NoDirectory();
 
+  private final Forgetting forgetting;
   private final Long2ObjectHashMap<Replica> byStream = new Long2ObjectHashMap<>();
   private final List<Replica> all = new ArrayList<>();
   private final Int2ObjectHashMap<Feeder> feedersByNode = new Int2ObjectHashMap<>();
@@ -57,13 +58,15 @@ public final class Replicas implements Hosting {
   private long ticks;
 
   /** Brings back the replicas that the store has recovered. They need no controller to work. */
-  public Replicas(Loop loop, Store store, Links links, long unansweredBudgetBytes) {
+  public Replicas(
+      Loop loop, Store store, Links links, long unansweredBudgetBytes, long maxProducers) {
     this.loop = loop;
     this.store = store;
     this.links = links;
     gateway = new Gateway(this, unansweredBudgetBytes);
     succession = new Succession(this);
     repairs = new Repairs(this);
+    forgetting = new Forgetting(links, all, maxProducers);
     List.copyOf(store.logs()).forEach(this::open);
     reviewLinks();
     links.receive(Service.RAFT, this::receive);
@@ -274,6 +277,9 @@ public final class Replicas implements Hosting {
       if ((ticks + replica.stream) % TICKS_PER_REVIEW == 0) {
         reseat(replica);
       }
+    }
+    if (ticks % TICKS_PER_REVIEW == 0) {
+      forgetting.review(nowNanos);
     }
     succession.tick(led);
     feeders.forEach(Feeder::tick);

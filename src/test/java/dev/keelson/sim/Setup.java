@@ -18,6 +18,7 @@ public final class Setup {
   int racks;
   IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
   long unansweredBytes = 1 << 20;
+  long maxProducers = Long.MAX_VALUE;
   long rebuildAfterNanos = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS;
   long maxCycleNanos;
   @Nullable Consumer<String> trace;
@@ -52,6 +53,12 @@ public final class Setup {
 
   public Setup unansweredBytes(long bytes) {
     unansweredBytes = bytes;
+    return this;
+  }
+
+  /** How many producers a node may remember. By default, all. */
+  public Setup maxProducers(long count) {
+    maxProducers = count;
     return this;
   }
 

@@ -262,7 +262,8 @@ public final class SimNode {
             address(id, 8080),
             address(id, 9093),
             setup.rebuildAfterNanos);
-    return new Core.Settings(id, seeds, cluster, setup.unansweredBytes, why -> exitSoon(loop, why));
+    return new Core.Settings(
+        id, seeds, cluster, setup.unansweredBytes, setup.maxProducers, why -> exitSoon(loop, why));
   }
 
   private void requireKept(WatchedStore before, Store recovered) {
