@@ -1,0 +1,201 @@
+package dev.keelson.stream;
+
+import static dev.keelson.loop.Nanos.millis;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.keelson.logging.LogDiversion;
+import dev.keelson.peer.Greetings;
+import dev.keelson.peer.Peers.Service;
+import dev.keelson.raft.Entry;
+import dev.keelson.raft.Message;
+import dev.keelson.raft.Raft;
+import dev.keelson.stream.PeerRig.Node;
+import dev.keelson.stream.PeerRig.Tap;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Whatever a stranger sends to the peer port, the node goes on serving. A peer that has been
+ * admitted is trusted, and may make a node stop, but never hang or allocate without bound. {@code
+ * bin/fuzz} searches for input that breaks this; the test replays the seeds, and some mutations.
+ */
+public class PeerFuzzTest {
+  // An input's first byte says which node gets it (the low bit) and how (the rest).
+  private static final int FROM_STRANGER = 0;
+  private static final int ON_CONTROL = 1;
+  private static final int ON_DATA = 2;
+  private static final int HEARTBEAT_BYTES = 50;
+  private static final int FRAME_HEADER_BYTES = 20;
+  private static final long MAX_ALLOCATED_BYTES = 64 << 20;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  @Test
+  void survivesTheSeedsAndTheirMutations() {
+    var random = new SplittableRandom(1);
+    for (byte[] seed : seeds()) {
+      fuzzerTestOneInput(seed);
+      for (int round = 0; round < 4; round++) {
+        byte[] mutant = seed.clone();
+        mutant[random.nextInt(1, mutant.length)] = (byte) random.nextInt();
+        fuzzerTestOneInput(mutant);
+      }
+    }
+  }
+
+  /** Jazzer calls this first, with the folder that is to hold the corpus. */
+  public static void fuzzerInitialize(String[] corpus) throws IOException {
+    List<byte[]> seeds = seeds();
+    for (int i = 0; i < seeds.size(); i++) {
+      Files.write(Path.of(corpus[0], "seed-" + i), seeds.get(i));
+    }
+  }
+
+  public static void fuzzerTestOneInput(byte[] input) {
+    // The first run of an input may load classes, which the fuzzer rewrites at great expense.
+    if (input.length >= 2 && bytesAllocatedFor(input) > MAX_ALLOCATED_BYTES) {
+      assertThat(bytesAllocatedFor(input)).isLessThan(MAX_ALLOCATED_BYTES);
+    }
+  }
+
+  private static long bytesAllocatedFor(byte[] input) {
+    long before = THREADS.getCurrentThreadAllocatedBytes();
+    ScopedValue.where(LogDiversion.CURRENT, (_, _, _) -> {}).run(() -> play(input));
+    return THREADS.getCurrentThreadAllocatedBytes() - before;
+  }
+
+  private static void play(byte[] input) {
+    var rig = new PeerRig();
+    Node node = rig.nodes.get(input[0] & 1);
+    var frame = ByteBuffer.wrap(Arrays.copyOfRange(input, 1, input.length));
+    int route = input[0] >> 1 & 3;
+    if (route == FROM_STRANGER) {
+      knock(rig, node, frame);
+      return;
+    }
+    Tap tap = route == ON_CONTROL ? control(node) : data(node);
+    if (route == ON_DATA && frame.remaining() >= Integer.BYTES) {
+      var checksum = new CRC32C();
+      checksum.update(frame.duplicate().position(Integer.BYTES));
+      frame.putInt(0, (int) checksum.getValue());
+    }
+    rig.startWork();
+    try {
+      node.loop.deliver(() -> tap.handler.received(frame));
+      rig.runFor(millis(150));
+    } catch (AssertionError | RuntimeException _) {
+      // The node has stopped rather than act on a lie.
+    }
+  }
+
+  /** The cluster's id is what admits a peer, so a stranger is one who does not know it. */
+  private static void knock(PeerRig rig, Node node, ByteBuffer frame) {
+    var ids = new ArrayList<Long>();
+    node.core.peers().whenFounded(founding -> ids.add(founding.clusterId()));
+    for (int at = 0; at + Long.BYTES <= frame.limit(); at++) {
+      if (ids.contains(frame.getLong(at))) {
+        frame.putLong(at, 0);
+      }
+    }
+    rig.knock(node, List.of(frame, frame));
+    rig.runFor(millis(30));
+
+    var outcomes = new ArrayList<Outcome>();
+    long stream = rig.streams.getFirst();
+    node.loop.execute(() -> node.core.streams().publish(stream, 1, PeerRig.batch(), outcomes::add));
+    rig.runFor(millis(30));
+    assertThat(outcomes).containsExactly(new Outcome.Saved(0));
+  }
+
+  private static Tap control(Node node) {
+    return node.taps.reversed().stream()
+        .filter(tap -> tap.frames.size() > 1 && tap.frames.getLast().length == HEARTBEAT_BYTES)
+        .min(Comparator.comparing(tap -> tap.frames.size()))
+        .orElseThrow();
+  }
+
+  private static Tap data(Node node) {
+    return node.taps.stream().max(Comparator.comparing(tap -> tap.frames.size())).orElseThrow();
+  }
+
+  /** What two honest nodes say to each other next, and the messages that they have no need of. */
+  private static List<byte[]> seeds() {
+    var seeds = new ArrayList<byte[]>();
+    seeds.add(seed(0, FROM_STRANGER, PeerRig.bytesOf(Greetings.whoIsThere())));
+    for (int side = 0; side < 2; side++) {
+      var rig = new PeerRig();
+      Node node = rig.nodes.get(side);
+      List<byte[]> frames = data(node).frames;
+      seeds.add(seed(side, FROM_STRANGER, frames.getFirst()));
+      seeds.add(seed(side, FROM_STRANGER, control(node).frames.getFirst()));
+      seeds.add(seed(side, ON_CONTROL, control(node).frames.getLast()));
+      for (ByteBuffer rare : rareFrames(rig, node, rig.nodes.get(1 - side))) {
+        seeds.add(seed(side, ON_DATA, rare.array()));
+      }
+      rig.startWork();
+      rig.runFor(millis(150));
+      for (byte[] frame : frames) {
+        seeds.add(seed(side, ON_DATA, frame));
+      }
+    }
+    return seeds;
+  }
+
+  private static List<ByteBuffer> rareFrames(PeerRig rig, Node to, Node from) {
+    long stream = rig.streams.getFirst();
+    Raft raft = requireNonNull(to.core.raftOf(stream));
+    int sender = (int) requireNonNull(from.core.raftOf(stream)).self();
+    long term = raft.term();
+    var ledger = new Ledger();
+    ledger.appended(new Entry(1, term, Entry.Kind.DATA, 1, 1, Payload.of(1, PeerRig.batch())));
+    ledger.commit(1);
+    var state = ledger.encode(ByteBuffer.allocate(8 + ledger.encodedBytes()).putLong(1)).flip();
+    var members = raft.membership().withLearner(9L << 32).at(2, 1);
+    var change = members.encode(ByteBuffer.allocate(members.encodedBytes())).flip();
+    var entry = new Entry(2, term, Entry.Kind.MEMBERSHIP, 0, 0, change);
+
+    var frames = new ArrayList<ByteBuffer>();
+    for (Message message :
+        List.of(
+            new Message.Install(term, 5, term, 5, members, state),
+            new Message.Append(term, 1, term, 2, true, List.of(entry)),
+            new Message.TakeOver(term, 1, term),
+            new Message.Rejected(term, 1, 0, 0),
+            new Message.AskPreVote(term + 1, 1, term),
+            new Message.AskVote(term + 1, 1, term),
+            new Message.Outdated(term + 1, false))) {
+      var out = ByteBuffer.allocate(16 + RaftCodec.encodedBytes(message));
+      RaftCodec.encode(message, out.putLong(stream).putInt(sender).putInt((int) raft.self()));
+      frames.add(frame(false, Service.RAFT, out));
+    }
+    frames.add(frame(true, Service.REPAIR, ByteBuffer.allocate(16).putLong(stream).putLong(1)));
+    frames.add(frame(false, Service.FORGET, ByteBuffer.allocate(4)));
+    return frames;
+  }
+
+  private static ByteBuffer frame(boolean isCall, Service service, ByteBuffer message) {
+    return ByteBuffer.allocate(FRAME_HEADER_BYTES + 10 + message.capacity())
+        .putLong(12, Integer.MAX_VALUE)
+        .position(FRAME_HEADER_BYTES)
+        .put((byte) (isCall ? 1 : 0))
+        .put((byte) List.of(Service.values()).indexOf(service))
+        .putInt(0)
+        .putInt(message.capacity())
+        .put(message.array());
+  }
+
+  private static byte[] seed(int side, int route, byte[] frame) {
+    return ByteBuffer.allocate(1 + frame.length).put((byte) (route << 1 | side)).put(frame).array();
+  }
+}
