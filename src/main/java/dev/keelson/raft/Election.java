@@ -6,6 +6,7 @@ import dev.keelson.raft.Message.AskPreVote;
 import dev.keelson.raft.Message.AskVote;
 import dev.keelson.raft.Message.PreVote;
 import dev.keelson.raft.Message.Vote;
+import java.util.function.LongPredicate;
 
 /** A replica's part in elections: whom it votes for, and when it stands. None of it uses a disk. */
 final class Election {
@@ -13,6 +14,8 @@ final class Election {
   static final long PATIENCE_NANOS = 150_000_000;
 
   private static final long ABSTAIN_NANOS = 1_000_000_000;
+  private static final long HOLD_OUT_NANOS = ABSTAIN_NANOS / 2;
+  private static final long NOT_YET = Long.MAX_VALUE;
   private static final long FIRST_RETRY_NANOS = 10_000_000;
   private static final int MAX_DOUBLINGS = 6;
   private static final int ATTEMPTS_BY_RANK = 3;
@@ -21,6 +24,7 @@ final class Election {
   private long votedFor = NOBODY;
   private long loyalUntilNanos;
   private long abstainUntilNanos;
+  private long holdOutUntilNanos = NOT_YET;
   private long highestTermSeen;
   private int attempts;
 
@@ -51,6 +55,25 @@ final class Election {
 
   void succeeded() {
     attempts = 0;
+    holdOutUntilNanos = NOT_YET;
+  }
+
+  /**
+   * Whether a pre-vote is won. After a restart, which shows as a jump in the term, it must for a
+   * while be won from every voter within reach. A flipped bit in a log's last write passes for a
+   * tear, so a majority may lack a committed entry that only the longest log still has.
+   */
+  boolean hasWonPreVote(LongPredicate granted) {
+    if (!raft.membership().isMajority(granted)) {
+      return false;
+    }
+    if (nextTerm() == raft.lastTerm() + 1 || raft.log.lastIndex() == 0) {
+      return true;
+    }
+    holdOutUntilNanos = Math.min(holdOutUntilNanos, raft.host.nanos() + HOLD_OUT_NANOS);
+    return raft.host.nanos() >= holdOutUntilNanos
+        || raft.membership().voters().stream()
+            .allMatch(voter -> granted.test(voter) || !raft.host.isReachable(voter));
   }
 
   /**

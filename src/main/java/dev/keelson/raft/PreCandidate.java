@@ -26,7 +26,7 @@ final class PreCandidate implements Role {
 
   void count(long voter) {
     granted.add(voter);
-    if (raft.membership().isMajority(granted::contains)) {
+    if (raft.election.hasWonPreVote(granted::contains)) {
       raft.election.stand();
     }
   }
@@ -35,6 +35,8 @@ final class PreCandidate implements Role {
   public void tick(long nowNanos) {
     if (nowNanos >= retryAtNanos) {
       raft.election.canvass();
+    } else {
+      count(raft.self());
     }
   }
 }
