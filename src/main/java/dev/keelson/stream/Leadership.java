@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
@@ -19,6 +20,8 @@ final class Leadership implements Tenure {
   private final int epoch;
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(0);
+  private final TreeMap<Long, Consumer<ReadResult>> diskReads = new TreeMap<>();
+  private long diskReadsBegun;
   private long confirmedRound;
   private long watchedOffset;
   private boolean over;
@@ -76,8 +79,7 @@ final class Leadership implements Tenure {
       if (index >= 0) {
         done.accept(batches(replica.cached(index, replica.log.commitIndex(), maxBytes)));
       } else {
-        replica.log.readFromOffset(
-            offset, maxBytes, Priority.BACKGROUND, read -> done.accept(resultOf(read)));
+        replica.log.readFromOffset(offset, maxBytes, Priority.BACKGROUND, awaitDisk(done));
       }
     }
   }
@@ -101,8 +103,21 @@ final class Leadership implements Tenure {
     if (over) {
       done.accept(new ReadResult.Unavailable());
     } else {
-      replica.log.findByTime(timeMillis, startOffset(), read -> done.accept(resultOf(read)));
+      replica.log.findByTime(timeMillis, startOffset(), awaitDisk(done));
     }
+  }
+
+  /**
+   * A frozen disk ends the tenure but not the read, and its reader must be free to go elsewhere.
+   */
+  private Consumer<Read> awaitDisk(Consumer<ReadResult> done) {
+    long number = diskReadsBegun++;
+    diskReads.put(number, done);
+    return read -> {
+      if (diskReads.remove(number) != null) {
+        done.accept(resultOf(read));
+      }
+    };
   }
 
   private ReadResult resultOf(Read read) {
@@ -192,6 +207,9 @@ final class Leadership implements Tenure {
     replica.writer.refuseWithin(epoch);
     while (!confirmations.isEmpty()) {
       confirmations.removeFirst().done.accept(false);
+    }
+    while (!diskReads.isEmpty()) {
+      diskReads.pollFirstEntry().getValue().accept(new ReadResult.Unavailable());
     }
     watchers.forEach(Runnable::run);
     watchers.clear();

@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A flipped bit in a log's last write looks like a tear, and after a power cut no peer may know
- * better. Two of the three replicas then lack a saved message, and must not elect without the third.
+ * better. Two of the three replicas then lack a saved message, and must not elect without the
+ * third.
  */
 class LastWriteDamagedTest {
   private static final String TEXT = "parcel 7 left the depot";
@@ -35,7 +36,8 @@ class LastWriteDamagedTest {
     cluster.runFor(seconds(2));
     List<SimNode> followers = cluster.followersOf("scans");
     SimNode laggard = followers.get((int) (seed % 2));
-    SimNode damaged = seed % 4 < 2 ? cluster.leaderOf("scans") : followers.get(1 - (int) (seed % 2));
+    SimNode damaged =
+        seed % 4 < 2 ? cluster.leaderOf("scans") : followers.get(1 - (int) (seed % 2));
     laggard.disk().freeze();
     Publish publish = cluster.publish("scans", TEXT);
     cluster.await("the publish", publish::isSaved);

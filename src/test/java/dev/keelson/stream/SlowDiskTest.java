@@ -8,11 +8,30 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.stream.StreamEvent.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The reason that Keelson exists. All limits are in simulated time. */
 class SlowDiskTest {
+  @Test
+  void readThatWaitsForAFrozenDiskEndsWithTheHandOff() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    cluster.producer("scans").sendSteadily(200, 1000);
+    cluster.runFor(seconds(30));
+    SimNode leader = cluster.leaderOf("scans");
+    var results = new ArrayList<ReadResult>();
+
+    leader.disk().freeze();
+    leader.<ReadResult>request(
+        (core, done) -> core.streams().read(cluster.streamOf("scans"), 0, 1024, 0, done),
+        new ReadResult.OutOfRange(-1, -1),
+        results::add);
+    cluster.runFor(seconds(10));
+
+    assertThat(results).containsExactly(new ReadResult.Unavailable());
+  }
+
   @Test
   void slowDiskHandsOffItsStreamsAndLaterTakesThemBack() {
     var depot = new Depot(60, 20);
