@@ -15,6 +15,7 @@ final class Gateway implements Streams {
   private static final int STUCK_AFTER_SYNCS = 4;
 
   final Forwarding forwarding;
+  final Replays replays;
   private final Replicas node;
   private final Reading reading;
   private final long budgetBytes;
@@ -30,6 +31,7 @@ final class Gateway implements Streams {
     this.node = node;
     this.budgetBytes = budgetBytes;
     forwarding = new Forwarding(node, this);
+    replays = new Replays(node.loop);
     reading = new Reading(node, this);
   }
 

@@ -1,7 +1,6 @@
 package dev.keelson.stream;
 
 import dev.keelson.raft.Entry;
-import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -79,7 +78,7 @@ final class Leadership implements Tenure {
       if (index >= 0) {
         done.accept(batches(replica.cached(index, replica.log.commitIndex(), maxBytes)));
       } else {
-        replica.log.readFromOffset(offset, maxBytes, Priority.BACKGROUND, awaitDisk(done));
+        gateway.replays.read(replica.log, offset, maxBytes, awaitDisk(done));
       }
     }
   }

@@ -127,6 +127,7 @@ final class Writer {
     if (offset != replica.ledger.logEndOffset()) {
       throw new AssertionError("broken invariant: the log and the ledger agree on offsets");
     }
+    node.gateway.replays.published(payload.remaining());
     Payload.stamp(payload, offset, replica.ledger.logEpoch().number());
     long index =
         replica.raft.propose(
