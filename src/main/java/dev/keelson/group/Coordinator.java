@@ -70,7 +70,7 @@ final class Coordinator {
       case LeaveGroupRequestData leave ->
           with(leave.groupId(), group -> reply.answer(leave(group, leave)));
       case OffsetCommitRequestData commit ->
-          with(commit.groupId(), group -> commit(group, commit, reply));
+          with(commit.groupId(), group -> commit(group, commit, envelope.via(), reply));
       case OffsetFetchRequestData fetch -> reply.answer(offsets.fetch(fetch));
       case OffsetDeleteRequestData delete ->
           with(delete.groupId(), group -> deleteOffsets(group, delete, reply));
@@ -133,14 +133,18 @@ final class Coordinator {
     return response;
   }
 
-  private void commit(Group group, OffsetCommitRequestData request, Reply<ApiMessage> reply) {
+  private void commit(
+      Group group, OffsetCommitRequestData request, int via, Reply<ApiMessage> reply) {
     Errors error =
         group.mayCommit(
             request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
-    if (error == Errors.NONE) {
-      reply.answer(offsets.commit(request));
-    } else {
+    if (error != Errors.NONE) {
       reply.refuse(error);
+    } else if (offsets.mayHaveBeenOvertaken(request, via)) {
+      // A client that is still waiting looks up the coordinator, and commits there.
+      reply.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
+    } else {
+      reply.answer(offsets.commit(request, via));
     }
   }
 

@@ -12,11 +12,12 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
  * A client's request on its way to a coordinator. The request, and the response that comes back
  * behind an error code, keep Kafka's encoding at the client's version.
  *
+ * @param via the node that took it from the client
  * @param nonce random, and the same each time this request is sent
  * @param metadataVersion the coordinator waits until it knows at least as much of the topics
  */
 record Envelope(
-    Caller caller, long nonce, long metadataVersion, short version, ApiMessage request) {
+    Caller caller, int via, long nonce, long metadataVersion, short version, ApiMessage request) {
 
   /** The coordinator in an {@link #address} that only asks who the coordinator is. */
   static final long PROBE = 0;
@@ -36,11 +37,11 @@ record Envelope(
     byte[] clientId = caller.clientId().getBytes(StandardCharsets.UTF_8);
     byte[] host = caller.host().getBytes(StandardCharsets.UTF_8);
     var sizes = new ObjectSerializationCache();
-    int headerBytes = ADDRESS_BYTES + 2 * Long.BYTES + 4 * Short.BYTES;
+    int headerBytes = ADDRESS_BYTES + Integer.BYTES + 2 * Long.BYTES + 4 * Short.BYTES;
     ByteBuffer out =
         ByteBuffer.allocate(
             headerBytes + clientId.length + host.length + request.size(sizes, version));
-    out.position(ADDRESS_BYTES).putLong(nonce).putLong(metadataVersion);
+    out.position(ADDRESS_BYTES).putInt(via).putLong(nonce).putLong(metadataVersion);
     out.putShort((short) clientId.length).put(clientId).putShort((short) host.length).put(host);
     out.putShort(request.apiKey()).putShort(version);
     request.write(new ByteBufferAccessor(out), sizes, version);
@@ -50,13 +51,14 @@ record Envelope(
   /** Reads what follows the address. The result shares no bytes with {@code message}. */
   static Envelope decode(ByteBuffer message) {
     var in = new ByteBufferAccessor(message);
+    int via = in.readInt();
     long nonce = in.readLong();
     long metadataVersion = in.readLong();
     var caller = new Caller(in.readString(in.readShort()), in.readString(in.readShort()));
     ApiMessage request = ApiMessageType.fromApiKey(in.readShort()).newRequest();
     short version = in.readShort();
     request.read(in, version);
-    return new Envelope(caller, nonce, metadataVersion, version, request);
+    return new Envelope(caller, via, nonce, metadataVersion, version, request);
   }
 
   ByteBuffer answer(ApiMessage response) {

@@ -127,8 +127,10 @@ sealed interface Fact {
    * A committed offset.
    *
    * @param stream tells the partition from that of a later topic with the same name
+   * @param via the node that took the commit from its client
    */
-  record Offset(long stream, long offset, int leaderEpoch, String metadata, long commitMillis)
+  record Offset(
+      long stream, long offset, int leaderEpoch, String metadata, long commitMillis, int via)
       implements Fact {
     @Override
     public int weightBytes() {

@@ -121,10 +121,12 @@ final class FactFormat {
     out.writeInt(offset.leaderEpoch());
     out.writeUTF(offset.metadata());
     out.writeLong(offset.commitMillis());
+    out.writeInt(offset.via());
   }
 
   private static Offset readOffset(DataInputStream in) throws IOException {
-    return new Offset(in.readLong(), in.readLong(), in.readInt(), in.readUTF(), in.readLong());
+    return new Offset(
+        in.readLong(), in.readLong(), in.readInt(), in.readUTF(), in.readLong(), in.readInt());
   }
 
   private static void write(DataOutputStream out, ByteBuffer bytes) throws IOException {

@@ -144,7 +144,8 @@ public final class Groups {
         request instanceof JoinGroupRequestData || request instanceof SyncGroupRequestData;
     long metadataVersion = namesTopics ? cluster.metadata().version() : 0;
     var envelope =
-        new Envelope(caller, loop.random().nextLong(), metadataVersion, version, request);
+        new Envelope(
+            caller, cluster.self(), loop.random().nextLong(), metadataVersion, version, request);
     short apiKey = request.apiKey();
     Route route = routes.computeIfAbsent(stream, _ -> new Route(loop, peers, cluster, stream));
     route.send(

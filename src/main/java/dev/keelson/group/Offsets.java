@@ -42,7 +42,27 @@ final class Offsets {
     this.table = ledger.table();
   }
 
-  OffsetCommitResponseData commit(OffsetCommitRequestData request) {
+  /**
+   * Whether a forwarded commit would take back an offset that came through another node. The node
+   * that forwards it may have been paused or cut off, while its client gave up and went elsewhere.
+   */
+  boolean mayHaveBeenOvertaken(OffsetCommitRequestData request, int via) {
+    if (via == cluster.self()) {
+      return false;
+    }
+    for (var topic : request.topics()) {
+      for (var partition : topic.partitions()) {
+        Offset now =
+            committed(Key.offset(request.groupId(), topic.name(), partition.partitionIndex()));
+        if (now != null && now.via() != via && now.offset() > partition.committedOffset()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  OffsetCommitResponseData commit(OffsetCommitRequestData request, int via) {
     var response = new OffsetCommitResponseData();
     for (var topic : request.topics()) {
       var results = new OffsetCommitResponseTopic().setName(topic.name());
@@ -52,14 +72,15 @@ final class Offsets {
             .add(
                 new OffsetCommitResponsePartition()
                     .setPartitionIndex(partition.partitionIndex())
-                    .setErrorCode(commit(request.groupId(), topic.name(), partition).code()));
+                    .setErrorCode(commit(request.groupId(), topic.name(), partition, via).code()));
       }
       response.topics().add(results);
     }
     return response;
   }
 
-  private Errors commit(String group, String topic, OffsetCommitRequestPartition partition) {
+  private Errors commit(
+      String group, String topic, OffsetCommitRequestPartition partition, int via) {
     long stream = streamOf(topic, partition.partitionIndex());
     if (stream < 0) {
       return Errors.UNKNOWN_TOPIC_OR_PARTITION;
@@ -75,7 +96,8 @@ final class Offsets {
             partition.committedOffset(),
             partition.committedLeaderEpoch(),
             metadata,
-            loop.wallMillis());
+            loop.wallMillis(),
+            via);
     if (!table.hasRoom(group, table.growthBytes(key, offset))) {
       return Errors.INVALID_COMMIT_OFFSET_SIZE;
     }

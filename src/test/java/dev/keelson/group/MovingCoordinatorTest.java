@@ -102,6 +102,29 @@ class MovingCoordinatorTest {
     assertThat(depot.await(fetched)).isEqualTo(Reader.REFUSED);
   }
 
+  @Test
+  void commitThatAPausedNodeHeldDoesNotUndoLaterOnes() {
+    first.pause();
+    var givenUp = north.commit(1);
+    north.via = depot.cluster.node(first.id() % 3 + 1);
+    assertThat(depot.await(north.commit(2))).isEqualTo(Errors.NONE);
+
+    first.resume();
+
+    assertThat(depot.await(givenUp)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(depot.await(north.fetch(0))).isEqualTo(2);
+  }
+
+  @Test
+  void offsetCanBeTakenBackThroughTheSameNodeOrAtTheCoordinator() {
+    south.via = depot.otherNodes().getFirst();
+    depot.await(south.commit(3));
+
+    assertThat(depot.await(south.commit(2))).isEqualTo(Errors.NONE);
+    assertThat(depot.await(north.commit(1))).isEqualTo(Errors.NONE);
+    assertThat(depot.await(north.fetch(0))).isEqualTo(1);
+  }
+
   /** Slows the coordinator's disk until it hands off; writes to the stream make it notice. */
   private void moveCoordinator() {
     SimNode slow = depot.coordinator();

@@ -7,7 +7,7 @@ import dev.keelson.group.Fact.Summary;
 import org.junit.jupiter.api.Test;
 
 class TableTest {
-  private static final Offset OFFSET = new Offset(1, 7, 1, "x".repeat(1000), 0);
+  private static final Offset OFFSET = new Offset(1, 7, 1, "x".repeat(1000), 0, 1);
 
   private final Table table = new Table();
 
