@@ -2,7 +2,7 @@ package dev.keelson.stream;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Producers {
   /**
-   * A producer is forgotten once this many others have written to the stream since it last did, or
+   * A producer may be forgotten once this many others have written to the stream since it last did, or
    * sooner if a node is short of memory: see {@link Forgetting}.
    */
   static final int REMEMBERED = 50_000;
+
+  private static final int FORGOTTEN_AT_ONCE = REMEMBERED / 16;
 
   /**
    * A client has five batches in flight, and a few more while it changes from one node to another.
@@ -41,6 +43,10 @@ final class Producers {
       return -1;
     }
 
+    private long lastOffset() {
+      return batches[1];
+    }
+
     private void add(long sequence, long offset) {
       if (batches.length < 2 * BATCHES_REMEMBERED) {
         batches = Arrays.copyOf(batches, batches.length + 2);
@@ -51,42 +57,54 @@ final class Producers {
     }
   }
 
-  private final LinkedHashMap<Long, Producer> byLastWrite = new LinkedHashMap<>();
+  private Long2ObjectHashMap<Producer> byKey = new Long2ObjectHashMap<>();
 
   @Nullable Producer get(long key) {
-    return byLastWrite.get(key);
+    return byKey.get(key);
   }
 
+  /** For a known producer this stores no reference, which would be work for the collector. */
   void record(long key, short epoch, long sequence, int records, long offset) {
-    Long boxed = key;
-    Producer producer = byLastWrite.get(boxed);
+    Producer producer = byKey.get(key);
     if (producer == null || producer.epoch != epoch || producer.nextSequence != sequence) {
       producer = new Producer();
       producer.epoch = epoch;
+      byKey.put(key, producer);
     }
     producer.nextSequence = sequence + records;
     producer.add(sequence, offset);
-    byLastWrite.putLast(boxed, producer);
-    keepNewest(REMEMBERED);
+    if (count() > REMEMBERED + FORGOTTEN_AT_ONCE) {
+      keepNewest(REMEMBERED);
+    }
   }
 
   int count() {
-    return byLastWrite.size();
+    return byKey.size();
   }
 
+  /** Offsets order the producers' last writes, and in the same way on every replica. */
   void keepNewest(int kept) {
-    while (byLastWrite.size() > Math.max(0, kept)) {
-      byLastWrite.pollFirstEntry();
+    if (count() > Math.max(0, kept)) {
+      long[] offsets = byKey.values().stream().mapToLong(Producer::lastOffset).sorted().toArray();
+      long newestForgotten = offsets[offsets.length - 1 - Math.max(0, kept)];
+      var all = byKey;
+      byKey = new Long2ObjectHashMap<>();
+      all.forEachLong(
+          (key, producer) -> {
+            if (producer.lastOffset() > newestForgotten) {
+              byKey.put(key, producer);
+            }
+          });
     }
   }
 
   int encodedBytes() {
-    return 4 + byLastWrite.values().stream().mapToInt(p -> 19 + 8 * p.batches.length).sum();
+    return 4 + byKey.values().stream().mapToInt(p -> 19 + 8 * p.batches.length).sum();
   }
 
   void encode(ByteBuffer out) {
-    out.putInt(byLastWrite.size());
-    byLastWrite.forEach(
+    out.putInt(byKey.size());
+    byKey.forEachLong(
         (key, producer) -> {
           out.putLong(key).putShort(producer.epoch).putLong(producer.nextSequence);
           out.put((byte) (producer.batches.length / 2));
@@ -99,7 +117,7 @@ final class Producers {
   void decode(ByteBuffer in) {
     for (int count = in.getInt(); count > 0; count--) {
       var producer = new Producer();
-      byLastWrite.put(in.getLong(), producer);
+      byKey.put(in.getLong(), producer);
       producer.epoch = in.getShort();
       producer.nextSequence = in.getLong();
       producer.batches = new long[2 * in.get()];
