@@ -3,7 +3,7 @@
 **The problem.** With one sync at a time, an entry waits for the rest of the sync under way and then for
 its own: one and a half syncs on average. With N evenly staggered, it should wait 1 + 1/2N.
 
-**What overlapping takes** (commit 10ead96; `-Dkeelson.overlappingSyncs=N`, default 1).
+**What overlapping takes** (commit 10ead96, where `-Dkeelson.overlappingSyncs=N` chose N).
 
 - Each thread has its own descriptor, because the kernel reports a failed write once to each.
 - A sync counts only after all earlier ones have succeeded.
@@ -21,4 +21,10 @@ other work (load about 30 on 32 cores), so p99 is rough.
 | 4 | 1,657; 1,475 | 2.52; 2.62 | 3.00; 6.55 | 31%; 30% |
 
 A second sync buys about 0.55 ms for 5 or 6 points of a core, before counting the acknowledgments that it
-doubles. An added delay overlaps perfectly, which a real device's flushes may not. The default is 1.
+doubles. An added delay overlaps perfectly, which a real device's flushes may not.
+
+**End to end, and the choice.** Under the referee (`node-bottlenecks.md` has the runs), with the loop's
+cycles 0.4 ms apart, a second sync took p50 from 5.3 to 4.6 ms and p99 from 7.5 to 6.7 ms, and cost 9% of
+the messages per CPU-second (5,573 to 5,045). One run each. The wait is the number that matters most, and
+the CPU has room to spare, so N is 2 (commit 41799b3). N stays a setting of the store because the
+simulator varies it.

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Producers {
   /**
-   * A producer may be forgotten once this many others have written to the stream since it last did, or
-   * sooner if a node is short of memory: see {@link Forgetting}.
+   * A producer may be forgotten once this many others have written to the stream since it last did,
+   * or sooner if a node is short of memory: see {@link Forgetting}.
    */
   static final int REMEMBERED = 50_000;
 

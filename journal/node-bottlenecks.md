@@ -1,0 +1,77 @@
+# The main job's bottlenecks, in the order in which they were found
+
+Runs are the referee's, on an otherwise idle 32-core virtual machine, unless they are called rough. The
+tuning runs here are single and shortened; [the performance page](../docs/performance.md) has full ones.
+
+## 1. Wake-ups and packets
+
+The first whole version passed `slow-disk` at once, but at about 200 µs of CPU a message. A profile of
+one node at 2,900 publishes a second showed why. Its loop slept and woke 4,900 times a second, and handled
+about one thing each time: `sendto` was 24% of the node's CPU, `epoll_pwait2` 15%, the log's thread 12%,
+and all of Raft and the store's appends under 6%. The two largest items of self time were the kernel
+waking other threads (17%) and switching to this one (16%).
+
+An entry waits for a disk anyway, so the loop can afford to let work gather. It now starts a cycle at most
+once in a set time, sleeping where sockets cannot wake it, though a finished fsync can.
+
+`steady`, 22 s of warm-up and 8 s measured (commit 5dde410):
+
+| gap between cycles | also | p50 | p99 | messages per CPU-second |
+|---|---|---|---|---|
+| none | | 4.7 | 7.3 | 5,057 |
+| 0.8 ms | | 5.8 | 8.9 | 7,731 |
+| 0.8 ms | lockstep | 5.6 | 8.3 | 7,251 |
+| 0.8 ms | lockstep, huge pages, fetches 5 ms apart | 5.5 | 8.1 | 7,836 |
+| 1.3 ms | lockstep, huge pages | 6.2 | 10.3 | 7,811 |
+| 3 ms | lockstep, huge pages, fetches 5 ms apart | 8.7 | 15.9 | 9,039 |
+| 3 ms | two syncs, huge pages, fetches 5 ms apart | 8.5 | 15.8 | 9,206 |
+| Kafka, no fsync | | 4.0 | 21.7 | 1,137 |
+
+`slow-disk`, 8 s healthy and 14 s with the fault, all with huge pages:
+
+| gap | also | p99 healthy | p99 affected | worst second | messages per CPU-second |
+|---|---|---|---|---|---|
+| none | | 7.2 | 9.1 | 17.4 | 4,416 |
+| 0.4 ms | | 7.5 | 9.9 | 14.9 | 5,573 |
+| 0.4 ms | lockstep | 7.9 | 10.0 | 16.1 | 5,646 |
+| **0.4 ms** | **two syncs** | **6.7** | **9.3** | **14.5** | **5,045** |
+
+**Choice.** A fifth of the node's own fsync time, and at most 0.5 ms, with two syncs overlapping. It beats
+the first version on both counts. Nearly twice the messages per CPU-second can be had for twice the wait,
+and the wait comes first. Tying the gap to the fsync keeps a fast disk fast.
+
+**Wrong guesses.** *Lockstep* had the log's thread wait for the loop to read its sockets before each sync.
+It was meant to hide the gap; it helped at 0.8 ms and hurt at 0.4, and was removed (41799b3). One cycle
+for each fsync was expected to give a p99 of 8 to 10 ms, and gave 16: a commit then often needs a third
+cycle. Huge pages were never separated from other changes, and a fault on one can wait for compaction,
+so they were left out.
+
+## 2. The first hand-off
+
+The worst second of every run was the one in which the slow node handed off. See `node-first-hand-off.md`.
+
+## 3. Young collections
+
+With one disk out, a commit needs both of the others, so a pause on either shows. G1's log had pauses of
+2 to 4 ms every 0.8 s, with almost nothing surviving: it had shrunk the young generation to 14 MB to meet
+a 5 ms goal, though a collection of 190 MB took only 6.6 ms. (Rough: the machine was overloaded.) The young
+generation now has a floor of 35% of the heap. The gain was not measured apart.
+
+## 4. A consumer that replays
+
+A consumer reading everything from the start lifted that second's p99 from about 10 ms to 35 and 39 ms
+(rough, two runs). The disk is read on another thread, but nothing limited how many megabyte answers the
+loop then copied and sent. `Replays` now makes such reads 128 KB and paces them while there are publishes.
+
+## 5. At 20,000 publishes a second a node
+
+Here cycles are full without any help, and the profile is flat (rough; 4 nodes, 8,000 connections):
+`sendto` 16%, the compiler 15% (still warming up after 27 s), moving entries to segments 9%, the
+collector's threads 9%, decoding and checking produce requests 8%, followers' appends 8%.
+
+- The compiler had one thread for optimized code, and now has two.
+- 4% was G1 refining cards, and 2% the linked map in which every message moved its producer to the end.
+  Producers are now ordered by their last offset, which was stored already, and only when some must go.
+
+What is left is mostly one read and one write system call for each request, which a client that sends one
+message at a time makes unavoidable.
