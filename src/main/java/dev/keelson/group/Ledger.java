@@ -107,7 +107,7 @@ final class Ledger {
           switch (result) {
             case ReadResult.Batches read -> {
               long next = replay(read.batches(), offset);
-              loop.schedule(0, () -> loadFrom(next, done));
+              loop.schedule(next > offset ? 0 : RETRY_NANOS, () -> loadFrom(next, done));
             }
             case ReadResult.OutOfRange _, ReadResult.Unavailable _ ->
                 loop.schedule(RETRY_NANOS, () -> loadFrom(offset, done));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.keelson.group.Groups;
 import dev.keelson.logging.LogDiversion;
 import dev.keelson.peer.Greetings;
 import dev.keelson.peer.Peers.Service;
@@ -181,6 +182,11 @@ public class PeerFuzzTest {
     }
     frames.add(frame(true, Service.REPAIR, ByteBuffer.allocate(16).putLong(stream).putLong(1)));
     frames.add(frame(false, Service.FORGET, ByteBuffer.allocate(4)));
+    for (long group : requireNonNull(to.core.cluster().metadata().topic(Groups.TOPIC)).streams()) {
+      // A batch that claims to be longer than it is. Loading it once made a coordinator spin.
+      var forward = ByteBuffer.allocate(88).putLong(0, group).put(8, (byte) 1).putInt(25, 1000);
+      frames.add(frame(true, Service.FORWARD, forward.put(33, (byte) 2)));
+    }
     return frames;
   }
 
