@@ -4,52 +4,106 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Member 1 of a group of three, whose peers are played by a test. Its disk syncs at once. */
-final class LoneReplica implements Host, Log {
-  final List<Message> sent = new ArrayList<>();
-  final Raft raft;
-  private final List<Long> terms = new ArrayList<>(List.of(0L));
-  private long commitIndex;
+/** A replica of a {@link Group}, with its log in memory. Its disk syncs at once, unless frozen. */
+final class Member implements Host, Log {
+  private static final long PER_RANK_NANOS = 60_000_000;
+  private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
-  /** Starts with an empty log, as a node does whose durable ceiling is {@code bootTerm}. */
-  LoneReplica(long bootTerm) {
-    raft = new Raft(1, bootTerm, new Membership(0, 0, List.of(1L, 2L, 3L), List.of()), this, this);
+  final List<Message> sent = new ArrayList<>();
+  Raft raft;
+  long ceiling = Long.MAX_VALUE;
+  boolean frozen;
+
+  private final Group group;
+  private final long id;
+  private final List<Entry> entries = new ArrayList<>();
+  private long baseIndex;
+  private long baseTerm;
+  private long durableIndex;
+  private long commitIndex;
+  private long installedIndex;
+
+  Member(Group group, long id, Membership known) {
+    this.group = group;
+    this.id = id;
+    raft = new Raft(id, 0, known, this, this);
   }
 
-  /** Wins the next term with the vote of member 3. */
+  /** Starts again with its log, as a node does whose durable ceiling is {@code bootTerm}. */
+  void restart(long bootTerm) {
+    raft = new Raft(id, bootTerm, raft.committedMembership(), this, this);
+  }
+
+  /** Wins the next term with a vote of member 3, which knows nothing of it. */
   void getElected() {
     raft.election.stand();
     raft.receive(3, new Message.Vote(raft.term()));
   }
 
+  long propose() {
+    return raft.propose(Entry.Kind.DATA, 1, 0, EMPTY);
+  }
+
+  Progress progressOf(long member) {
+    return raft.followers().stream().filter(f -> f.member() == member).findFirst().orElseThrow();
+  }
+
+  List<Long> terms() {
+    return entries.stream().map(Entry::term).toList();
+  }
+
+  void dropUpTo(long index) {
+    baseTerm = termAt(index);
+    entries.subList(0, (int) (index - baseIndex)).clear();
+    baseIndex = index;
+  }
+
+  /** Does what a node does at the end of a cycle: sends entries, and hears from its disk. */
+  void work() {
+    for (Progress follower : List.copyOf(raft.followers())) {
+      long next = follower.nextIndex();
+      if (follower.isStreaming() && next <= baseIndex) {
+        raft.resynchronize(follower);
+      } else if (follower.isStreaming() && next <= lastIndex()) {
+        int first = (int) (next - baseIndex - 1);
+        raft.send(follower, List.copyOf(entries.subList(first, entries.size())));
+      }
+    }
+    if (!frozen) {
+      raft.onDurable();
+    }
+  }
+
   @Override
   public long baseIndex() {
-    return 0;
+    return baseIndex;
   }
 
   @Override
   public long lastIndex() {
-    return terms.size() - 1L;
+    return baseIndex + entries.size();
   }
 
   @Override
   public long termAt(long index) {
-    return terms.get((int) index);
+    return index == baseIndex ? baseTerm : entries.get((int) (index - baseIndex - 1)).term();
   }
 
   @Override
   public long durableIndex() {
-    return lastIndex();
+    return frozen ? durableIndex : lastIndex();
   }
 
   @Override
   public void append(Entry entry) {
-    terms.add(entry.term());
+    entries.add(entry);
+    durableIndex = durableIndex();
   }
 
   @Override
   public void truncateAfter(long index) {
-    terms.subList((int) index + 1, terms.size()).clear();
+    entries.subList((int) (index - baseIndex), entries.size()).clear();
+    durableIndex = Math.min(durableIndex, index);
   }
 
   @Override
@@ -64,17 +118,17 @@ final class LoneReplica implements Host, Log {
 
   @Override
   public long nanos() {
-    return 0;
+    return group.nanos();
   }
 
   @Override
   public boolean isReachable(long member) {
-    return true;
+    return group.isLinked(id, member);
   }
 
   @Override
   public boolean canVote(long member, long term) {
-    return true;
+    return isReachable(member) && group.member(member).ceiling >= term;
   }
 
   @Override
@@ -82,7 +136,7 @@ final class LoneReplica implements Host, Log {
 
   @Override
   public long electionDelayNanos() {
-    return 0;
+    return (id - 1) * PER_RANK_NANOS;
   }
 
   @Override
@@ -93,6 +147,7 @@ final class LoneReplica implements Host, Log {
   @Override
   public void send(long to, Message message) {
     sent.add(message);
+    group.post(id, to, message);
   }
 
   @Override
@@ -100,21 +155,27 @@ final class LoneReplica implements Host, Log {
 
   @Override
   public ByteBuffer openingPayload() {
-    return ByteBuffer.allocate(0);
+    return EMPTY;
   }
 
   @Override
   public long stateIndex() {
-    return commitIndex;
+    return Math.max(commitIndex, installedIndex);
   }
 
   @Override
   public ByteBuffer state() {
-    return ByteBuffer.allocate(0);
+    return EMPTY;
   }
 
   @Override
-  public void install(Message.Install install) {}
+  public void install(Message.Install install) {
+    entries.clear();
+    baseIndex = install.baseIndex();
+    baseTerm = install.baseTerm();
+    commitIndex = baseIndex;
+    installedIndex = install.stateIndex();
+  }
 
   @Override
   public void appended(Entry entry) {}

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class SafetyRulesTest {
   @Test
   void acknowledgmentOfAnEarlierTermCommitsNothing() {
-    var replica = new LoneReplica(0);
+    Member replica = new Group().member(1);
     replica.getElected();
     replica.raft.propose(Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(0));
     var delayed = new Appended(1, 2, 2);
@@ -32,7 +32,8 @@ class SafetyRulesTest {
 
   @Test
   void restartedReplicaHasAlreadyVotedInTheTermOfItsCeiling() {
-    var replica = new LoneReplica(1_000);
+    Member replica = new Group().member(1);
+    replica.restart(1_000);
 
     replica.raft.receive(2, new AskVote(1_000, 0, 0));
     assertThat(replica.sent).isEmpty();

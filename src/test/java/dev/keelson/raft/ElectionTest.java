@@ -1,0 +1,130 @@
+package dev.keelson.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ElectionTest {
+  private final Group group = Group.ledByFirst();
+  private final Member first = group.member(1);
+  private final Member second = group.member(2);
+  private final Member third = group.member(3);
+
+  @Test
+  void newGroupCanvassesVotesAndCommitsAnOpeningEntry() {
+    var fresh = new Group();
+    fresh.cut(3, 1, 2);
+
+    assertThat(fresh.runMillis(25))
+        .isEqualTo(
+            """
+            1>2 AskPreVote
+            2>1 PreVote yes
+            1>2 AskVote
+            2>1 Vote
+            1>2 Probe at 0
+            2>1 Appended
+            1>2 Append [1]
+            2>1 Appended
+            1>2 Append []
+            """);
+    assertThat(fresh.member(1).raft.isEstablished()).isTrue();
+  }
+
+  @Test
+  void groupWithALeaderIsSilent() {
+    assertThat(group.runMillis(60_000)).isEmpty();
+  }
+
+  @Test
+  void memberThatLosesOnlyItsLinkToTheLeaderCannotDeposeIt() {
+    group.cut(3, 1);
+
+    assertThat(group.runMillis(2_000).lines()).containsOnly("3>2 AskPreVote", "2>3 PreVote no");
+
+    group.mend(3, 1);
+    group.deliver();
+    assertThat(third.raft.leader()).isEqualTo(1);
+    assertThat(third.raft.term()).isEqualTo(1);
+  }
+
+  @Test
+  void leaderThatReachesNoMajorityStepsDownAndIsReplaced() {
+    group.cut(1, 2);
+    assertThat(first.raft.isLeader()).isTrue();
+
+    group.cut(1, 3);
+    assertThat(first.raft.isLeader()).isFalse();
+
+    group.runMillis(2_000);
+    assertThat(second.raft.isEstablished()).isTrue();
+    assertThat(first.raft.term()).as("alone, it starts no election").isEqualTo(1);
+  }
+
+  @Test
+  void memberThatLacksACommittedEntryGivesWayToOneThatHasIt() {
+    group.cut(2, 1, 3);
+    first.propose();
+    group.deliver();
+
+    group.cut(1, 3);
+    group.mend(2, 3);
+
+    assertThat(group.runMillis(75))
+        .startsWith(
+            """
+            2>3 AskPreVote
+            3>2 PreVote no
+            3>2 AskPreVote
+            2>3 PreVote yes
+            """);
+    assertThat(third.raft.isEstablished()).isTrue();
+    assertThat(second.terms()).containsExactly(1L, 1L, 2L);
+  }
+
+  @Test
+  void handOverNeedsNoDiskAndNoCanvass() {
+    first.frozen = second.frozen = third.frozen = true;
+    first.propose();
+
+    first.raft.transferTo(first.progressOf(3));
+    assertThat(first.raft.isAccepting()).isFalse();
+
+    assertThat(group.deliver())
+        .containsSubsequence("1>3 Append [2]", "1>3 TakeOver", "3>1 AskVote", "1>3 Vote")
+        .doesNotContain("PreVote");
+    assertThat(third.raft.isLeader()).isTrue();
+    assertThat(third.terms()).containsExactly(1L, 1L, 2L);
+  }
+
+  @Test
+  void leaderWhoseSuccessorVanishesSoonTakesEntriesAgain() {
+    first.raft.transferTo(first.progressOf(3));
+    group.cut(3, 1, 2);
+
+    group.runMillis(75);
+
+    assertThat(first.raft.isAccepting()).isTrue();
+    assertThat(first.raft.term()).isEqualTo(1);
+  }
+
+  @Test
+  void leaderServesOnWhileAFollowerRestartsAndRenewsItselfOnceCeilingsAllow() {
+    first.ceiling = second.ceiling = third.ceiling = 1_000;
+    group.cut(3, 1, 2);
+    third.restart(1_000);
+    group.mend(3, 1, 2);
+    assertThat(group.deliver()).isEqualTo("1>3 Probe at 1\n3>1 Outdated\n");
+
+    long index = first.propose();
+    group.runMillis(1_000);
+    assertThat(first.commitIndex()).isEqualTo(index);
+    assertThat(first.raft.term()).isEqualTo(1);
+
+    first.ceiling = second.ceiling = 2_000;
+    group.runMillis(50);
+
+    assertThat(first.raft.isEstablished()).isTrue();
+    assertThat(third.terms()).containsExactly(1L, 1L, 1_001L);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.keelson.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ReplicationTest {
+  private final Group group = Group.ledByFirst();
+  private final Member first = group.member(1);
+  private final Member second = group.member(2);
+  private final Member third = group.member(3);
+
+  @Test
+  void anyTwoDisksCommitAndOneDoesNot() {
+    first.frozen = second.frozen = true;
+    long index = first.propose();
+    assertThat(group.deliver()).isEqualTo("1>2 Append [2]\n1>3 Append [2]\n3>1 Appended\n");
+    assertThat(first.commitIndex()).isLessThan(index);
+
+    second.frozen = false;
+    group.deliver();
+
+    assertThat(first.commitIndex()).isEqualTo(index);
+    assertThat(first.durableIndex()).isLessThan(index);
+  }
+
+  @Test
+  void deposedLeadersEntriesAreReplacedAfterOneRejection() {
+    propose(first, 20);
+    group.cut(1, 2, 3);
+    group.runMillis(500);
+    propose(second, 3);
+    group.runMillis(500);
+    second.raft.transferTo(second.progressOf(3));
+    group.runMillis(500);
+
+    group.mend(1, 3);
+
+    assertThat(group.deliver())
+        .isEqualTo(
+            """
+            3>1 Probe at 6
+            1>3 Rejected
+            3>1 Probe at 1
+            1>3 Appended
+            3>1 Append [2, 3, 4, 5, 6]
+            1>3 Appended
+            """);
+    assertThat(first.terms()).containsExactly(1L, 2L, 2L, 2L, 2L, 3L);
+  }
+
+  @Test
+  void followerBehindTheStartOfTheLogIsInstalledAndSentAllThatIsKept() {
+    group.cut(3, 1, 2);
+    propose(first, 6);
+    group.deliver();
+    first.dropUpTo(5);
+
+    group.mend(3, 1);
+
+    assertThat(group.deliver())
+        .isEqualTo(
+            """
+            1>3 Probe at 7
+            3>1 Rejected
+            1>3 Install
+            3>1 Appended
+            1>3 Append [6, 7]
+            3>1 Appended
+            """);
+    assertThat(third.baseIndex()).isEqualTo(5);
+    assertThat(third.commitIndex()).isEqualTo(7);
+  }
+
+  @Test
+  void learnerCountsForNothingUntilItIsPromoted() {
+    Member fourth = group.add(Membership.NONE);
+    first.raft.changeMembership(first.raft.membership().withLearner(4), 1);
+    assertThat(first.raft.canChangeMembership()).as("one change at a time").isFalse();
+    group.deliver();
+    second.frozen = third.frozen = true;
+    long index = first.propose();
+    group.deliver();
+    assertThat(fourth.durableIndex()).isEqualTo(index);
+    assertThat(first.commitIndex()).isLessThan(index);
+
+    first.raft.changeMembership(first.raft.membership().withVoter(4), 1);
+    group.deliver();
+    assertThat(first.commitIndex()).as("two of four").isLessThan(index);
+
+    second.frozen = false;
+    group.deliver();
+    assertThat(first.commitIndex()).isEqualTo(first.lastIndex());
+    assertThat(first.raft.committedMembership().voters()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void changeOfMembershipThatIsTruncatedIsUndone() {
+    group.add(Membership.NONE);
+    group.cut(4, 1, 2, 3);
+    first.raft.changeMembership(first.raft.membership().withLearner(4), 1);
+    group.cut(1, 2, 3);
+    group.runMillis(500);
+    assertThat(first.raft.membership().learners()).containsExactly(4L);
+
+    group.mend(1, 2, 3);
+    group.deliver();
+
+    assertThat(first.raft.membership().learners()).isEmpty();
+  }
+
+  private static void propose(Member leader, int entries) {
+    for (int i = 0; i < entries; i++) {
+      leader.propose();
+    }
+  }
+}
