@@ -122,12 +122,12 @@ public class PeerFuzzTest {
   private static Tap control(Node node) {
     return node.taps.reversed().stream()
         .filter(tap -> tap.frames.size() > 1 && tap.frames.getLast().length == HEARTBEAT_BYTES)
-        .min(Comparator.comparing(tap -> tap.frames.size()))
+        .min(Comparator.comparingInt(tap -> tap.frames.size()))
         .orElseThrow();
   }
 
   private static Tap data(Node node) {
-    return node.taps.stream().max(Comparator.comparing(tap -> tap.frames.size())).orElseThrow();
+    return node.taps.stream().max(Comparator.comparingInt(tap -> tap.frames.size())).orElseThrow();
   }
 
   /** What two honest nodes say to each other next, and the messages that they have no need of. */
