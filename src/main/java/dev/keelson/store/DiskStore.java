@@ -53,7 +53,7 @@ public final class DiskStore implements Store {
         new DiskStore(loop, disk, settings, new Workers(lanes, settings, onFatal), start);
     start.logs().forEach(store::add);
     store.sweeper.start();
-    store.scrubber.scheduleRound();
+    store.scrubber.start();
     return store;
   }
 

@@ -43,7 +43,18 @@ final class Scrubber {
     this.sweepNanos = settings.sweepNanos();
   }
 
-  void scheduleRound() {
+  /** A round can take days, but a file that is short or missing shows without being read. */
+  void start() {
+    for (DiskLog log : catalog.logs.values()) {
+      List<Segment> segments = List.copyOf(log.state().segments());
+      worker.call(
+          () -> segments.stream().filter(files::isShort).toList(),
+          found -> found.forEach(segment -> hurry(log, segment, segment.start(), () -> {})));
+    }
+    scheduleRound();
+  }
+
+  private void scheduleRound() {
     loop.schedule(SWEEPS_BETWEEN_ROUNDS * sweepNanos, () -> scrubFrom(catalog.logs.firstEntry()));
   }
 

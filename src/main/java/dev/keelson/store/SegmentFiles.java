@@ -128,6 +128,14 @@ final class SegmentFiles {
     }
   }
 
+  boolean isShort(Segment segment) {
+    try (Disk.File file = disk.open(segment.fileName())) {
+      return file.size() < segment.bytes();
+    } catch (IOException missing) {
+      return true;
+    }
+  }
+
   /** Checks about {@code bytes} of entries, and puts their part of the index right. */
   Checked check(Segment segment, Point from, long bytes) throws IOException {
     SegmentIndex index = index(segment);

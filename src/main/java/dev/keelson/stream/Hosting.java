@@ -39,6 +39,9 @@ public interface Hosting {
 
   List<ReplicaStatus> replicas();
 
+  /** How many of them are known to be damaged on this disk, and are not yet repaired. */
+  int damagedReplicas();
+
   /** Bytes of publishes that this node has taken and not yet answered. */
   long unansweredBytes();
 

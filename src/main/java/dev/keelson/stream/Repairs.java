@@ -33,6 +33,10 @@ final class Repairs {
     node.links.respond(Service.REPAIR, (_, in, reply) -> lend(in.getLong(), in.getLong(), reply));
   }
 
+  int count() {
+    return underWay.size();
+  }
+
   void begin(Replica replica, long index) {
     if (underWay.add(replica.stream)) {
       LOG.warn(

@@ -182,6 +182,11 @@ public final class Replicas implements Hosting {
   }
 
   @Override
+  public int damagedReplicas() {
+    return repairs.count();
+  }
+
+  @Override
   public long unansweredBytes() {
     return gateway.unansweredBytes();
   }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.store.SimDisk.Kind;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +46,30 @@ class StatusTest {
     assertThat(verdict()).isEqualTo("degraded: node 3 is down; 6 streams have too few replicas");
     assertThat(doors.connect(cluster.node(1)).get("/v1/streams/s0").body())
         .contains("{\"node\":3,\"role\":\"down\"");
+  }
+
+  @Test
+  void aNodeThatStartsWithoutASegmentIsNotCalledHealthyUntilItHasItBack() {
+    SimNode node = cluster.followersOf("s0").getFirst();
+    var producer = cluster.producer("s0").sendSteadily(200, 1000);
+    cluster.runFor(seconds(70));
+    producer.stop();
+    node.crash();
+    String lost =
+        node.disk().files(Kind.SEGMENT).stream()
+            .filter(name -> name.startsWith("stream" + cluster.streamOf("s0") + "-"))
+            .min(Comparator.comparing(String::length).thenComparing(Comparator.naturalOrder()))
+            .orElseThrow();
+    node.rot(disk -> disk.remove(lost));
+
+    node.start();
+    int polls = 0;
+    do {
+      assertThat(polls++).isLessThan(100);
+      cluster.runFor(millis(100));
+    } while (!verdict(node).startsWith("healthy"));
+
+    assertThat(node.disk().files(Kind.SEGMENT)).contains(lost);
   }
 
   @Test

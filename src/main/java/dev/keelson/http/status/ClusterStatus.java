@@ -92,7 +92,7 @@ public record ClusterStatus(
         new StreamCounts(
             streams,
             leaderless(streams, nodes, heard),
-            (int) sum(heard, NodeStatus::underReplicated));
+            (int) Math.min(streams, sum(heard, NodeStatus::underReplicated)));
     List<Event> events =
         heard.values().stream()
             .flatMap(status -> status.events().stream())

@@ -144,13 +144,14 @@ public final class Monitor {
     int leads = 0;
     int follows = 0;
     int leaderless = 0;
-    int underReplicated = 0;
+    int underReplicated = hosting.damagedReplicas();
     boolean leadsController = false;
     var lag = new TreeMap<Integer, Long>();
     for (ReplicaStatus replica : replicas) {
       boolean leading = replica.leader() == cluster.self();
       if (replica.stream() == Cluster.CONTROLLER_STREAM) {
         leadsController = leading;
+        underReplicated += leading && isBeingRebuilt(replica) ? 1 : 0;
       } else if (leading) {
         leads++;
         underReplicated += isUnderReplicated(replica) ? 1 : 0;
@@ -178,6 +179,11 @@ public final class Monitor {
     long syncNanos = Math.max(syncs.typicalNanos(), syncs.runningNanos(pendingNanos, loop.nanos()));
     return new NodeStatus.Disk(
         hosting.disk().fitness(), millis(syncNanos), millis(pendingNanos), store.freeBytes());
+  }
+
+  /** Whether it lacks a voter, though no node that is down would tell an operator so. */
+  private boolean isBeingRebuilt(ReplicaStatus led) {
+    return isUnderReplicated(led) && led.followers().stream().allMatch(f -> cluster.isUp(f.node()));
   }
 
   private boolean isUnderReplicated(ReplicaStatus led) {

@@ -71,7 +71,7 @@ public final class NodeMetrics {
         () -> monitor.status().leaderless());
     metrics.gauge(
         "streams_under_replicated",
-        "Streams led here that have a voter down or missing.",
+        "Streams led here that have a voter down or missing, or damaged here.",
         () -> monitor.status().underReplicated());
     metrics.gauge(
         "replica_lag_entries",

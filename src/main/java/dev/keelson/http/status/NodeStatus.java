@@ -5,10 +5,11 @@ import java.util.List;
 import java.util.SortedMap;
 
 /**
- * What a node says of itself. The controller's stream is in none of the counts.
+ * What a node says of itself. The controller's stream counts only while it is being rebuilt.
  *
  * @param leaderless of the streams that it {@code follows}, those whose leader it does not know
- * @param underReplicated of the streams that it {@code leads}, those with a voter down or missing
+ * @param underReplicated of the streams that it {@code leads}, those with a voter down or missing;
+ *     and those whose copy here awaits repair
  * @param lagByFollower for each node, the saved entries of streams led here that it still lacks
  */
 public record NodeStatus(
