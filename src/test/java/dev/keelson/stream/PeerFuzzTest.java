@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
  * admitted is trusted, and may make a node stop, but never hang or allocate without bound. {@code
  * bin/fuzz} searches for input that breaks this; the test replays the seeds, and some mutations.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer here wraps a whole array.
 public class PeerFuzzTest {
   // An input's first byte says which node gets it (the low bit) and how (the rest).
   private static final int FROM_STRANGER = 0;
