@@ -143,7 +143,7 @@ public class PeerFuzzTest {
       seeds.add(seed(side, FROM_STRANGER, control(node).frames.getFirst()));
       seeds.add(seed(side, ON_CONTROL, control(node).frames.getLast()));
       for (ByteBuffer rare : rareFrames(rig, node, rig.nodes.get(1 - side))) {
-        seeds.add(seed(side, ON_DATA, rare.array()));
+        seeds.add(seed(side, ON_DATA, PeerRig.bytesOf(rare)));
       }
       rig.startWork();
       rig.runFor(millis(150));
@@ -199,7 +199,8 @@ public class PeerFuzzTest {
         .put((byte) List.of(Service.values()).indexOf(service))
         .putInt(0)
         .putInt(message.capacity())
-        .put(message.array());
+        .put(message.clear())
+        .flip();
   }
 
   private static byte[] seed(int side, int route, byte[] frame) {
