@@ -31,6 +31,19 @@ class SafetyRulesTest {
   }
 
   @Test
+  void leaderSendsAgainWhatAFollowerLostInACrash() {
+    Member replica = new Group().member(1);
+    replica.getElected();
+    replica.raft.propose(Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(0));
+    replica.raft.receive(2, new Appended(1, 1, 2));
+
+    replica.raft.onLinkChanged(2);
+    replica.raft.receive(2, new Appended(1, 1, 1));
+
+    assertThat(replica.raft.followers().getFirst().nextIndex()).isEqualTo(2);
+  }
+
+  @Test
   void restartedReplicaHasAlreadyVotedInTheTermOfItsCeiling() {
     Member replica = new Group().member(1);
     replica.restart(1_000);
