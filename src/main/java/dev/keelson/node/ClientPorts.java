@@ -3,15 +3,11 @@ package dev.keelson.node;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.keelson.peer.Address;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,9 +50,6 @@ final class ClientPorts {
     var lobby = new Lobby(loop);
     Channel listener = Listener.bind(loop, address, flag, client -> accept(client, lobby, door));
     listeners.add(listener);
-    if (SocketLoop.COUNT > 0 && flag.equals("--listen")) {
-      listener.pipeline().addFirst(new Spreader(client -> accept(client, lobby, door)));
-    }
     if (wire instanceof Wire.Encrypted encrypted) {
       AcceptPace.impose(loop, listener, encrypted.forClients());
     }
@@ -84,26 +77,6 @@ final class ClientPorts {
     }
     wire.acceptClient(client);
     door.serve(client, () -> lobby.leave(client));
-  }
-
-  /** Deals new connections to the socket loops in turn. */
-  private final class Spreader extends ChannelInboundHandlerAdapter {
-    private final List<SocketLoop> homes =
-        IntStream.range(0, SocketLoop.COUNT).mapToObj(i -> new SocketLoop(loop, i)).toList();
-    private final Consumer<Channel> onAccept;
-    private int next;
-
-    Spreader(Consumer<Channel> onAccept) {
-      this.onAccept = onAccept;
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object socket) {
-      next = (next + 1) % homes.size();
-      var client = new RelayedChannel((Channel) socket, homes.get(next));
-      loop.adopt(client);
-      onAccept.accept(client);
-    }
   }
 
   private static long maxOpenFiles() {

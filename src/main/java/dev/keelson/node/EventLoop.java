@@ -106,23 +106,6 @@ final class EventLoop implements Loop, Executor {
     gatherNanos = Math.min(syncNanos / CYCLES_PER_SYNC, MAX_GATHER_NANOS);
   }
 
-  long gatherNanos() {
-    return gatherNanos;
-  }
-
-  void gatherFor(long nanos) {
-    gatherNanos = nanos;
-  }
-
-  /** Like {@link #execute}, but the task waits for the cycle as bytes in a socket would. */
-  void executeInNextCycle(Runnable task) {
-    sockets.execute(task);
-  }
-
-  void adopt(Channel channel) {
-    ((EventLoopGroup) sockets).register(channel);
-  }
-
   /** Sleeps, deaf to sockets but not to other threads: a finished fsync is acted on at once. */
   private long gather(long fromNanos, long untilNanos) {
     long now = fromNanos;
