@@ -17,8 +17,18 @@ public interface Cluster {
   /** This node's copy, which may lag. Ask again in each cycle rather than keeping it. */
   Metadata metadata();
 
-  /** True once the metadata shows this node as it now is, and it has heard who leads what. */
+  /**
+   * True once the metadata shows this node as it now is, and it has heard who leads what. It also
+   * waits until {@link #isChecked}, but only for a few seconds: streams work with no controller.
+   */
   boolean isReady();
+
+  /**
+   * True once the metadata holds all that the controller had decided when this process started.
+   * Until then a power cut may have taken the newest changes from it and from all its neighbours,
+   * so nothing may be said not to exist.
+   */
+  boolean isChecked();
 
   /**
    * The newest leader heard of, which may since have died; before any, the preferred one at epoch

@@ -25,6 +25,9 @@ public final class ClusterMember implements Cluster {
   private static final long CHECK_NANOS = Nanos.millis(250);
   private static final long RELINK_GAP_NANOS = Nanos.millis(20);
 
+  /** Ample for a controller that started at the same time to be elected. */
+  private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(5);
+
   private final Loop loop;
   private final Peers peers;
   private final Hosting hosting;
@@ -38,6 +41,7 @@ public final class ClusterMember implements Cluster {
   private @Nullable Controller controller;
   private List<Integer> down = List.of();
   private boolean caughtUp;
+  private boolean awaitingController = true;
 
   /** Starts as soon as {@code peers} has found its cluster. */
   public ClusterMember(
@@ -76,7 +80,14 @@ public final class ClusterMember implements Cluster {
   @Override
   public boolean isReady() {
     caughtUp = caughtUp || gossip.hasCaughtUp();
-    return registration.isCurrent() && (caughtUp || metadata().nodes().size() == 1);
+    return registration.isCurrent()
+        && (caughtUp || metadata().nodes().size() == 1)
+        && (isChecked() || !awaitingController);
+  }
+
+  @Override
+  public boolean isChecked() {
+    return registration.wasAnswered();
   }
 
   @Override
@@ -126,6 +137,7 @@ public final class ClusterMember implements Cluster {
 
   private void start(Founding founding) {
     holdings.recover(firstMetadata(founding));
+    loop.schedule(CONTROLLER_PATIENCE_NANOS, () -> awaitingController = false);
     loop.every(CHECK_NANOS, this::check);
     check();
   }

@@ -29,15 +29,19 @@ final class Catalog {
   private void find(Exchange exchange, Consumer<Topic> found, long deadlineNanos) {
     String name = exchange.request().name();
     Topic topic = cluster.metadata().topic(name);
-    if (topic != null) {
+    if (topic != null && (cluster.isChecked() || cluster.isReady())) {
       exchange.attempt(() -> found.accept(topic));
     } else if (loop.nanos() < deadlineNanos && !exchange.isAbandoned()) {
       loop.schedule(RECHECK_NANOS, () -> find(exchange, found, deadlineNanos));
-    } else if (cluster.isReady()) {
+    } else if (cluster.isChecked() && cluster.isReady()) {
       exchange.fail(noSuchStream(name));
     } else {
-      exchange.fail(Problem.unavailable("This node has not yet caught up with the cluster."));
+      exchange.fail(notCaughtUp());
     }
+  }
+
+  private static Problem notCaughtUp() {
+    return Problem.unavailable("This node has not yet caught up with the cluster.");
   }
 
   boolean exists(long stream) {
@@ -48,12 +52,15 @@ final class Catalog {
    * The door never picks a partition. Sequence numbers count within one, so a choice that changed
    * when partitions were added would store a retry twice.
    */
-  static long streamOf(Topic topic, Request request) {
+  long streamOf(Topic topic, Request request) {
     int last = topic.partitions() - 1;
     if (last > 0 && request.parameter("partition") == null) {
       throw Problem.badRequest(
           "%s has %d partitions. Say which partition, from 0 to %d."
               .formatted(topic.name(), topic.partitions(), last));
+    }
+    if (!cluster.isChecked() && request.parameter("partition", 0, Integer.MAX_VALUE, 0) > last) {
+      throw notCaughtUp();
     }
     return topic.stream((int) request.parameter("partition", 0, last, 0));
   }

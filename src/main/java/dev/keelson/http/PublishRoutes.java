@@ -73,7 +73,7 @@ final class PublishRoutes {
       Catalog.refuseInternal(topic);
       this.exchange = exchange;
       this.topic = topic;
-      this.stream = Catalog.streamOf(topic, exchange.request());
+      this.stream = catalog.streamOf(topic, exchange.request());
       this.producer = Producer.of(exchange.user(), exchange.request());
       this.form = form;
       this.batchForm = batchForm;

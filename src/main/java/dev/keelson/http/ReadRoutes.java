@@ -54,7 +54,7 @@ final class ReadRoutes {
     exchange.whenAnswered(() -> readers--);
     catalog.find(
         exchange,
-        topic -> new Reader(exchange, Catalog.streamOf(topic, exchange.request())).begin());
+        topic -> new Reader(exchange, catalog.streamOf(topic, exchange.request())).begin());
   }
 
   private final class Reader {

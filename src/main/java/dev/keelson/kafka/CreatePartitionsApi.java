@@ -61,9 +61,8 @@ final class CreatePartitionsApi implements Api<CreatePartitionsRequestData> {
     commands.seal();
   }
 
-  private static @Nullable Refusal check(
-      Call call, CreatePartitionsTopic asked, @Nullable Topic topic) {
-    Refusal refusal = Verdicts.onChanging(call, AclOperation.ALTER, asked.name(), topic);
+  private @Nullable Refusal check(Call call, CreatePartitionsTopic asked, @Nullable Topic topic) {
+    Refusal refusal = Verdicts.onChanging(cluster, call, AclOperation.ALTER, asked.name(), topic);
     if (refusal != null || topic == null) {
       return refusal;
     }

@@ -65,8 +65,8 @@ final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
       String name = topic == null ? Objects.requireNonNullElse(one.name(), "") : topic.name();
       Refusal refusal =
           topic == null && !one.topicId().equals(Uuid.ZERO_UUID)
-              ? Refusal.of(Errors.UNKNOWN_TOPIC_ID)
-              : Verdicts.onChanging(call, AclOperation.DELETE, name, topic);
+              ? Verdicts.onMissing(cluster, Errors.UNKNOWN_TOPIC_ID)
+              : Verdicts.onChanging(cluster, call, AclOperation.DELETE, name, topic);
       fill(answer, refusal);
       if (refusal == null && topic != null) {
         doomed.add(topic.id());

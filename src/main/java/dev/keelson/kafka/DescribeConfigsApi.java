@@ -65,7 +65,7 @@ final class DescribeConfigsApi implements Api<DescribeConfigsRequestData> {
       if (!call.may(AclOperation.DESCRIBE_CONFIGS, ResourceType.TOPIC, asked.resourceName())) {
         answer.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
       } else if (topic == null) {
-        answer.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+        answer.setErrorCode(Verdicts.onMissing(cluster, Errors.UNKNOWN_TOPIC_OR_PARTITION).code());
       } else if (!seen.add(topic.name())) {
         answer.setErrorCode(Verdicts.NAMED_TWICE.code());
       } else {

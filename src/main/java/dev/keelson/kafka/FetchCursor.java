@@ -145,12 +145,12 @@ final class FetchCursor {
     unwatch();
     Topic topic = shared.routing.topic(key.topic(), key.topicId());
     if (topic == null) {
-      return new Routing.Unsettled(Routing.unknownTopic(key.topicId()));
+      return new Routing.Unsettled(shared.routing.unknownTopic(key.topicId()));
     }
     topicName = topic.name();
     long stream = topic.stream(key.partition());
     return stream < 0
-        ? new Routing.Unsettled(Errors.UNKNOWN_TOPIC_OR_PARTITION)
+        ? new Routing.Unsettled(shared.routing.unknownPartition())
         : shared.routing.route(stream, clientEpoch);
   }
 

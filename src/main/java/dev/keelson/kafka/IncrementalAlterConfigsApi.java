@@ -66,7 +66,7 @@ final class IncrementalAlterConfigsApi implements Api<IncrementalAlterConfigsReq
       TopicConfigs changes = changesIn(asked);
       Refusal refusal =
           isTopic(asked)
-              ? Verdicts.onChanging(call, AclOperation.ALTER_CONFIGS, name, topic)
+              ? Verdicts.onChanging(cluster, call, AclOperation.ALTER_CONFIGS, name, topic)
               : ONLY_TOPICS;
       if (refusal == null) {
         refusal = seen.add(name) ? changes.refusal() : Verdicts.NAMED_TWICE;

@@ -107,7 +107,7 @@ final class MetadataApi implements Api<MetadataRequestData> {
     } else if (name != null && !Topic.isValidName(name)) {
       error = Errors.INVALID_TOPIC_EXCEPTION;
     } else {
-      error = Routing.unknownTopic(wanted.id());
+      error = cluster.isChecked() ? routing.unknownTopic(wanted.id()) : Errors.LEADER_NOT_AVAILABLE;
     }
     boolean needsName = wanted.name() == null && call.version() < FIRST_VERSION_WITH_NULL_NAMES;
     return new MetadataResponseTopic()

@@ -259,10 +259,10 @@ final class ProduceApi implements Api<ProduceRequestData> {
           return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
         }
         if (topic == null) {
-          return Refusal.of(Routing.unknownTopic(named.topicId()));
+          return Refusal.of(routing.unknownTopic(named.topicId()));
         }
         if (stream < 0) {
-          return Refusal.of(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+          return Refusal.of(routing.unknownPartition());
         }
         if (topic.settings().internal()) {
           return Verdicts.INTERNAL_TOPIC;

@@ -49,8 +49,16 @@ final class Routing {
     return new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
   }
 
-  static Errors unknownTopic(Uuid id) {
+  /** For a topic that the metadata lacks, which proves nothing until that has been checked. */
+  Errors unknownTopic(Uuid id) {
+    if (!cluster.isChecked()) {
+      return Errors.NOT_LEADER_OR_FOLLOWER;
+    }
     return id.equals(Uuid.ZERO_UUID) ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID;
+  }
+
+  Errors unknownPartition() {
+    return unknownTopic(Uuid.ZERO_UUID);
   }
 
   @Nullable Topic topic(String name) {
@@ -141,9 +149,7 @@ final class Routing {
     Topic topic = topic(question.topic());
     long stream = topic == null ? -1 : topic.stream(question.partition());
     Route route =
-        stream < 0
-            ? new Unsettled(Errors.UNKNOWN_TOPIC_OR_PARTITION)
-            : route(stream, question.clientEpoch());
+        stream < 0 ? new Unsettled(unknownPartition()) : route(stream, question.clientEpoch());
     switch (route) {
       case Elsewhere _ -> refuse.accept(Errors.NOT_LEADER_OR_FOLLOWER);
       case Unsettled(Errors error) -> retry.accept(error);

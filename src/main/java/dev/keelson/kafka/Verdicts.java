@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Result;
 import dev.keelson.cluster.Topic;
 import dev.keelson.cluster.Verdict;
@@ -23,14 +24,23 @@ final class Verdicts {
 
   /** Whether a client may change the topic of this name, which is null if there is none. */
   static @Nullable Refusal onChanging(
-      Call call, AclOperation operation, String name, @Nullable Topic topic) {
+      Cluster cluster, Call call, AclOperation operation, String name, @Nullable Topic topic) {
     if (!call.may(operation, ResourceType.TOPIC, name)) {
       return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
     if (topic == null) {
-      return Refusal.of(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      return onMissing(cluster, Errors.UNKNOWN_TOPIC_OR_PARTITION);
     }
     return topic.settings().internal() ? INTERNAL_TOPIC : null;
+  }
+
+  /** {@code error}, unless the topic may be missing only from this node's metadata. */
+  static Refusal onMissing(Cluster cluster, Errors error) {
+    return cluster.isChecked()
+        ? Refusal.of(error)
+        : new Refusal(
+            Errors.REQUEST_TIMED_OUT,
+            "This node has not reached the controller since it started. Try again.");
   }
 
   /** What the controller said of one item of a command. */

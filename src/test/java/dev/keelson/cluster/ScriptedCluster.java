@@ -21,6 +21,7 @@ public final class ScriptedCluster implements Cluster {
   public final List<Command> commands = new ArrayList<>();
   public final Set<Integer> down = new HashSet<>();
   public boolean ready = true;
+  public boolean checked = true;
 
   private final Loop loop;
   private final Metadata metadata = new Metadata(7, 1, 0);
@@ -74,6 +75,11 @@ public final class ScriptedCluster implements Cluster {
   @Override
   public boolean isReady() {
     return ready;
+  }
+
+  @Override
+  public boolean isChecked() {
+    return checked;
   }
 
   @Override

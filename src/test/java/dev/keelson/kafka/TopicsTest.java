@@ -58,6 +58,16 @@ class TopicsTest {
   }
 
   @Test
+  void metadataThatTheControllerHasNotCheckedDeniesNoTopic() {
+    node.cluster.checked = false;
+    client.send(12, metadata("recent"));
+    node.runMillis(300);
+
+    assertThat(client.answer(MetadataResponseData.class).topics().find("recent").errorCode())
+        .isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+  }
+
+  @Test
   void createsOnlyTopicsWhoseSettingsCanBeHonoured() {
     var request = new CreateTopicsRequestData();
     request.topics().add(topic("kept", "retention.ms", "60000"));
