@@ -10,7 +10,7 @@ public interface Loop {
   /** Monotonic time, read once a cycle. Never negative. */
   long nanos();
 
-  /** Wall-clock time. It may jump, so no safety rule and no timeout depends on it. */
+  /** Wall-clock time. It may jump, so no safety rule, timeout or expiry depends on it. */
   long wallMillis();
 
   RandomGenerator random();

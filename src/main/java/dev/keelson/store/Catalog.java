@@ -1,5 +1,7 @@
 package dev.keelson.store;
 
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.ServiceClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,11 @@ final class Catalog {
   /** Segments that no log has any more, but the last checkpoint may. */
   final List<Segment> discarded = new ArrayList<>();
 
-  Catalog(Recovery.Result start) {
+  /** By which segments age. */
+  final ServiceClock clock;
+
+  Catalog(Loop loop, Recovery.Result start) {
+    this.clock = new ServiceClock(loop, start.serviceMillis());
     this.notes = new TreeMap<>(start.notes());
     this.incarnation = start.incarnation();
     this.firstNewSegmentSerial = start.firstNewSegmentSerial();

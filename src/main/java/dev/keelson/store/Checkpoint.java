@@ -9,6 +9,7 @@ import java.util.Map;
  * @param salt that of the frames which follow
  * @param walFileBytes no file of the write-ahead log is shorter, unless it has been damaged
  * @param replayFrom the start of a frame at or before {@code position}
+ * @param serviceMillis the reading of {@link Catalog#clock}
  */
 record Checkpoint(
     int incarnation,
@@ -17,5 +18,6 @@ record Checkpoint(
     long walFileBytes,
     WalFrame.Place replayFrom,
     long nextSegmentSerial,
+    long serviceMillis,
     Map<String, byte[]> notes,
     List<LogState.Image> logs) {}

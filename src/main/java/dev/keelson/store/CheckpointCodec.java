@@ -32,6 +32,7 @@ final class CheckpointCodec {
     out.writeInt(checkpoint.incarnation());
     write(out, checkpoint.position(), checkpoint.salt(), checkpoint.walFileBytes());
     write(out, from.position(), from.file(), from.offset(), checkpoint.nextSegmentSerial());
+    write(out, checkpoint.serviceMillis());
     out.writeInt(checkpoint.notes().size());
     for (Map.Entry<String, byte[]> note : checkpoint.notes().entrySet()) {
       write(out, note.getKey().getBytes(StandardCharsets.UTF_8));
@@ -87,6 +88,7 @@ final class CheckpointCodec {
             in.readLong(),
             in.readLong(),
             new WalFrame.Place(in.readLong(), (int) in.readLong(), in.readLong()),
+            in.readLong(),
             in.readLong(),
             readNotes(in),
             List.of());

@@ -39,6 +39,14 @@ final class CheckpointFiles {
     this.bufferBytes = settings.chunkBytes() / 2;
   }
 
+  static List<String> copiesAmong(List<String> names) {
+    return COPIES.stream().filter(names::contains).toList();
+  }
+
+  static List<String> copiesAndDraftsAmong(List<String> names) {
+    return names.stream().filter(name -> COPIES.contains(name) || DRAFTS.contains(name)).toList();
+  }
+
   /** About how much space a draft of this catalog would take. */
   static long estimateBytes(Catalog catalog) {
     long bytes = FreeSpace.BLOCK_BYTES;
@@ -81,7 +89,7 @@ final class CheckpointFiles {
 
   /** The first sound copy among the files {@code present}, if there is one. */
   CheckpointCodec.@Nullable Loaded load(List<String> present) throws UnusableFolderException {
-    for (String name : COPIES.stream().filter(present::contains).toList()) {
+    for (String name : copiesAmong(present)) {
       try (Disk.File file = disk.open(name)) {
         InputStream in = new BufferedInputStream(new Input(file), bufferBytes);
         checkHeader(ByteBuffer.wrap(in.readNBytes(HEADER_BYTES)));

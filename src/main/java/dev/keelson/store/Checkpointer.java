@@ -1,6 +1,7 @@
 package dev.keelson.store;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,6 +20,9 @@ final class Checkpointer {
   private static final int SWEEPS_BETWEEN_CHECKPOINTS = 30;
   private static final int SNAPSHOTS_PER_CYCLE = 16;
   private static final int SNAPSHOT_BYTES_PER_CYCLE = 64 << 10;
+
+  /** A crash forgets the time in service since the last checkpoint, which delays retention. */
+  private static final long MAX_IDLE_NANOS = Nanos.seconds(3_600);
 
   /** A segment is synced early once it has this much waiting, so that no single sync is long. */
   private static final int UNSYNCED_CHUNKS = 4;
@@ -116,9 +120,10 @@ final class Checkpointer {
   }
 
   private boolean isDue() {
-    long nowMillis = loop.wallMillis();
+    long nowMillis = catalog.clock.millis();
     return isUrgent()
         || !catalog.discarded.isEmpty()
+        || loop.nanos() >= dueNanos + MAX_IDLE_NANOS
         || (loop.nanos() >= dueNanos && wal.end() > cutPosition)
         || catalog.logs.values().stream()
             .anyMatch(
@@ -156,7 +161,7 @@ final class Checkpointer {
       List<Segment> segments = state.segments();
       long covered = state.snapshot().index();
       int droppable = Search.last(segments.size(), i -> segments.get(i).lastIndex() <= covered) + 1;
-      int expired = log.retention().expired(state, loop.wallMillis());
+      int expired = log.retention().expired(state, catalog.clock.millis());
       catalog.discarded.addAll(state.dropOldest(Math.min(expired, droppable)));
       images.add(state.image(wal.memory().view()));
     }
@@ -172,6 +177,7 @@ final class Checkpointer {
                 settings.walFileBytes(),
                 wal.durable(),
                 catalog.nextSegmentSerial,
+                catalog.clock.millis(),
                 new TreeMap<>(catalog.notes),
                 images),
             new ArrayDeque<>(unsyncedBytes.keySet()),

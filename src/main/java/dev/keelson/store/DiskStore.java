@@ -29,7 +29,7 @@ public final class DiskStore implements Store {
     this.settings = settings;
     this.workers = workers;
     this.incarnation = start.incarnation();
-    this.catalog = new Catalog(start);
+    this.catalog = new Catalog(loop, start);
     this.wal = new Wal(loop, disk, settings, workers, start);
     this.space = new FreeSpace(disk, settings, workers);
     this.sweeper = new Sweeper(loop, disk, settings, workers, wal, catalog, space);

@@ -1,5 +1,7 @@
 package dev.keelson.store;
 
+import static java.util.function.Predicate.not;
+
 import dev.keelson.loop.Loop;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Snapshot;
@@ -29,6 +31,7 @@ final class Recovery {
       Place place,
       long firstNewSegmentSerial,
       long nextSegmentSerial,
+      long serviceMillis,
       Map<String, byte[]> notes,
       List<LogState> logs) {}
 
@@ -39,6 +42,8 @@ final class Recovery {
   private final StoreSettings settings;
   private final SegmentFiles segmentFiles;
   private final CheckpointFiles checkpointFiles;
+  private final List<String> foundFiles;
+  private final Quarantine quarantine;
   private final ByteBuffer buffer;
   private final Map<Long, LogState> logs = new TreeMap<>();
   private final Map<String, byte[]> notes = new TreeMap<>();
@@ -47,34 +52,44 @@ final class Recovery {
   private long position;
   private long firstNewSerial;
   private long nextSerial;
+  private long serviceMillis;
   private int nextWalFile;
   private long bytesSinceSpill;
 
-  Recovery(Loop loop, Disk disk, StoreSettings settings) {
+  Recovery(Loop loop, Disk disk, StoreSettings settings) throws IOException {
     this.loop = loop;
     this.disk = disk;
     this.settings = settings;
     this.segmentFiles = new SegmentFiles(disk, settings);
     this.checkpointFiles = new CheckpointFiles(disk, settings);
+    this.foundFiles = disk.list();
+    this.quarantine = new Quarantine(disk, foundFiles, settings.chunkBytes());
     this.buffer = ByteBuffer.allocate(settings.chunkBytes());
   }
 
   Result run() throws IOException {
     disk.syncFolder();
-    List<String> names = disk.list();
-    List<Integer> walFiles = WalFiles.numbers(names);
+    List<Integer> walFiles = WalFiles.numbers(foundFiles);
     walFiles.forEach(number -> nextWalFile = Math.max(nextWalFile, number + 1));
-    CheckpointCodec.Loaded loaded = checkpointFiles.load(names);
+    CheckpointCodec.Loaded loaded = checkpointFiles.load(foundFiles);
     if (loaded != null) {
       restore(loaded, walFiles);
     } else {
       incarnation = loop.random().nextInt();
-      if (names.stream().anyMatch(Segment::isFileName)) {
-        renewIncarnation("it has no sound checkpoint");
+      if (hasBeenUsed(walFiles)) {
+        onDamage("it has no sound checkpoint");
+        quarantine.discard(CheckpointFiles.copiesAndDraftsAmong(foundFiles));
       }
-      deleteStraySegments();
+      discardStraySegments();
     }
     return startAnew(walFiles);
+  }
+
+  /** A first start that was cut short leaves only drafts and blank files. */
+  private boolean hasBeenUsed(List<Integer> walFiles) {
+    return foundFiles.stream().anyMatch(Segment::isFileName)
+        || !CheckpointFiles.copiesAmong(foundFiles).isEmpty()
+        || !walFiles.stream().map(WalFiles::name).allMatch(quarantine::isBlank);
   }
 
   private void restore(CheckpointCodec.Loaded loaded, List<Integer> walFiles) throws IOException {
@@ -85,16 +100,24 @@ final class Recovery {
     nextSerial = firstNewSerial;
     notes.putAll(checkpoint.notes());
     loaded.logs().forEach(log -> logs.put(log.id(), log));
-    deleteStraySegments();
+    serviceMillis = checkpoint.serviceMillis();
+
+    // Segments newer than the checkpoint only repeat the write-ahead log, if that is whole.
+    WalReader trial = new WalReader(disk, checkpoint);
+    trial.read(walFiles, (_, _) -> true);
+    if (trial.damage() != null || trial.end() < checkpoint.position()) {
+      quarantine.damageFound();
+    }
+    discardStraySegments();
 
     WalReader reader = new WalReader(disk, checkpoint);
     reader.read(walFiles, this::replayFrame);
     nextWalFile = Math.max(nextWalFile, reader.highestFile() + 1);
     String damage = reader.damage();
     if (damage != null) {
-      renewIncarnation(damage);
+      onDamage(damage);
     } else if (reader.end() < checkpoint.position()) {
-      renewIncarnation("the write-ahead log ends before its checkpoint");
+      onDamage("the write-ahead log ends before its checkpoint");
     }
     for (LogState log : logs.values()) {
       checkReplayable(log);
@@ -104,7 +127,8 @@ final class Recovery {
     }
   }
 
-  private void renewIncarnation(String reason) {
+  private void onDamage(String reason) throws IOException {
+    quarantine.damageFound();
     LOG.warn(
         "{} may have lost data, because {}. This node will catch up from its peers before it votes.",
         disk,
@@ -173,7 +197,6 @@ final class Recovery {
    */
   private void spill() throws IOException {
     bytesSinceSpill = 0;
-    long nowMillis = loop.wallMillis();
     for (LogState log : logs.values()) {
       long from = log.spilledIndex() + 1;
       if (from > log.commitIndex()) {
@@ -183,12 +206,12 @@ final class Recovery {
       if (segment == null
           || segment.serial() < firstNewSerial
           || segment.bytes() >= settings.segmentBytes()) {
-        segment = Segment.empty(log.id(), nextSerial++, from, log.spilledOffset(), nowMillis);
+        segment = Segment.empty(log.id(), nextSerial++, from, log.spilledOffset(), serviceMillis);
       }
       Tail.Bodies bodies = log.tail().bodies(from, log.commitIndex(), null);
       Segment.Point end =
           segmentFiles.write(segment, segment.end(), bodies.count(), bodies::get, buffer);
-      log.spilled(segment.endingAt(end, nowMillis));
+      log.spilled(segment.endingAt(end, serviceMillis));
       log.tail().dropThrough(log.commitIndex());
       unsynced.add(segment.fileName());
     }
@@ -204,7 +227,7 @@ final class Recovery {
       if (segment.lastIndex() >= from && segment.serial() < firstNewSerial) {
         SegmentFiles.Checked checked = segmentFiles.visit(segment, from, _ -> {});
         if (checked.damaged()) {
-          renewIncarnation(segment.fileName() + " is damaged, and no snapshot covers it");
+          onDamage(segment.fileName() + " is damaged, and no snapshot covers it");
           log.cutAt(segment, checked.upTo());
           return;
         }
@@ -224,6 +247,7 @@ final class Recovery {
     long salt = loop.random().nextLong();
     Place start = new Place(position, nextWalFile, 0);
     List<LogState.Image> images = logs.values().stream().map(log -> log.image(null)).toList();
+    quarantine.copyIfDamaged(CheckpointFiles.copiesAmong(disk.list()));
     checkpointFiles.draft(
         new Checkpoint(
             incarnation,
@@ -232,19 +256,20 @@ final class Recovery {
             settings.walFileBytes(),
             start,
             nextSerial,
+            serviceMillis,
             notes,
             images));
     checkpointFiles.adopt();
 
-    deleteStraySegments();
-    for (int number : oldWalFiles) {
-      disk.delete(WalFiles.name(number));
-    }
+    discardStraySegments();
+    quarantine.discard(oldWalFiles.stream().map(WalFiles::name).toList());
+    quarantine.finish();
     List<LogState> states = List.copyOf(logs.values());
-    return new Result(incarnation, salt, start, firstNewSerial, nextSerial, notes, states);
+    return new Result(
+        incarnation, salt, start, firstNewSerial, nextSerial, serviceMillis, notes, states);
   }
 
-  private void deleteStraySegments() throws IOException {
+  private void discardStraySegments() throws IOException {
     Set<String> wanted = new HashSet<>();
     for (LogState log : logs.values()) {
       for (Segment segment : log.segments()) {
@@ -252,10 +277,7 @@ final class Recovery {
         wanted.add(segment.indexName());
       }
     }
-    for (String name : disk.list()) {
-      if (Segment.isFileName(name) && !wanted.contains(name)) {
-        disk.delete(name);
-      }
-    }
+    quarantine.discard(
+        disk.list().stream().filter(Segment::isFileName).filter(not(wanted::contains)).toList());
   }
 }

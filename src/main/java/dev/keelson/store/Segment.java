@@ -9,8 +9,9 @@ import java.util.regex.Pattern;
  *
  * @param serial tells it from every other segment in the folder
  * @param start at position 0, unless damage that could not be repaired has been left behind
- * @param createdMillis by this node's clock, as is {@code writtenMillis}. Retention goes by these,
- *     so that a device with a wrong clock can neither lose its messages nor keep them for ever.
+ * @param createdMillis by {@link Catalog#clock}, as is {@code writtenMillis}. Retention goes by
+ *     these, so that a device with a wrong clock can neither lose its messages nor keep them for
+ *     ever.
  */
 record Segment(
     long log, long serial, Point start, Point end, long createdMillis, long writtenMillis) {

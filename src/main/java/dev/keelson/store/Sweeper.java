@@ -110,7 +110,7 @@ final class Sweeper {
     if (spills.isEmpty()) {
       release();
     } else if (space.claim(spills.stream().mapToLong(Spill::diskBytes).sum())) {
-      long nowMillis = loop.wallMillis();
+      long nowMillis = catalog.clock.millis();
       worker.call(() -> write(spills, nowMillis), grown -> onWritten(spills, grown));
       return;
     }
@@ -130,7 +130,7 @@ final class Sweeper {
         continue;
       }
       Segment segment = segmentFor(log);
-      long room = log.retention().roomIn(segment, settings.segmentBytes(), loop.wallMillis());
+      long room = log.retention().roomIn(segment, settings.segmentBytes(), catalog.clock.millis());
       long limit = Math.min(budgetBytes, room);
       long next = first;
       long bytes = 0;
@@ -150,7 +150,7 @@ final class Sweeper {
 
   private Segment segmentFor(DiskLog log) {
     LogState state = log.state();
-    long nowMillis = loop.wallMillis();
+    long nowMillis = catalog.clock.millis();
     Segment last = state.segmentAt(state.spilledIndex());
     if (last != null
         && last.serial() >= catalog.firstNewSegmentSerial

@@ -286,6 +286,22 @@ class StoreTest {
   }
 
   @Test
+  void ageIsTimeInServiceWhateverTheClockSaysAndAddsUpOverRestarts() {
+    logInSegments().retain(60_000, -1, -1);
+    rig.loop.jumpWallClock(3_600_000);
+    rig.runMillis(40_000);
+    rig.close();
+    rig.scheduler.runFor(Nanos.seconds(3_600));
+    rig.start();
+    owned(rig.log(1)).retain(60_000, -1, -1);
+
+    rig.runMillis(10_000);
+    assertThat(rig.readAll(rig.log(1))).isEqualTo(entries(1, 300));
+    rig.runMillis(15_000);
+    assertThat(rig.disk.files(Kind.SEGMENT)).isEmpty();
+  }
+
+  @Test
   void fillingDiskSaysSoInTimeAndRetentionEmptiesIt() {
     rig.disk.setCapacityBytes(1 << 20);
     StoredLog log = newLog(1);
