@@ -36,6 +36,7 @@ import org.apache.kafka.common.protocol.Errors;
 final class Coordinator {
   private static final long REBALANCE_TICK_NANOS = Nanos.millis(50);
   private static final long STABLE_TICK_NANOS = Nanos.millis(500);
+  private static final long CHECK_PATIENCE_NANOS = Nanos.seconds(2);
 
   private final Loop loop;
   private final Cluster cluster;
@@ -53,7 +54,7 @@ final class Coordinator {
     this.tenure = tenure;
     this.ledger = ledger;
     this.table = ledger.table();
-    this.offsets = new Offsets(loop, cluster, ledger);
+    this.offsets = new Offsets(cluster, ledger);
   }
 
   void startSweeping() {
@@ -71,7 +72,8 @@ final class Coordinator {
           with(leave.groupId(), group -> reply.answer(leave(group, leave)));
       case OffsetCommitRequestData commit ->
           with(commit.groupId(), group -> commit(group, commit, envelope.via(), reply));
-      case OffsetFetchRequestData fetch -> reply.answer(offsets.fetch(fetch));
+      case OffsetFetchRequestData fetch ->
+          fetchOffsets(fetch, reply, loop.nanos() + CHECK_PATIENCE_NANOS);
       case OffsetDeleteRequestData delete ->
           with(delete.groupId(), group -> deleteOffsets(group, delete, reply));
       case DescribeGroupsRequestData describe ->
@@ -145,6 +147,18 @@ final class Coordinator {
       reply.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
     } else {
       reply.answer(offsets.commit(request, via));
+    }
+  }
+
+  /** The offset of a deleted topic would make a consumer skip the start of its namesake. */
+  private void fetchOffsets(
+      OffsetFetchRequestData request, Reply<ApiMessage> reply, long deadlineNanos) {
+    if (cluster.isChecked()) {
+      reply.answer(offsets.fetch(request));
+    } else if (loop.nanos() < deadlineNanos && !tenure.isOver()) {
+      loop.schedule(Ledger.RETRY_NANOS, () -> fetchOffsets(request, reply, deadlineNanos));
+    } else {
+      reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
   }
 

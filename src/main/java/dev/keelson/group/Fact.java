@@ -42,7 +42,7 @@ sealed interface Fact {
    * The group as a whole.
    *
    * @param leaderSlot the {@link Membership#slot} of the member that assigns the partitions
-   * @param sinceMillis when the phase began
+   * @param sinceMillis when the phase began, by {@link Ledger#nowMillis}
    */
   record Summary(
       Phase phase,

@@ -49,7 +49,7 @@ final class Group {
     this.ledger = ledger;
     this.roster = new Roster(id, loop, ledger);
     this.summary =
-        ledger.table().summaries().getOrDefault(id, Summary.ofNewGroup(loop.wallMillis()));
+        ledger.table().summaries().getOrDefault(id, Summary.ofNewGroup(ledger.nowMillis()));
     this.phaseBeganNanos = loop.nanos();
   }
 
@@ -139,7 +139,7 @@ final class Group {
       return;
     }
     assigned.forEach(roster::put);
-    enter(summary.entering(Phase.STABLE, loop.wallMillis()));
+    enter(summary.entering(Phase.STABLE, ledger.nowMillis()));
     roster.all().forEach(member -> member.answerSync(syncResponse(member), loop.nanos()));
   }
 
@@ -205,7 +205,7 @@ final class Group {
 
   private void beginRebalance() {
     if (summary.phase() != Phase.JOINING) {
-      enter(summary.entering(Phase.JOINING, loop.wallMillis()));
+      enter(summary.entering(Phase.JOINING, ledger.nowMillis()));
       roster.all().forEach(member -> member.interrupt(Errors.REBALANCE_IN_PROGRESS, loop.nanos()));
     }
   }
@@ -240,7 +240,7 @@ final class Group {
   private void enterNextGeneration(Phase phase, String protocol, String leaderSlot) {
     int next = summary.generation() + 1;
     enter(
-        new Summary(phase, next, summary.protocolType(), protocol, leaderSlot, loop.wallMillis()));
+        new Summary(phase, next, summary.protocolType(), protocol, leaderSlot, ledger.nowMillis()));
   }
 
   private void enter(Summary next) {

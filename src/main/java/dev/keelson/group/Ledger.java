@@ -2,6 +2,7 @@ package dev.keelson.group;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ServiceClock;
 import dev.keelson.stream.Outcome;
 import dev.keelson.stream.ReadResult;
 import dev.keelson.stream.Tenure;
@@ -36,6 +37,7 @@ final class Ledger {
   private final Table table = new Table();
   private final Deque<byte[]> unsent = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private ServiceClock clock;
   private long madeChanges;
   private long savedChanges;
   private long unsentBytes;
@@ -45,11 +47,17 @@ final class Ledger {
   Ledger(Loop loop, Tenure tenure) {
     this.loop = loop;
     this.tenure = tenure;
+    this.clock = new ServiceClock(loop, 0);
   }
 
   /** Fills the table from the stream. Calls back unless the tenure ends first. */
   void load(Runnable done) {
     loadFrom(tenure.startOffset(), done);
+  }
+
+  /** The time for facts. Each coordinator goes on from the latest that it finds in the stream. */
+  long nowMillis() {
+    return clock.millis();
   }
 
   /** For reading. Changes go through {@link #put}. */
@@ -97,6 +105,7 @@ final class Ledger {
       return;
     }
     if (offset >= tenure.endOffset()) {
+      clock = new ServiceClock(loop, table.latestMillis());
       done.run();
       return;
     }

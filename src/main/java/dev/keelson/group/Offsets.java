@@ -4,7 +4,6 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Topic;
 import dev.keelson.group.Fact.Offset;
 import dev.keelson.group.Fact.Summary;
-import dev.keelson.loop.Loop;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,13 +29,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits, fetches and deletes the offsets in one ledger. */
 final class Offsets {
-  private final Loop loop;
   private final Cluster cluster;
   private final Ledger ledger;
   private final Table table;
 
-  Offsets(Loop loop, Cluster cluster, Ledger ledger) {
-    this.loop = loop;
+  Offsets(Cluster cluster, Ledger ledger) {
     this.cluster = cluster;
     this.ledger = ledger;
     this.table = ledger.table();
@@ -83,7 +80,7 @@ final class Offsets {
       String group, String topic, OffsetCommitRequestPartition partition, int via) {
     long stream = streamOf(topic, partition.partitionIndex());
     if (stream < 0) {
-      return Errors.UNKNOWN_TOPIC_OR_PARTITION;
+      return unknownPartition();
     }
     String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
     if (metadata.length() > Limits.OFFSET_METADATA_CHARS) {
@@ -96,13 +93,13 @@ final class Offsets {
             partition.committedOffset(),
             partition.committedLeaderEpoch(),
             metadata,
-            loop.wallMillis(),
+            ledger.nowMillis(),
             via);
     if (!table.hasRoom(group, table.growthBytes(key, offset))) {
       return Errors.INVALID_COMMIT_OFFSET_SIZE;
     }
     if (!table.summaries().containsKey(group)) {
-      ledger.put(Key.summary(group), Summary.ofNewGroup(loop.wallMillis()));
+      ledger.put(Key.summary(group), Summary.ofNewGroup(ledger.nowMillis()));
     }
     ledger.put(key, offset);
     return Errors.NONE;
@@ -171,9 +168,13 @@ final class Offsets {
     if (table.offset(key) != null) {
       ledger.put(key, null);
     }
-    return streamOf(key.name(), key.partition()) < 0
+    return streamOf(key.name(), key.partition()) < 0 ? unknownPartition() : Errors.NONE;
+  }
+
+  private Errors unknownPartition() {
+    return cluster.isChecked()
         ? Errors.UNKNOWN_TOPIC_OR_PARTITION
-        : Errors.NONE;
+        : Errors.COORDINATOR_LOAD_IN_PROGRESS;
   }
 
   private long streamOf(String name, int partition) {

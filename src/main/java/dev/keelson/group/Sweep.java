@@ -56,7 +56,7 @@ record Sweep(Loop loop, Cluster cluster, Tenure tenure, Ledger ledger, Consumer<
       }
       case Offset offset ->
           cluster.metadata().isDeleted(offset.stream())
-              || Math.min(emptyMillis(key.group()), loop.wallMillis() - offset.commitMillis())
+              || Math.min(emptyMillis(key.group()), ledger.nowMillis() - offset.commitMillis())
                   > Limits.OFFSET_RETENTION_MILLIS;
     };
   }
@@ -64,7 +64,7 @@ record Sweep(Loop loop, Cluster cluster, Tenure tenure, Ledger ledger, Consumer<
   private long emptyMillis(String group) {
     Summary summary = ledger.table().summaries().get(group);
     return summary != null && summary.phase() == Phase.EMPTY
-        ? loop.wallMillis() - summary.sinceMillis()
+        ? ledger.nowMillis() - summary.sinceMillis()
         : 0;
   }
 }

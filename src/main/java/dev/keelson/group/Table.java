@@ -19,6 +19,7 @@ final class Table {
   private final NavigableMap<String, Summary> summaries = new TreeMap<>();
   private final Map<String, Integer> bytesByGroup = new HashMap<>();
   private long weightBytes;
+  private long latestMillis;
 
   /** Sets a fact, or with null removes it. */
   void apply(Key key, @Nullable Fact fact) {
@@ -32,7 +33,11 @@ final class Table {
     } else {
       facts.put(key, fact);
     }
+    if (fact instanceof Fact.Offset offset) {
+      latestMillis = Math.max(latestMillis, offset.commitMillis());
+    }
     if (fact instanceof Summary summary) {
+      latestMillis = Math.max(latestMillis, summary.sinceMillis());
       summaries.put(key.group(), summary);
     } else if (key.kind() == Kind.SUMMARY) {
       summaries.remove(key.group());
@@ -50,6 +55,11 @@ final class Table {
         || (bytesByGroup.getOrDefault(group, 0) + growthBytes <= Limits.GROUP_BYTES
             && weightBytes + growthBytes <= Limits.STREAM_BYTES
             && (summaries.containsKey(group) || summaries.size() < Limits.GROUPS_PER_STREAM));
+  }
+
+  /** The latest time in any fact that it has held. */
+  long latestMillis() {
+    return latestMillis;
   }
 
   long weightBytes() {

@@ -4,6 +4,7 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.TopicSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,18 +26,24 @@ final class Depot {
   final Simulation cluster;
   final long stream;
   private final Map<Integer, Groups> groupsByNode = new HashMap<>();
+  private long skippedNanos;
 
   Depot() {
     this(1);
   }
 
   Depot(long seed) {
-    cluster = Simulation.setup(3).seed(seed).start();
+    this(Simulation.setup(3).seed(seed).start());
+  }
+
+  Depot(Simulation cluster) {
+    this.cluster = cluster;
     cluster.onEachProcess(
         node -> {
           var core = node.core();
+          var loop = new HastyLoop(node.loop(), () -> skippedNanos);
           groupsByNode.put(
-              node.id(), new Groups(node.loop(), core.peers(), core.streams(), core.cluster()));
+              node.id(), new Groups(loop, core.peers(), core.streams(), core.cluster()));
         });
     createTopic();
     findCoordinator();
@@ -50,6 +57,11 @@ final class Depot {
       node.loop().execute(() -> groupsOn(node).prepare(() -> prepared.complete(true)));
       await(prepared);
     }
+  }
+
+  /** Time that passes for the groups alone. */
+  void skip(Duration duration) {
+    skippedNanos += duration.toNanos();
   }
 
   void createTopic() {

@@ -65,7 +65,7 @@ class OffsetsTest {
   void offsetsExpireAWeekAfterTheLastMemberLeaves() {
     depot.form(reader);
     depot.await(reader.commit(7));
-    jumpClocks(Duration.ofDays(30));
+    depot.skip(Duration.ofDays(30));
     depot.await(reader.leave());
 
     passTime(Duration.ofDays(6));
@@ -74,6 +74,33 @@ class OffsetsTest {
     passTime(Duration.ofDays(2));
     assertThat(depot.await(reader.fetch(0))).isEqualTo(-1);
     assertThat(depot.describe().groupState()).isEqualTo("Dead");
+  }
+
+  @Test
+  void clocksThatJumpExpireNothingEvenAtTheNextCoordinator() {
+    depot.await(reader.commit(7));
+
+    long yearMillis = Duration.ofDays(365).toMillis();
+    depot.cluster.nodes().forEach(node -> node.loop().jumpWallClock(yearMillis));
+    depot.cluster.runFor(seconds(65));
+    depot.coordinator().crash();
+    depot.cluster.runFor(seconds(65));
+
+    assertThat(depot.await(depot.reader().fetch(0))).isEqualTo(7);
+  }
+
+  @Test
+  void offsetsKeepTheirAgeAtTheNextCoordinator() {
+    depot.await(reader.commit(7));
+    passTime(Duration.ofDays(4));
+    depot.await(reader.commit(1, 9, ""));
+    depot.coordinator().crash();
+    depot.cluster.runFor(seconds(5));
+
+    passTime(Duration.ofDays(4));
+
+    assertThat(depot.await(depot.reader().fetch(0))).isEqualTo(-1);
+    assertThat(depot.await(depot.reader().fetch(1))).isEqualTo(9);
   }
 
   @Test
@@ -86,11 +113,7 @@ class OffsetsTest {
 
   /** Allows for two sweeps: one for the offsets, and one for the group that they leave bare. */
   private void passTime(Duration duration) {
-    jumpClocks(duration);
+    depot.skip(duration);
     depot.cluster.runFor(seconds(125));
-  }
-
-  private void jumpClocks(Duration duration) {
-    depot.cluster.nodes().forEach(node -> node.loop().jumpWallClock(duration.toMillis()));
   }
 }

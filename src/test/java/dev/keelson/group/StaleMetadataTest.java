@@ -1,0 +1,39 @@
+package dev.keelson.group;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command.DeleteTopics;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+class StaleMetadataTest {
+  @Test
+  void offsetOfADeletedTopicIsNotGivenOutByNodesThatForgotTheDeletion() {
+    var depot = new Depot(Simulation.ofNodes(9));
+    Simulation cluster = depot.cluster;
+    List<SimNode> seeds = cluster.nodes().subList(0, 3);
+    List<SimNode> others = cluster.nodes().subList(3, 9);
+    assertThat(depot.await(depot.reader().commit(7))).isEqualTo(Errors.NONE);
+    cluster.runFor(seconds(2));
+
+    others.forEach(node -> node.disk().freeze());
+    var topic = requireNonNull(cluster.metadata().topic(Depot.TOPIC));
+    cluster.submit(seeds.getFirst(), new DeleteTopics(List.of(topic.id())));
+    cluster.nodes().forEach(SimNode::cutPower);
+    others.forEach(node -> node.disk().thaw());
+    others.forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+
+    assertThat(depot.coordinator().metadata().topic(Depot.TOPIC)).isNotNull();
+    assertThat(depot.await(depot.reader().fetch(0))).isEqualTo(Reader.REFUSED);
+
+    seeds.forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    assertThat(depot.await(depot.reader().fetch(0))).isEqualTo(-1);
+  }
+}
