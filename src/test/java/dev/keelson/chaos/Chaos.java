@@ -90,8 +90,10 @@ final class Chaos implements Callable<Integer> {
       while (history.nanos() < endNanos && history.breaches.isEmpty()) {
         nemesis.dealOne();
       }
-    } catch (Fleet.StuckException | UncheckedIOException e) {
-      history.breach(Promise.PROGRESS, "the faults ended early: " + e.getMessage());
+    } catch (Fleet.StuckException e) {
+      System.out.println("The faults end early, because " + e.getMessage());
+    } catch (UncheckedIOException e) {
+      history.breach(Promise.NO_CRASH, "a node cannot be started: " + e.getMessage());
     }
     System.out.println("Faults: " + nemesis.counts());
     clients.forEach(Client::stop);
@@ -119,6 +121,8 @@ final class Chaos implements Callable<Integer> {
                 Publisher.plain("plain", fleet, history),
                 Reader.live("live-reader", fleet, history),
                 Reader.wandering("wandering-reader", fleet, history),
+                new HttpReader("http-reader", fleet, history),
+                new Freight(fleet, history),
                 new GroupMember("member-1", fleet, history),
                 new GroupMember("member-2", fleet, history),
                 new Inspector("end-inspector-1", Question.END_OFFSET, fleet, history),

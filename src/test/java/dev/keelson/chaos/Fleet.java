@@ -42,7 +42,7 @@ final class Fleet implements AutoCloseable {
   /** {@code status} is 0 if no answer came. */
   record Reply(int status, JsonNode body) {}
 
-  /** Ends a run, since nothing more can be learned from it. */
+  /** Ends a run, once the breach that caused it is on record. */
   static final class StuckException extends RuntimeException {
     StuckException(String message) {
       super(message);
@@ -74,6 +74,10 @@ final class Fleet implements AutoCloseable {
   void open() {
     startAll();
     order("PUT", "/v1/streams/" + TOPIC, "{\"partitions\":" + STREAMS + "}");
+    order(
+        "PUT",
+        "/v1/streams/" + Freight.TOPIC,
+        "{\"retentionBytes\":" + Freight.RETENTION_BYTES + "}");
     awaitWhole();
   }
 
@@ -178,7 +182,7 @@ final class Fleet implements AutoCloseable {
           () -> {
             JsonNode streams = call(node, "GET", "/v1/streams", "").body();
             List<String> names = streams.findValuesAsText("name");
-            boolean right = names.equals(List.of("probe-" + probes, TOPIC));
+            boolean right = names.equals(List.of(Freight.TOPIC, "probe-" + probes, TOPIC));
             return right ? null : "node " + node.id() + " lists the streams " + names;
           });
     }
