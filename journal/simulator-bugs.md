@@ -1,0 +1,54 @@
+# What the simulator found
+
+A seed names a run only at one commit: any change to the code or to the plan of a run reshuffles
+them. So each row gives the commit at which its seed failed. `bin/simulate --seed N` there replays it
+and writes the trace.
+
+No seed lost or duplicated an acknowledged message, or served a wrong one. Two bugs gave a wrong
+answer (9 and 12), and one could end a stream for good (2). The rest cost time or memory.
+
+| # | seed, at commit | what broke | cause | fix |
+|---|---|---|---|---|
+| 1 | 4, 60 and 138, at 4e9b814 | `CONVERGENCE`: a drain never ended | A later drain was accepted because that node held nothing, but it was where the first had to move to. | 2c98e38: a drain needs enough other nodes for every stream. |
+| 2 | 130, 190 and 623, at 4e9b814 | `CONVERGENCE`: a stream, or the controller, had no leader ever again | A node that had lost its disk was made a voter before its former self was removed. For that moment it held two votes of four, and then it lost its disk again. | f4bb62d: the former self is removed first. It can never vote, so that costs nothing. |
+| 3 | 40, 480, 551, 618 and 824, at 4e9b814 | `PROGRESS`: a healthy majority saved nothing | A leader with a stalled disk that had not yet committed in its term never handed off. One follower needed entries from that disk, or a term above its ceiling, and the other stayed loyal to its heartbeats. | e809b14: any leader may hand off. One that gets no nearer a commit for 2 s, while the others may be a healthy majority, steps down and sits out an election. |
+| 4 | 1333, after e809b14 | `PROGRESS`: no leader for 10 s | A replica that was behind provoked two equal ones to canvass at the same instant, again and again. The tie-break had expired after three attempts, so each gave way to the other. | ffe367f: after three attempts, chance breaks the tie. |
+| 5 | 1948, 3208, 7135, 7203 and 9894, at bf707de | `CONVERGENCE`, `QUIET`: damage was never mended | Retention had taken the damaged entries from every peer. The damage also hid the entries behind it, so readers stuck there. | 3644a0b: the log then starts where the peer's does, in the middle of a segment if need be. |
+| 6 | 6672, at bf707de | `PROGRESS`: healthy streams were refused | Streams with no majority took the nodes' whole budget for unanswered publishes in the second before they counted as stuck, and kept it. | f017d62: a stuck stream gives memory back. Held by `StuckStreamsTest`. |
+| 7 | 4969, just before f017d62 was rebased | `CONVERGENCE`: the controller never left two drained nodes | The only spare node was slow when the plan was made, and nothing planned again when it was well. | ad7dc11 |
+| 8 | 4127, likewise | `PROGRESS`: one stream starved under overload | Live entries of other streams took all of a follower's credit, so a catch-up that a commit was waiting for got almost none. | bd67b83: such a catch-up gets the first turn, and what it has read is sent. |
+| 9 | 942, 4377 and 30 more of 5,000, with the checks of 5979b39 and before the fix | `CALLS_KEEP_THEIR_ORDER`: two messages with no producer ID, sent through one node, were both saved, in the wrong order | A node sent the first back because it did not lead, won the election, and then took the second, which was already on its way. | 5c01367: it sends back everything behind one that it has sent back. |
+| 10 | no seed: found by reading, shown by `StuckStreamsTest` | 971 KB of uncommitted entries on a node with 256 KiB of memory | With two disks frozen, each publish that timed out made room for another, and only each stream had a limit. The first fix for 6 had made this faster. | 70bc637: a stream that has been stuck for 5 s appends nothing. |
+| 11 | no seed: found by reading | A gap among a tenure's appends | One that timed out before it was appended was answered "unknown" and skipped, though later ones could be saved. | f017d62: it is refused. `TENURE_LEAVES_NO_GAP` now checks this. |
+| 12 | 7131, at 5979b39 | `COMMITTED_IS_DURABLE_ON_MAJORITY`: a message was acknowledged that only one disk held | A follower acknowledged it, and came back with an old disk. The leader's own slow fsync then returned, and it still counted the follower's word. | fe3fb56: when a link breaks, what the follower said of uncommitted entries is forgotten. |
+| 13 | 11191, 20436 and 20523, at c3509a9 | `CONVERGENCE`: damage stayed for minutes | Each read of a damaged entry fetched another copy before the first was written. Tens of thousands queued behind the disk, and the next damage waited behind them. | 812c4b7: a repair lasts until it is written. |
+
+With all of these fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --seeds 10000 --threads 9`):
+49 simulated hours, 452,496 faults, 325,613 elections and 12.9 million committed entries. That took
+148 s, at 0.12 s of CPU a seed, on a machine that was busy with other work, so the times are rough.
+Near the end about one seed in 4,000 was still finding something, so a longer run may find more.
+
+## Where the check was wrong
+
+- **Retention by size** (about a quarter of the first 200 seeds). The check counted only committed
+  bytes. The store, like Kafka, counts the whole log. The check now does too, and it reads trims from
+  the log, because the controller trims its own.
+- **A healed disk was still slow** (107, 314 and 1270, after e809b14). A simulated job takes the time
+  that it was given when it began. The deadline for progress now starts when such jobs are over.
+- **A damaged node counted as healthy** (13780, just before bd67b83 was rebased). The only good copy of what a
+  third replica needed was on the node that was cut off. That is no healthy majority.
+- **One client starved** (21834, at c3509a9). The stream was saving messages, but the probe lost every
+  race for an overloaded node. Progress now means any new message that is saved through a healthy node.
+  Nothing promises fairness between clients.
+
+## What it does not reach
+
+- The front doors, consumer groups, TLS, real threads and real sockets. The chaos test has those.
+- A disk that is put back to a backup from before its last change of incarnation.
+- A rollback, or damage to the write-ahead log, while other faults strike. Those are held back from a
+  second before until a second after, so that a peer has surely heard the lost writes and can say so.
+- Damaged segments on more than one node in a run.
+- Sequence numbers that wrap, and more producers than a stream remembers.
+- `MEMORY_IS_BOUNDED` watches unsynced and unanswered bytes, not the heap.
+- Only some commits are checked against the disks themselves, as that costs a recovery: a few in a run,
+  and every start. Every commit is checked against positions in the write-ahead log.
