@@ -58,7 +58,7 @@ class StatusTest {
     String lost =
         node.disk().files(Kind.SEGMENT).stream()
             .filter(name -> name.startsWith("stream" + cluster.streamOf("s0") + "-"))
-            .min(Comparator.comparing(String::length).thenComparing(Comparator.naturalOrder()))
+            .min(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
             .orElseThrow();
     node.rot(disk -> disk.remove(lost));
 
