@@ -65,7 +65,11 @@ final class Intake {
   }
 
   private boolean isStuck(long nowNanos) {
-    return gateway.isStuckSince(progressAtNanos, nowNanos);
+    if (!gateway.isStuckSince(progressAtNanos, nowNanos)) {
+      return false;
+    }
+    Replica replica = node.replica(stream);
+    return replica == null || !node.succession.awaitsOnlyCredit(replica);
   }
 
   /**

@@ -98,6 +98,19 @@ final class Succession {
         && replica.raft.followers().stream().allMatch(Progress::isStreaming);
   }
 
+  /** Whether the stream is led here, and a majority have sound disks and nothing to catch up on. */
+  boolean awaitsOnlyCredit(Replica replica) {
+    int ready = isWell(links.health().report()) ? 1 : 0;
+    for (Progress follower : replica.raft.followers()) {
+      boolean level = follower.isStreaming() && follower.nextIndex() > replica.log.commitIndex();
+      DiskReport disk = links.diskOf(nodeOf(follower.member()));
+      ready += follower.isVoter() && level && disk != null && isWell(disk) ? 1 : 0;
+    }
+    return replica.raft.isLeader()
+        && replica.raft.stuckNanos() < STUCK_WHILE_BUSY_NANOS
+        && ready > replica.raft.membership().voters().size() / 2;
+  }
+
   private boolean mayBeWell(long member) {
     DiskReport disk = links.diskOf(nodeOf(member));
     return disk == null || isWell(disk);
