@@ -67,12 +67,14 @@ final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
     private final ListOffsetsResponseData response = new ListOffsetsResponseData();
     private final Countdown confirmations = new Countdown(this::proceed);
     private final Queue<Search> searches = new ArrayDeque<>();
+    private boolean abandoned;
 
     Listing(Call call) {
       this.call = call;
     }
 
     void start(ListOffsetsRequestData request) {
+      call.onInterrupt(this::abandon);
       Set<TopicPartition> seen = new HashSet<>();
       for (var topic : request.topics()) {
         var answers = new ListOffsetsTopicResponse().setName(topic.name());
@@ -115,11 +117,16 @@ final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
           });
     }
 
+    /** Only live connections may wait in line, since it is their number that bounds it. */
+    private void abandon() {
+      abandoned = true;
+      waitingToSearch.remove(this);
+    }
+
     private void proceed() {
       if (searches.isEmpty()) {
         call.reply(response);
-      } else {
-        call.onInterrupt(() -> waitingToSearch.remove(this));
+      } else if (!abandoned) {
         waitingToSearch.add(this);
       }
       startSearches();

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
@@ -90,5 +92,25 @@ class OffsetsTest {
     assertThat(endOfEpoch(1, 1).errorCode()).isEqualTo(notLeader);
     assertThat(endOfEpoch(2, -1).errorCode()).isEqualTo(notLeader);
     assertThat(endOfEpoch(2, 2).errorCode()).isEqualTo(Errors.UNKNOWN_LEADER_EPOCH.code());
+  }
+
+  @Test
+  void searchesEndWithTheClientThatAskedForThem() {
+    node.lead("parcels").save(stampedAt(10));
+    scans.save(stampedAt(10));
+    var both =
+        new ListOffsetsRequestData()
+            .setTopics(
+                List.of(
+                    listOffsets("scans", 5).topics().getFirst(),
+                    listOffsets("parcels", 5).topics().getFirst()));
+    client.send(6, both);
+    assertThat(node.background).hasSize(1);
+
+    client.hangUp();
+    node.background.remove().run();
+    node.runMillis(1);
+
+    assertThat(node.background).isEmpty();
   }
 }
