@@ -113,7 +113,7 @@ final class Exchange {
     }
   }
 
-  /** True once the client has gone. The route should then end with any answer. */
+  /** True once the client has gone. A route that holds a body or a place must still answer. */
   boolean isAbandoned() {
     return connection.isClosing();
   }

@@ -39,6 +39,8 @@ record StatusRoutes(Monitor monitor, Metrics metrics, Overview overview) {
   }
 
   private void cluster(Exchange exchange) {
-    overview.status(status -> exchange.replyFromWorker(() -> Response.json(status.get())));
+    overview.status(
+        exchange::isAbandoned,
+        status -> exchange.replyFromWorker(() -> Response.json(status.get())));
   }
 }

@@ -149,7 +149,9 @@ final class StreamRoutes {
         exchange,
         topic ->
             overview.describe(
-                List.of(topic), views -> reply(exchange, () -> views.get().getFirst())));
+                List.of(topic),
+                exchange::isAbandoned,
+                views -> reply(exchange, () -> views.get().getFirst())));
   }
 
   private void list(Exchange exchange) {
@@ -162,7 +164,9 @@ final class StreamRoutes {
         () -> StreamList.Selection.of(all, prefix, after, limit),
         page ->
             overview.describe(
-                page.topics(), views -> reply(exchange, () -> page.listing(views.get()))));
+                page.topics(),
+                exchange::isAbandoned,
+                views -> reply(exchange, () -> page.listing(views.get()))));
   }
 
   private static void reply(Exchange exchange, Supplier<Object> view) {

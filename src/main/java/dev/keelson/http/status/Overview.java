@@ -11,11 +11,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.collections.LongHashSet;
 
-/** Views of the whole cluster, gathered when somebody asks. */
+/** Views of the whole cluster, gathered when somebody asks. One who has gone may get none. */
 public final class Overview {
   // The first byte of a question. A node says nothing to one that it does not know.
   private static final byte STATUS = 0;
@@ -60,9 +61,10 @@ public final class Overview {
     return members;
   }
 
-  public void status(Consumer<Supplier<ClusterStatus>> done) {
+  public void status(BooleanSupplier abandoned, Consumer<Supplier<ClusterStatus>> done) {
     survey.ask(
         ByteBuffer.wrap(new byte[] {STATUS}),
+        abandoned,
         answers -> {
           var asker = new ClusterStatus.Asker(cluster.self(), monitor.whyNotReady(), faults);
           List<Member> members = members();
@@ -77,7 +79,8 @@ public final class Overview {
         });
   }
 
-  public void describe(List<Topic> wanted, Consumer<Supplier<List<StreamView>>> done) {
+  public void describe(
+      List<Topic> wanted, BooleanSupplier abandoned, Consumer<Supplier<List<StreamView>>> done) {
     var placements = new HashMap<Long, Placement>();
     var question = ByteBuffer.allocate(1 + 8 * wanted.stream().mapToInt(Topic::partitions).sum());
     question.put(STREAMS);
@@ -89,6 +92,7 @@ public final class Overview {
     }
     survey.ask(
         question.flip(),
+        abandoned,
         answers ->
             done.accept(
                 () -> {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -65,8 +66,11 @@ final class Survey {
     peers.respond(Service.STATUS, this::asked);
   }
 
-  /** {@code done} gets the answers of all that could be reached, for {@link #split}. */
-  void ask(ByteBuffer question, Consumer<ByteBuffer> done) {
+  /**
+   * {@code done} gets the answers of all that could be reached, for {@link #split}. A question that
+   * has to wait its turn is dropped once it is {@code abandoned}, so live clients bound the wait.
+   */
+  void ask(ByteBuffer question, BooleanSupplier abandoned, Consumer<ByteBuffer> done) {
     own.values()
         .removeIf(old -> old.answers != null && loop.nanos() - old.beganNanos > REUSE_NANOS);
     Own earlier = own.get(question);
@@ -75,7 +79,13 @@ final class Survey {
     } else if (earlier != null) {
       earlier.waiting.add(done);
     } else if (own.size() >= MAX_OWN) {
-      loop.schedule(REUSE_NANOS, () -> ask(question, done));
+      loop.schedule(
+          REUSE_NANOS,
+          () -> {
+            if (!abandoned.getAsBoolean()) {
+              ask(question, abandoned, done);
+            }
+          });
     } else {
       begin(question, done);
     }
