@@ -88,8 +88,8 @@ final class ApiOptions {
         return answer;
       } catch (IOException e) {
         reached |= !(e instanceof ConnectException);
-        boolean isFinal = e instanceof ApiException refusal && !refusal.isTransient();
-        if (isFinal || !reached || System.nanoTime() - deadlineNanos > 0) {
+
+        if (ApiException.isFinal(e) || !reached || System.nanoTime() - deadlineNanos > 0) {
           throw e;
         }
         if (first) {

@@ -137,8 +137,8 @@ final class PublishCommand implements Callable<Integer> {
       if (e instanceof ApiException refusal && refusal.isTooLarge() && some.size() > 1) {
         return false;
       }
-      boolean isFinal = e instanceof ApiException refusal && !refusal.isTransient();
-      if (saved == 0 && (isFinal || !api.hasReachedANode())) {
+
+      if (saved == 0 && (ApiException.isFinal(e) || !api.hasReachedANode())) {
         throw e;
       }
       throw new CommandFailure(

@@ -32,9 +32,6 @@ final class Page {
   /** The message that passes this is the last. */
   private static final int FULL_BYTES = 1 << 20;
 
-  /** For one batch: it bounds the time spent on what comes before the offset asked for. */
-  private static final long MAX_UNPACKED_BYTES = 64 << 20;
-
   private static final int MAX_HEADERS = 10_000;
 
   private final long fromOffset;
@@ -129,7 +126,9 @@ final class Page {
   private ByteBuffer unpack(InputStream in) throws IOException {
     int length = ByteUtils.readVarint(in);
     unpackedBytes += length;
-    if (length < 0 || length > Streams.MAX_BATCH_BYTES || unpackedBytes > MAX_UNPACKED_BYTES) {
+    if (length < 0
+        || length > Streams.MAX_BATCH_BYTES
+        || unpackedBytes > Streams.MAX_UNPACKED_BYTES) {
       throw new IOException("too long");
     }
     var record = ByteBuffer.allocate(ByteUtils.sizeOfVarint(length) + length);

@@ -1,26 +1,26 @@
 package dev.keelson.kafka;
 
 /** Runs a task once every part of a request is done, whether the parts end at once or later. */
-final class Countdown {
+public final class Countdown {
   private final Runnable then;
   private int open = 1;
 
-  Countdown(Runnable then) {
+  public Countdown(Runnable then) {
     this.then = then;
   }
 
-  void begin() {
+  public void begin() {
     open++;
   }
 
-  void end() {
+  public void end() {
     if (--open == 0) {
       then.run();
     }
   }
 
   /** Says that no more parts will begin. */
-  void seal() {
+  public void seal() {
     end();
   }
 }

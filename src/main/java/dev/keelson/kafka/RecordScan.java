@@ -1,5 +1,7 @@
 package dev.keelson.kafka;
 
+import static dev.keelson.stream.Streams.MAX_UNPACKED_BYTES;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +20,6 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
  * of work is one byte unpacked. Any thread may run it.
  */
 final class RecordScan extends InputStream {
-  static final int MAX_UNPACKED_BYTES = 64 << 20;
 
   /** Parsing a byte of a record's framing costs about this many times as much as unpacking one. */
   private static final int WORK_PER_PARSED_BYTE = 16;

@@ -12,6 +12,9 @@ public interface Streams {
   /** No batch may be longer, whatever a stream's settings say. */
   int MAX_BATCH_BYTES = 8 << 20;
 
+  /** Nor may its records unpack to more: the doors check that, and rely on it when they read. */
+  int MAX_UNPACKED_BYTES = 64 << 20;
+
   /**
    * Saves a batch, here or by forwarding it to the leader. Calls for one stream keep their order.
    *

@@ -1,5 +1,6 @@
 package dev.keelson.bench.result;
 
+import dev.keelson.http.status.Words;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Locale;
@@ -24,8 +25,6 @@ public final class Numbers {
     if (!Double.isFinite(millis)) {
       return Double.isNaN(millis) ? "-" : "no answer";
     }
-    return millis >= 1000
-        ? String.format(Locale.ROOT, "%.1f s", millis / 1000)
-        : String.format(Locale.ROOT, millis >= 100 ? "%.0f ms" : "%.1f ms", millis);
+    return Words.latency(millis);
   }
 }

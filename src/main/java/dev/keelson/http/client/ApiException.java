@@ -15,8 +15,13 @@ public final class ApiException extends IOException {
     return status == 413;
   }
 
+  /** Whether a failure is a refusal that no repetition of the request would overcome. */
+  public static boolean isFinal(IOException failure) {
+    return failure instanceof ApiException refusal && !refusal.isTransient();
+  }
+
   /** Whether the same request may succeed later, or on another node. */
-  public boolean isTransient() {
+  boolean isTransient() {
     return status == 503 || status == 504;
   }
 }

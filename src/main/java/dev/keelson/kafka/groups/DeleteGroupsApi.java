@@ -2,6 +2,7 @@ package dev.keelson.kafka.groups;
 
 import dev.keelson.kafka.Api;
 import dev.keelson.kafka.Call;
+import dev.keelson.kafka.Countdown;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
@@ -20,22 +21,22 @@ record DeleteGroupsApi(Relay relay) implements Api<DeleteGroupsRequestData> {
 
   @Override
   public void handle(Call call, DeleteGroupsRequestData request) {
-
     var response = new DeleteGroupsResponseData();
-    Relay.forEach(
-        new LinkedHashSet<>(request.groupsNames()),
-        (group, finished) ->
-            relay.send(
-                call,
-                AclOperation.DELETE,
-                group,
-                new DeleteGroupsRequestData().setGroupsNames(List.of(group)),
-                error -> failed(group, error),
-                one -> {
-                  one.results().forEach(result -> response.results().add(result.duplicate()));
-                  finished.run();
-                }),
-        () -> call.reply(response));
+    var parts = new Countdown(() -> call.reply(response));
+    for (String group : new LinkedHashSet<>(request.groupsNames())) {
+      parts.begin();
+      relay.send(
+          call,
+          AclOperation.DELETE,
+          group,
+          new DeleteGroupsRequestData().setGroupsNames(List.of(group)),
+          error -> failed(group, error),
+          one -> {
+            one.results().forEach(result -> response.results().add(result.duplicate()));
+            parts.end();
+          });
+    }
+    parts.seal();
   }
 
   private static DeleteGroupsResponseData failed(String group, Errors error) {

@@ -2,6 +2,7 @@ package dev.keelson.kafka.groups;
 
 import dev.keelson.kafka.Api;
 import dev.keelson.kafka.Call;
+import dev.keelson.kafka.Countdown;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
@@ -9,6 +10,7 @@ import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Describes groups and their members, asking each group's coordinator. */
 record DescribeGroupsApi(Relay relay) implements Api<DescribeGroupsRequestData> {
@@ -19,25 +21,26 @@ record DescribeGroupsApi(Relay relay) implements Api<DescribeGroupsRequestData> 
 
   @Override
   public void handle(Call call, DescribeGroupsRequestData request) {
-
     var response = new DescribeGroupsResponseData();
-    Relay.forEach(
-        new LinkedHashSet<>(request.groups()),
-        (group, finished) ->
-            relay.send(
-                call,
-                AclOperation.DESCRIBE,
-                group,
-                new DescribeGroupsRequestData().setGroups(List.of(group)),
-                error ->
-                    new DescribeGroupsResponseData()
-                        .setGroups(
-                            List.of(
-                                new DescribedGroup().setGroupId(group).setErrorCode(error.code()))),
-                one -> {
-                  response.groups().addAll(one.groups());
-                  finished.run();
-                }),
-        () -> call.reply(response));
+    var parts = new Countdown(() -> call.reply(response));
+    for (String group : new LinkedHashSet<>(request.groups())) {
+      parts.begin();
+      relay.send(
+          call,
+          AclOperation.DESCRIBE,
+          group,
+          new DescribeGroupsRequestData().setGroups(List.of(group)),
+          error -> failed(group, error),
+          one -> {
+            response.groups().addAll(one.groups());
+            parts.end();
+          });
+    }
+    parts.seal();
+  }
+
+  private static DescribeGroupsResponseData failed(String group, Errors error) {
+    return new DescribeGroupsResponseData()
+        .setGroups(List.of(new DescribedGroup().setGroupId(group).setErrorCode(error.code())));
   }
 }

@@ -4,6 +4,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.group.Reply;
 import dev.keelson.kafka.Api;
 import dev.keelson.kafka.Call;
+import dev.keelson.kafka.Countdown;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -23,27 +24,26 @@ record ListGroupsApi(Groups groups) implements Api<ListGroupsRequestData> {
 
   @Override
   public void handle(Call call, ListGroupsRequestData request) {
-
     var response = new ListGroupsResponseData();
-    Relay.forEach(
-        groups.listedStreams(),
-        (stream, finished) ->
-            groups.list(
-                stream,
-                call.version(),
-                Reply.to(
-                    some -> {
-                      some.groups().stream()
-                          .filter(group -> shows(call, request, group))
-                          .forEach(response.groups()::add);
-                      if (some.errorCode() != Errors.NONE.code()) {
-                        // Unlike NOT_COORDINATOR, this makes a client ask the same node again.
-                        response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
-                      }
-                      finished.run();
-                    },
-                    error -> new ListGroupsResponseData().setErrorCode(error.code()))),
-        () -> call.reply(response));
+    var parts = new Countdown(() -> call.reply(response));
+    Reply<ListGroupsResponseData> merge =
+        Reply.to(
+            some -> {
+              some.groups().stream()
+                  .filter(group -> shows(call, request, group))
+                  .forEach(response.groups()::add);
+              if (some.errorCode() != Errors.NONE.code()) {
+                // Unlike NOT_COORDINATOR, this makes a client ask the same node again.
+                response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+              }
+              parts.end();
+            },
+            error -> new ListGroupsResponseData().setErrorCode(error.code()));
+    for (long stream : groups.listedStreams()) {
+      parts.begin();
+      groups.list(stream, call.version(), merge);
+    }
+    parts.seal();
   }
 
   private static boolean shows(Call call, ListGroupsRequestData request, ListedGroup group) {

@@ -4,8 +4,6 @@ import dev.keelson.group.Caller;
 import dev.keelson.group.Groups;
 import dev.keelson.group.Reply;
 import dev.keelson.kafka.Call;
-import java.util.Collection;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.acl.AclOperation;
@@ -34,18 +32,5 @@ record Relay(Groups groups) {
     } else {
       reply.refuse(Errors.GROUP_AUTHORIZATION_FAILED);
     }
-  }
-
-  /** Runs {@code start} for each item, and then {@code done} once all have said that they are. */
-  static <T> void forEach(Collection<T> items, BiConsumer<T, Runnable> start, Runnable done) {
-    int[] unfinished = {items.size() + 1};
-    Runnable finished =
-        () -> {
-          if (--unfinished[0] == 0) {
-            done.run();
-          }
-        };
-    items.forEach(item -> start.accept(item, finished));
-    finished.run();
   }
 }
