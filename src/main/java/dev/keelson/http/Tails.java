@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 final class Tails {
   /** Then the waiters get an empty answer, and can see whether their clients are still there. */
-  static final long WAIT_NANOS = Nanos.seconds(10);
+  private static final long WAIT_NANOS = Nanos.seconds(10);
 
   static final int READ_BYTES = 256 << 10;
 

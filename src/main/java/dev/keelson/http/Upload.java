@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * that a body of millions of empty objects is refused before it has become millions of objects.
  */
 final class Upload {
-  static final int MAX_MESSAGES = 10_000;
+  private static final int MAX_MESSAGES = 10_000;
 
   private Upload() {}
 

@@ -70,7 +70,7 @@ public final class Call {
    * Sets what runs if the connection ends before the call is answered. If it is the node that is
    * ending it, a reply made from {@code task} is still sent.
    */
-  public void onInterrupt(Runnable task) {
+  void onInterrupt(Runnable task) {
     onInterrupt = task;
   }
 

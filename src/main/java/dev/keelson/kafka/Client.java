@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 /** Whoever is at the other end of one connection. */
 public final class Client {
   /** The principal of a client that has not signed in. */
-  public static final String ANONYMOUS = "";
+  static final String ANONYMOUS = "";
 
   private final Channel channel;
   private String principal = ANONYMOUS;
@@ -44,11 +44,11 @@ public final class Client {
     return state;
   }
 
-  public void onClose(Runnable task) {
+  void onClose(Runnable task) {
     channel.closeFuture().addListener(_ -> task.run());
   }
 
-  public void disconnect() {
+  void disconnect() {
     channel.close();
   }
 

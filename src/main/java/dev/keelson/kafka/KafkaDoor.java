@@ -18,7 +18,7 @@ public final class KafkaDoor {
   private final Loop loop;
   private final Streams streams;
   private final Cluster cluster;
-  private final DoorSettings settings;
+
   private final Dispatcher dispatcher = new Dispatcher();
   private final Intake intake;
   private final Outflow outflow;
@@ -43,7 +43,7 @@ public final class KafkaDoor {
     this.loop = loop;
     this.streams = streams;
     this.cluster = cluster;
-    this.settings = settings;
+
     this.intake = new Intake(loop, streams, settings.requestBytes());
     this.outflow = new Outflow(loop, settings.responseBytes());
 
@@ -84,7 +84,7 @@ public final class KafkaDoor {
   public void serve(Channel channel) {
     // A node that has yet to catch up would tell clients that their topics do not exist.
     wasReady = wasReady || cluster.isReady();
-    if (!wasReady || streams.isCutOff() || connections.size() >= settings.maxConnections()) {
+    if (!wasReady || streams.isCutOff()) {
       channel.close();
       return;
     }

@@ -120,7 +120,7 @@ public final class LocalCluster implements AutoCloseable {
     if (!reached.equals(ports.peer())) {
       flags.addAll(List.of("--advertise-peer", reached.toString()));
     }
-    plan.flags.forEach(source -> flags.addAll(source.apply(id)));
+    flags.addAll(plan.flags);
     var node = new LocalNode(id, ports, directory, flags, plan.environment, reaper);
     nodes.add(node);
     return node;
@@ -129,7 +129,7 @@ public final class LocalCluster implements AutoCloseable {
   /** What a cluster is to be like. */
   public static final class Builder {
     private final int size;
-    private final List<IntFunction<List<String>>> flags = new ArrayList<>();
+    private final List<String> flags = new ArrayList<>();
     private final Map<String, String> environment = new HashMap<>();
     private IntFunction<Ports> ports = _ -> Ports.free();
     private BiFunction<Integer, Address, Address> detour = (_, listened) -> listened;
@@ -154,12 +154,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Adds options of {@code keelson server}, for every node. */
     public Builder flags(String... words) {
-      return flagsByNode(_ -> List.of(words));
-    }
-
-    /** Adds options that depend on the node's id, such as its rack. */
-    public Builder flagsByNode(IntFunction<List<String>> words) {
-      flags.add(words);
+      flags.addAll(List.of(words));
       return this;
     }
 

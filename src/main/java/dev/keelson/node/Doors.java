@@ -36,7 +36,6 @@ final class Doors {
     Executor workers = threads("keelson-work-", 2);
     var limits =
         new DoorSettings(
-            Integer.MAX_VALUE,
             memory.kafkaDoorBytes(),
             memory.kafkaDoorBytes(),
             DoorSettings.DEFAULTS.fetchIntervalNanos());

@@ -24,7 +24,7 @@ public final class Credential {
   }
 
   /** Takes milliseconds. */
-  public static Credential ofPassword(ScramMechanism mechanism, String password) {
+  static Credential ofPassword(ScramMechanism mechanism, String password) {
     var salt = new byte[SALT_BYTES];
     new SecureRandom().nextBytes(salt);
     int iterations = mechanism.minIterations();

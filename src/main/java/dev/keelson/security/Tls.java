@@ -39,8 +39,7 @@ public final class Tls {
   }
 
   /** For a client that trusts the certificates in one file. */
-  public static SSLContext trusting(Path authorityFile)
-      throws GeneralSecurityException, IOException {
+  static SSLContext trusting(Path authorityFile) throws GeneralSecurityException, IOException {
     return context(null, trustIn(authorityFile));
   }
 

@@ -12,7 +12,7 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** Lets a client do nothing but sign in, and after that what the access rules allow. */
 public record SecureGuard(Accounts accounts) implements Guard {
-  static final int MAX_STRANGER_REQUEST_BYTES = 1_024;
+  private static final int MAX_STRANGER_REQUEST_BYTES = 1_024;
 
   /**
    * Signing in takes five requests at most, but one that arrives in pieces is asked about again.
