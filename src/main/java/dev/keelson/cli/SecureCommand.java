@@ -1,7 +1,7 @@
 package dev.keelson.cli;
 
 import dev.keelson.security.Keyring;
-import dev.keelson.security.Records;
+import dev.keelson.security.StoredAccounts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -44,8 +44,8 @@ final class SecureCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
-    if (!Records.isUserName(administrator)) {
-      throw new CommandFailure(Records.USER_NAME_RULE);
+    if (!StoredAccounts.isUserName(administrator)) {
+      throw new CommandFailure(StoredAccounts.USER_NAME_RULE);
     }
     List<List<String>> hostsByNode = nodes.stream().map(SecureCommand::hosts).toList();
     PrintWriter out = spec.commandLine().getOut();

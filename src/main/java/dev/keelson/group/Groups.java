@@ -50,7 +50,7 @@ public final class Groups {
   private final Streams streams;
   private final Cluster cluster;
   private final Map<Long, Desk> desks = new TreeMap<>();
-  private final Map<Long, Route> routes = new HashMap<>();
+  private final Map<Long, Courier> couriers = new HashMap<>();
   private final List<Runnable> awaitingTopic = new ArrayList<>();
 
   public Groups(Loop loop, Peers peers, Streams streams, Cluster cluster) {
@@ -147,8 +147,9 @@ public final class Groups {
         new Envelope(
             caller, cluster.self(), loop.random().nextLong(), metadataVersion, version, request);
     short apiKey = request.apiKey();
-    Route route = routes.computeIfAbsent(stream, _ -> new Route(loop, peers, cluster, stream));
-    route.send(
+    Courier courier =
+        couriers.computeIfAbsent(stream, _ -> new Courier(loop, peers, cluster, stream));
+    courier.send(
         envelope.encode(),
         awaitsMembers ? REBALANCE_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
         answer -> {

@@ -5,7 +5,7 @@
  * {@link dev.keelson.group.Coordinator}. Everything that a coordinator knows, except who is waiting
  * and for how long, is a {@link dev.keelson.group.Fact} in that stream, so its successor can carry
  * on from the middle of a rebalance. Any node takes any group's requests, and its {@link
- * dev.keelson.group.Route} follows the coordinator from node to node on the client's behalf.
+ * dev.keelson.group.Courier} follows the coordinator from node to node on the client's behalf.
  */
 @NullMarked
 package dev.keelson.group;

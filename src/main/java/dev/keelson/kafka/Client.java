@@ -7,24 +7,23 @@ import java.util.function.Supplier;
 
 /** Whoever is at the other end of one connection. */
 public final class Client {
-  /** The principal of a client that has not signed in. */
+  /** The user of a client that has not signed in. */
   static final String ANONYMOUS = "";
 
   private final Channel channel;
-  private String principal = ANONYMOUS;
+  private String user = ANONYMOUS;
   private boolean java;
 
   Client(Channel channel) {
     this.channel = channel;
   }
 
-  /** The user's name. */
-  public String principal() {
-    return principal;
+  public String user() {
+    return user;
   }
 
   public void signIn(String user) {
-    principal = user;
+    this.user = user;
   }
 
   /** The client's IP address. No name is looked up. */

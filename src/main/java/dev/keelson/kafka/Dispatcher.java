@@ -20,7 +20,7 @@ final class Dispatcher {
     }
   }
 
-  private record Route<R extends ApiMessage>(Api.Signature<R> signature, Api<R> api) {
+  private record Served<R extends ApiMessage>(Api.Signature<R> signature, Api<R> api) {
     boolean takes(short version) {
       return version >= signature.oldestVersion() && version <= signature.newestVersion();
     }
@@ -40,7 +40,7 @@ final class Dispatcher {
     }
   }
 
-  private final Map<ApiKeys, Route<?>> routes = new EnumMap<>(ApiKeys.class);
+  private final Map<ApiKeys, Served<?>> apis = new EnumMap<>(ApiKeys.class);
   private final ApiVersionsApi versions = new ApiVersionsApi(this::signatures);
   private Guard guard = Guard.OPEN;
   private long failures;
@@ -51,7 +51,7 @@ final class Dispatcher {
 
   <R extends ApiMessage> void register(Api<R> api) {
     Api.Signature<R> signature = api.signature();
-    if (routes.put(signature.key(), new Route<>(signature, api)) != null) {
+    if (apis.put(signature.key(), new Served<>(signature, api)) != null) {
       throw new IllegalArgumentException(signature.key() + " is registered twice");
     }
   }
@@ -77,7 +77,7 @@ final class Dispatcher {
     if (length < 8 || length > Frames.MAX_REQUEST_BYTES) {
       throw new BadRequestException("a request of " + length + " bytes; is this TLS or HTTP?");
     }
-    if (!ApiKeys.hasId(apiKey) || !routes.containsKey(ApiKeys.forId(apiKey))) {
+    if (!ApiKeys.hasId(apiKey) || !apis.containsKey(ApiKeys.forId(apiKey))) {
       throw new BadRequestException("API " + apiKey + " is not supported");
     }
     ApiKeys api = ApiKeys.forId(apiKey);
@@ -89,10 +89,10 @@ final class Dispatcher {
 
   /** Starts an admitted request. {@code frame} is all that follows the length. */
   void start(Connection connection, ApiKeys api, ByteBuffer frame) throws BadRequestException {
-    Route<?> route = routes.get(api);
+    Served<?> served = apis.get(api);
     short version = frame.getShort(frame.position() + 2);
-    if (route != null && route.takes(version)) {
-      route.start(connection, version, frame);
+    if (served != null && served.takes(version)) {
+      served.start(connection, version, frame);
     } else if (api == ApiKeys.API_VERSIONS) {
       // Nothing after the correlation ID can be read, since a later version may have changed it.
       var header = new RequestHeaderData().setCorrelationId(frame.getInt(frame.position() + 4));
@@ -103,6 +103,6 @@ final class Dispatcher {
   }
 
   private Collection<Api.Signature<?>> signatures() {
-    return routes.values().stream().<Api.Signature<?>>map(Route::signature).toList();
+    return apis.values().stream().<Api.Signature<?>>map(Served::signature).toList();
   }
 }

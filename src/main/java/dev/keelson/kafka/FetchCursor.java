@@ -52,8 +52,8 @@ final class FetchCursor {
   private long endOffset = -1;
 
   // The session's own bookkeeping.
-  boolean queued;
-  boolean hasNews;
+  boolean awaitsVisit;
+  boolean awaitsReport;
   long lastListedIn;
 
   FetchCursor(Key key, FetchSession session, FetchSession.Shared shared) {

@@ -258,7 +258,7 @@ final class FetchSession {
         return;
       }
       FetchCursor cursor = toVisit.remove();
-      cursor.queued = false;
+      cursor.awaitsVisit = false;
       if (diskReads < LARGE_DISK_READS) {
         cursor.visit(call, roomBytes - stagedBytes);
       } else if (diskReads < MAX_DISK_READS && !cursor.isCold()) {
@@ -281,7 +281,7 @@ final class FetchSession {
     }
     List<FetchCursor> reported = toReport;
     toReport = new ArrayList<>();
-    reported.forEach(cursor -> cursor.hasNews = false);
+    reported.forEach(cursor -> cursor.awaitsReport = false);
     var built = new FetchAnswer(shared.routing, current.call().version(), id, current.maxBytes());
     (current.listed() == null ? reported : current.listed()).forEach(built::add);
     for (FetchCursor cursor : reported) {
@@ -320,8 +320,8 @@ final class FetchSession {
   }
 
   void revisit(FetchCursor cursor) {
-    if (!cursor.queued) {
-      cursor.queued = true;
+    if (!cursor.awaitsVisit) {
+      cursor.awaitsVisit = true;
       toVisit.add(cursor);
     }
   }
@@ -343,8 +343,8 @@ final class FetchSession {
   }
 
   void report(FetchCursor cursor) {
-    if (!cursor.hasNews) {
-      cursor.hasNews = true;
+    if (!cursor.awaitsReport) {
+      cursor.awaitsReport = true;
       toReport.add(cursor);
     }
   }

@@ -13,7 +13,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 final class Producer {
   private final Client client;
   private long id = RecordBatch.NO_PRODUCER_ID;
-  private String principal = Client.ANONYMOUS;
+  private String user = Client.ANONYMOUS;
   private long key;
   private boolean everFailed;
 
@@ -26,12 +26,12 @@ final class Producer {
     if (producerId == RecordBatch.NO_PRODUCER_ID) {
       return Streams.NO_PRODUCER;
     }
-    if (producerId != id || !client.principal().equals(principal)) {
+    if (producerId != id || !client.user().equals(user)) {
       id = producerId;
-      principal = client.principal();
+      user = client.user();
       sha256.update("kafka\0".getBytes(UTF_8));
       sha256.update(ByteBuffer.allocate(Long.BYTES).putLong(0, producerId));
-      key = ByteBuffer.wrap(sha256.digest(principal.getBytes(UTF_8))).getLong() >>> 1;
+      key = ByteBuffer.wrap(sha256.digest(user.getBytes(UTF_8))).getLong() >>> 1;
     }
     return key;
   }

@@ -40,7 +40,7 @@ public final class Accounts {
   }
 
   public List<String> users() {
-    var stored = Records.users(cluster.metadata()).stream();
+    var stored = StoredAccounts.users(cluster.metadata()).stream();
     return Stream.concat(Stream.of(administrator.name()), stored).distinct().toList();
   }
 
@@ -51,7 +51,8 @@ public final class Accounts {
   }
 
   public List<AclBinding> rules(AclBindingFilter filter) {
-    var candidates = Records.rulesOfPrincipal(cluster.metadata(), filter.entryFilter().principal());
+    var candidates =
+        StoredAccounts.rulesOfPrincipal(cluster.metadata(), filter.entryFilter().principal());
     return candidates.stream().filter(filter::matches).toList();
   }
 
@@ -83,19 +84,20 @@ public final class Accounts {
     if (decodedVersion != cluster.metadata().version()) {
       decodedVersion = cluster.metadata().version();
       decoded = new HashMap<>();
-      everyones = new Rules(Records.rules(cluster.metadata(), Records.EVERYONE));
+      everyones = new Rules(StoredAccounts.rules(cluster.metadata(), StoredAccounts.EVERYONE));
     }
     Account account = decoded.get(user);
     return account != null ? account : decoded.computeIfAbsent(user, this::decode);
   }
 
   private @Nullable Account decode(String user) {
-    List<Credential> credentials = Records.credentials(cluster.metadata(), user);
+    List<Credential> credentials = StoredAccounts.credentials(cluster.metadata(), user);
     if (credentials.isEmpty() && isAdministrator(user)) {
       credentials = administrator.firstCredentials();
     }
     return credentials.isEmpty()
         ? null
-        : new Account(credentials, new Rules(Records.rules(cluster.metadata(), user)), everyones);
+        : new Account(
+            credentials, new Rules(StoredAccounts.rules(cluster.metadata(), user)), everyones);
   }
 }

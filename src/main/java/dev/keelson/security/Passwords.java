@@ -67,7 +67,7 @@ public final class Passwords {
       done.accept(known.finding());
       return;
     }
-    if (password.isEmpty() || !Records.isUserName(user)) {
+    if (password.isEmpty() || !StoredAccounts.isUserName(user)) {
       done.accept(new Wrong());
     } else if (waiting == MAX_WAITING || !accounts.areKnown()) {
       done.accept(new NotNow());

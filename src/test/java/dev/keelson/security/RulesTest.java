@@ -55,7 +55,7 @@ class RulesTest {
             new AccessControlEntry("User:bob", "10.0.0.1", READ, AclPermissionType.DENY),
             new AccessControlEntry("Group:staff", "*", READ, AclPermissionType.DENY),
             new AccessControlEntry("User:bob/2/3", "*", READ, AclPermissionType.ALLOW))) {
-      assertThat(Records.fault(new AclBinding(topic, entry))).isNotNull();
+      assertThat(StoredAccounts.fault(new AclBinding(topic, entry))).isNotNull();
     }
   }
 

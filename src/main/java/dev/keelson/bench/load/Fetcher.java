@@ -123,8 +123,7 @@ final class Fetcher implements Connection.Owner {
       cursor.read(records, partition.highWatermark());
       advanced.add(cursor);
       if (sessionId == 0) {
-        // To the back of the queue, so that a busy stream starves no other. A session does this
-        // too.
+        // To the back of the queue, as a session would put it, so that it starves no other.
         byName.remove(cursor.target().topic());
         byName.put(cursor.target().topic(), cursor);
       }

@@ -2,15 +2,21 @@ package dev.keelson.http.status;
 
 import dev.keelson.stream.Outcome;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** Counts what both doors publish: since the start, and in the last whole second. */
 final class Publishes {
-  private static final List<String> OUTCOMES =
-      List.of("saved", "duplicate", "out_of_sequence", "refused", "unknown");
+  /** In lower case, these label a metric. */
+  private enum Kind {
+    SAVED,
+    DUPLICATE,
+    OUT_OF_SEQUENCE,
+    REFUSED,
+    UNKNOWN
+  }
 
-  private final long[] outcomes = new long[OUTCOMES.size()];
+  private final long[] outcomes = new long[Kind.values().length];
   private final Latencies earlier = new Latencies();
   private long messages;
   private long bytes;
@@ -33,18 +39,18 @@ final class Publishes {
     }
     switch (outcome) {
       case Outcome.Saved _ -> {
-        outcomes[0]++;
+        outcomes[Kind.SAVED.ordinal()]++;
         messages += batchMessages;
         bytes += batchBytes;
       }
-      case Outcome.Duplicate _ -> outcomes[1]++;
-      case Outcome.OutOfSequence _ -> outcomes[2]++;
+      case Outcome.Duplicate _ -> outcomes[Kind.DUPLICATE.ordinal()]++;
+      case Outcome.OutOfSequence _ -> outcomes[Kind.OUT_OF_SEQUENCE.ordinal()]++;
       case Outcome.Refused _ -> {
-        outcomes[3]++;
+        outcomes[Kind.REFUSED.ordinal()]++;
         failuresThisSecond++;
       }
       case Outcome.Unknown _ -> {
-        outcomes[4]++;
+        outcomes[Kind.UNKNOWN.ordinal()]++;
         failuresThisSecond++;
       }
     }
@@ -91,8 +97,8 @@ final class Publishes {
 
   Map<String, Long> byOutcome() {
     var counts = new LinkedHashMap<String, Long>();
-    for (int i = 0; i < outcomes.length; i++) {
-      counts.put(OUTCOMES.get(i), outcomes[i]);
+    for (Kind kind : Kind.values()) {
+      counts.put(kind.name().toLowerCase(Locale.ROOT), outcomes[kind.ordinal()]);
     }
     return counts;
   }

@@ -6,7 +6,7 @@ import dev.keelson.kafka.Api;
 import dev.keelson.kafka.Call;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.Credential;
-import dev.keelson.security.Records;
+import dev.keelson.security.StoredAccounts;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -59,8 +59,8 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
     var plan = new Plan(user);
     if (!call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
       plan.refuse(new ApiError(Errors.CLUSTER_AUTHORIZATION_FAILED));
-    } else if (!Records.isUserName(user)) {
-      plan.refuse(new ApiError(Errors.UNACCEPTABLE_CREDENTIAL, Records.USER_NAME_RULE));
+    } else if (!StoredAccounts.isUserName(user)) {
+      plan.refuse(new ApiError(Errors.UNACCEPTABLE_CREDENTIAL, StoredAccounts.USER_NAME_RULE));
     }
     return plan;
   }
@@ -87,7 +87,7 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
       } else if (accounts.credentials(user).stream().noneMatch(c -> c.mechanism() == mechanism)) {
         refuse(new ApiError(Errors.RESOURCE_NOT_FOUND, "The user has no such password."));
       } else {
-        commands.put(mechanism, Records.delete(user, mechanism));
+        commands.put(mechanism, StoredAccounts.delete(user, mechanism));
       }
     }
 
@@ -109,7 +109,7 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
       } else {
         var credential =
             Credential.ofSalted(mechanism, wanted.salt(), wanted.saltedPassword(), iterations);
-        commands.put(mechanism, Records.put(user, credential));
+        commands.put(mechanism, StoredAccounts.put(user, credential));
       }
     }
 

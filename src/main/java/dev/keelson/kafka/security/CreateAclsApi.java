@@ -3,7 +3,7 @@ package dev.keelson.kafka.security;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.Api;
 import dev.keelson.kafka.Call;
-import dev.keelson.security.Records;
+import dev.keelson.security.StoredAccounts;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -53,9 +53,9 @@ record CreateAclsApi(Cluster cluster) implements Api<CreateAclsRequestData> {
       refuse.accept(new ApiError(Errors.INVALID_REQUEST, onlyFitForAFilter.getMessage()));
       return;
     }
-    String fault = Records.fault(rule);
+    String fault = StoredAccounts.fault(rule);
     if (fault == null) {
-      edits.add(Records.put(rule), refuse);
+      edits.add(StoredAccounts.put(rule), refuse);
     } else {
       refuse.accept(new ApiError(Errors.INVALID_REQUEST, fault));
     }

@@ -4,7 +4,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.Api;
 import dev.keelson.kafka.Call;
 import dev.keelson.security.Accounts;
-import dev.keelson.security.Records;
+import dev.keelson.security.StoredAccounts;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -46,7 +46,7 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
         var match = DeleteAclsResponse.matchingAcl(rule, ApiError.NONE);
         result.matchingAcls().add(match);
         edits.add(
-            Records.delete(rule),
+            StoredAccounts.delete(rule),
             error -> match.setErrorCode(error.error().code()).setErrorMessage(error.message()));
       }
     }

@@ -51,7 +51,7 @@ public record SecureGuard(Accounts accounts) implements Guard {
 
   @Override
   public boolean allows(Client client, AclOperation operation, ResourceType type, String name) {
-    return accounts.allows(client.principal(), operation, type, name);
+    return accounts.allows(client.user(), operation, type, name);
   }
 
   private static boolean isModest(Session stranger, int frameBytes) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * request it refuses all later ones, so when they are sent again, in order, to its successor, an
  * old commit cannot overwrite a newer one that has been acknowledged.
  */
-final class Route {
+final class Courier {
   private static final int MAX_BYTES = 8 << 20;
   private static final int ERRAND_OVERHEAD_BYTES = 256;
   private static final long PROBE_TIMEOUT_NANOS = Nanos.seconds(1);
@@ -55,7 +55,7 @@ final class Route {
   /** Counts searches. What was sent before the latest began is no longer listened to. */
   private long search;
 
-  Route(Loop loop, Peers peers, Cluster cluster, long stream) {
+  Courier(Loop loop, Peers peers, Cluster cluster, long stream) {
     this.loop = loop;
     this.peers = peers;
     this.cluster = cluster;

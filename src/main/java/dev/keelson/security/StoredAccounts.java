@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * a/USER/TYPE/PATTERN/OPERATION/PERMISSION/RESOURCE  nothing; the numbers are Kafka's codes
  * </pre>
  */
-public final class Records {
+public final class StoredAccounts {
   public static final String USER_NAME_RULE =
       "A user's name has 1 to 64 letters, digits, dots, dashes, underscores and @.";
 
@@ -39,7 +39,7 @@ public final class Records {
   private static final String RULES = "a/";
   private static final int MAX_RESOURCE_CHARS = 255;
 
-  private Records() {}
+  private StoredAccounts() {}
 
   public static boolean isUserName(String name) {
     return USER_NAME.matcher(name).matches();
@@ -114,7 +114,7 @@ public final class Records {
   }
 
   private static List<AclBinding> rulesUnder(Metadata metadata, String prefix) {
-    return metadata.values(prefix).keySet().stream().map(Records::rule).toList();
+    return metadata.values(prefix).keySet().stream().map(StoredAccounts::rule).toList();
   }
 
   private static String key(String user, ScramMechanism mechanism) {
