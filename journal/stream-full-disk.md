@@ -1,0 +1,17 @@
+# Full disks, retention and a foreign folder, on real processes
+
+`FullDiskTest`, `RetentionTest` and `BadDiskTest` tell these stories in the simulator. We also tried
+them once by hand, at df36b2b, on three nodes with `--memory 256m`: node 1 on a tmpfs of 500 MB, the
+others on 800 MB, and messages of 1 MB over HTTP. Nothing needed fixing.
+
+| step | what happened |
+|---|---|
+| 250 messages | All were saved. Node 1 was full with 238 MB free, and led nothing. |
+| more, to a second stream | After 190, status 507; kcat got the storage error. Reads went on. |
+| delete that stream | Writes were accepted again after 3.7 s. |
+| `--retention-size 20M` on the first | It kept 26 MB, and 24 MB after 100 more. Node 1 was fit, and led again. |
+| `--retention 5s` | It was empty 12 s later, and went on from offset 350. |
+| node 3 started on another cluster's folder | It exited with status 1, 0.3 s after it began to listen, and one line that says what to do. |
+
+The foreign folder is noticed by asking the seeds, so the node listens briefly first, and runs on if a
+majority of them cannot be reached. It never links to the other cluster.
