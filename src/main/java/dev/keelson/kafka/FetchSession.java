@@ -35,9 +35,14 @@ final class FetchSession {
   private static final int MAX_DISK_READS = 32;
 
   /** Once a node has this many cursors, only small sessions may add more. */
-  private static final int NODE_CURSORS = 200_000;
+  private static final int CROWDED_NODE_CURSORS = 200_000;
 
   private static final int SMALL_SESSION_CURSORS = 256;
+
+  /** From here on a session may cost less than its connection, which has a bound of its own. */
+  private static final int FULL_NODE_CURSORS = 250_000;
+
+  private static final int TINY_SESSION_CURSORS = 4;
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
   private static final int MAX_TOPIC_NAME_LENGTH = 249;
 
@@ -198,14 +203,18 @@ final class FetchSession {
 
   private @Nullable FetchCursor cursorFor(FetchCursor.Key key) {
     FetchCursor cursor = cursors.get(key);
-    if (cursor == null
-        && key.topic().length() <= MAX_TOPIC_NAME_LENGTH
-        && (shared.cursors < NODE_CURSORS || cursors.size() < SMALL_SESSION_CURSORS)) {
+    if (cursor == null && key.topic().length() <= MAX_TOPIC_NAME_LENGTH && hasRoomForACursor()) {
       cursor = new FetchCursor(key, this, shared);
       cursors.put(key, cursor);
       shared.cursors++;
     }
     return cursor;
+  }
+
+  private boolean hasRoomForACursor() {
+    return shared.cursors < CROWDED_NODE_CURSORS
+        || cursors.size()
+            < (shared.cursors < FULL_NODE_CURSORS ? SMALL_SESSION_CURSORS : TINY_SESSION_CURSORS);
   }
 
   private boolean forget(@Nullable FetchCursor cursor) {
