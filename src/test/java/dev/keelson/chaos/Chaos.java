@@ -38,6 +38,12 @@ final class Chaos implements Callable<Integer> {
       description = "Where the nodes' folders go: 80 MB a minute (default: ${DEFAULT-VALUE}).")
   Path parent = Path.of("target/chaos");
 
+  @Option(
+      names = "--faults",
+      split = ",",
+      description = "Begin with these, however long they take: ${COMPLETION-CANDIDATES}.")
+  List<Nemesis.Fault> faults = List.of();
+
   private final History history = new History();
 
   public static void main(String[] arguments) {
@@ -87,6 +93,7 @@ final class Chaos implements Callable<Integer> {
     try {
       nemesis.awaitProgress();
       long endNanos = history.nanos() + Duration.ofSeconds(Math.round(60 * minutes)).toNanos();
+      faults.forEach(nemesis::deal);
       while (history.nanos() < endNanos && history.breaches.isEmpty()) {
         nemesis.dealOne();
       }

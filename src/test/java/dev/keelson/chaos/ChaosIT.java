@@ -2,14 +2,25 @@ package dev.keelson.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.chaos.Nemesis.Fault;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ChaosIT {
   @Test
-  void everyPromiseHoldsUnderRandomFaults() throws Exception {
+  void everyPromiseHoldsThroughTheWorstKindsOfFault() throws Exception {
     var chaos = new Chaos();
     chaos.seed = 1;
-    chaos.minutes = 0.75;
+    chaos.minutes = 0;
+    chaos.faults =
+        List.of(
+            Fault.FROZEN_DISK,
+            Fault.ISOLATE,
+            Fault.DAMAGE,
+            Fault.FREEZE_MAJORITY,
+            Fault.ROLL_BACK,
+            Fault.KILL_ALL,
+            Fault.WIPE);
 
     assertThat(chaos.run()).isEmpty();
   }

@@ -72,7 +72,7 @@ abstract class Client {
   }
 
   static void rest(int millis) {
-    LockSupport.parkNanos(Duration.ofMillis(millis).toNanos());
+    LockSupport.parkNanos(Duration.ofMillis(millis).toNanos() * (Fleet.IS_CRAMPED ? 4 : 1));
   }
 
   private void run() {

@@ -28,6 +28,9 @@ final class Fleet implements AutoCloseable {
   static final int STREAMS = 10;
   static final int SEEDS = 3;
 
+  /** With fewer cores than nodes, clients send less, and nodes do without the slow compiler. */
+  static final boolean IS_CRAMPED = Runtime.getRuntime().availableProcessors() < Fleet.NODES;
+
   private static final int NODES = 5;
   private static final int MEMORY_MIB = 256;
 
@@ -66,6 +69,7 @@ final class Fleet implements AutoCloseable {
         LocalCluster.ofNodes(NODES)
             .in(directory)
             .flags("--faults", "--memory", MEMORY_MIB + "m")
+            .environment("KEELSON_JAVA_OPTS", IS_CRAMPED ? "-XX:TieredStopAtLevel=1" : "")
             .peersVia(switchboard::extension)
             .build();
     members.addAll(cluster.nodes());

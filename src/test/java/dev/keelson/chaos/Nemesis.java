@@ -71,7 +71,10 @@ final class Nemesis {
       cards.addAll(Collections.nCopies(3, Fault.DAMAGE));
       deck.addAll(shuffled(cards));
     }
-    Fault fault = deck.remove();
+    deal(deck.remove());
+  }
+
+  void deal(Fault fault) {
     inflict(fault, anyOf(fleet.members()));
     if (MINOR.contains(fault)) {
       // Now and then long enough for a group's session to end.
