@@ -61,9 +61,13 @@ final class Exchange {
     }
   }
 
-  /** Makes the answer off the loop. {@code render} must use nothing that the loop changes. */
+  /** Makes the answer to a question off the loop, unless too many are waiting. {@code render} must use nothing that the loop changes. */
   void replyFromWorker(Supplier<Response> render) {
-    offLoop(render, this::reply);
+    if (workers.beginRender()) {
+      offLoop(render, workers::endRender, this::reply);
+    } else {
+      reply(Problem.unavailable("Too many answers are waiting to be written.").response());
+    }
   }
 
   <T> void offLoop(Supplier<T> work, Consumer<T> then) {

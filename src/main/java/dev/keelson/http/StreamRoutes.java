@@ -122,8 +122,9 @@ final class StreamRoutes {
       throw new Problem(Problem.Kind.CONFLICT, name + " exists already, with other settings.");
     }
     var answer = new Created(name, topic.partitions(), first.seats().size(), isNew);
-    exchange.replyFromWorker(
-        () -> Response.json(isNew ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, answer));
+    exchange.offLoop(
+        () -> Response.json(isNew ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, answer),
+        exchange::reply);
   }
 
   private void alter(Exchange exchange) {

@@ -26,11 +26,17 @@ final class Frames {
   /** A produce request's topics go into a hash table, where equal names cost quadratic time. */
   private static final int MAX_PRODUCE_FIELDS = 20_000;
 
+  /** Each group that a request names is a call to its coordinator, all made in one cycle. */
+  private static final int MAX_GROUPS = 5_000;
+
   private Frames() {}
 
   /** Reads one request, of which it rations the fields: two bytes can decode to a whole object. */
   static Readable reader(ApiKeys api, ByteBuffer frame) {
-    return new RationedReader(frame, api == ApiKeys.PRODUCE ? MAX_PRODUCE_FIELDS : MAX_FIELDS);
+    boolean namesGroups = api == ApiKeys.DESCRIBE_GROUPS || api == ApiKeys.DELETE_GROUPS;
+    return new RationedReader(
+        frame,
+        api == ApiKeys.PRODUCE ? MAX_PRODUCE_FIELDS : namesGroups ? MAX_GROUPS : MAX_FIELDS);
   }
 
   static ByteBuf encode(
