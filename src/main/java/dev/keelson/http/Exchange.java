@@ -61,7 +61,10 @@ final class Exchange {
     }
   }
 
-  /** Makes the answer to a question off the loop, unless too many are waiting. {@code render} must use nothing that the loop changes. */
+  /**
+   * Makes the answer to a question off the loop, unless too many are waiting. {@code render} must
+   * use nothing that the loop changes.
+   */
   void replyFromWorker(Supplier<Response> render) {
     if (workers.beginRender()) {
       offLoop(render, workers::endRender, this::reply);

@@ -40,7 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Loop loop;
   private final Channel channel;
   private final Dispatcher dispatcher;
-  private final Intake intake;
+  private final Inflow inflow;
   private final Outflow outflow;
   private final Consumer<Connection> onClosed;
   private final Client client;
@@ -63,17 +63,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Loop loop,
       Channel channel,
       Dispatcher dispatcher,
-      Intake intake,
+      Inflow inflow,
       Outflow outflow,
       Consumer<Connection> onClosed) {
     this.loop = loop;
     this.channel = channel;
     this.dispatcher = dispatcher;
-    this.intake = intake;
+    this.inflow = inflow;
     this.outflow = outflow;
     this.onClosed = onClosed;
     this.client = new Client(channel);
-    this.inbox = new Inbox(intake);
+    this.inbox = new Inbox(inflow);
   }
 
   Client client() {
@@ -97,7 +97,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (state == State.OPEN && outlivesClient && !intake.isFull()) {
+    if (state == State.OPEN && outlivesClient && !inflow.isFull()) {
       state = State.ORPHANED;
       resume();
     } else {
@@ -158,11 +158,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
       ApiKeys api = dispatcher.admit(client, inbox.length(), inbox.apiKey());
       if (!inbox.hasWholeRequest()) {
-        readingLargeRequest = inbox.length() > Intake.SMALL_REQUEST_BYTES;
-        return !readingLargeRequest || intake.mayKeepReading(this);
+        readingLargeRequest = inbox.length() > Inflow.SMALL_REQUEST_BYTES;
+        return !readingLargeRequest || inflow.mayKeepReading(this);
       }
       endLargeRequest();
-      if (api == ApiKeys.PRODUCE && !intake.mayPublish(this, inbox.length())) {
+      if (api == ApiKeys.PRODUCE && !inflow.mayPublish(this, inbox.length())) {
         return false;
       }
       dispatcher.start(this, api, inbox.take());
@@ -180,7 +180,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void endLargeRequest() {
     if (readingLargeRequest) {
       readingLargeRequest = false;
-      intake.stoppedReading(this);
+      inflow.stoppedReading(this);
     }
   }
 
@@ -197,18 +197,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return call;
   }
 
-  /** A call that holds up others is keeping its request, so that still counts as intake. */
+  /** A call that holds up others is keeping its request, so that still counts as inflow. */
   void holdFor(Call call) {
     if (holder == null && state != State.CLOSED) {
       holder = call;
-      intake.chargeKept(call.frameBytes);
+      inflow.chargeKept(call.frameBytes);
     }
   }
 
   void release(Call call) {
     if (call.equals(holder)) {
       holder = null;
-      intake.chargeKept(-call.frameBytes);
+      inflow.chargeKept(-call.frameBytes);
       flushAtCycleEnd();
     }
   }
@@ -314,7 +314,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void closeAfterAnswers() {
     if (state == State.OPEN) {
       state = State.CLOSING;
-      intake.forget(this);
+      inflow.forget(this);
       flushAtCycleEnd();
     } else if (state == State.ORPHANED) {
       dispose();
@@ -359,7 +359,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!starting) {
       inbox.discard();
     }
-    intake.forget(this);
+    inflow.forget(this);
     outflow.cleared(this);
     onClosed.accept(this);
     client.disconnect();

@@ -35,8 +35,7 @@ final class Frames {
   static Readable reader(ApiKeys api, ByteBuffer frame) {
     boolean namesGroups = api == ApiKeys.DESCRIBE_GROUPS || api == ApiKeys.DELETE_GROUPS;
     return new RationedReader(
-        frame,
-        api == ApiKeys.PRODUCE ? MAX_PRODUCE_FIELDS : namesGroups ? MAX_GROUPS : MAX_FIELDS);
+        frame, api == ApiKeys.PRODUCE ? MAX_PRODUCE_FIELDS : namesGroups ? MAX_GROUPS : MAX_FIELDS);
   }
 
   static ByteBuf encode(

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  * that they arrived in, so an idle connection holds nothing.
  */
 final class Inbox {
-  private final Intake intake;
+  private final Inflow inflow;
   private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
 
   /** Whether {@link #bytes} is the socket's read buffer, which is too large to keep. */
@@ -17,8 +17,8 @@ final class Inbox {
 
   private int chargedBytes;
 
-  Inbox(Intake intake) {
-    this.intake = intake;
+  Inbox(Inflow inflow) {
+    this.inflow = inflow;
   }
 
   /** Takes over {@code arrived}. */
@@ -72,7 +72,7 @@ final class Inbox {
     } else if (borrowed || bytes.readerIndex() > bytes.capacity() / 2) {
       moveTo(bytes.alloc().ioBuffer(bytes.readableBytes()));
     }
-    intake.chargeInbox(bytes.capacity() - chargedBytes);
+    inflow.chargeInbox(bytes.capacity() - chargedBytes);
     chargedBytes = bytes.capacity();
   }
 

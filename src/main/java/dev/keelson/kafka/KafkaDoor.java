@@ -20,7 +20,7 @@ public final class KafkaDoor {
   private final Cluster cluster;
 
   private final Dispatcher dispatcher = new Dispatcher();
-  private final Intake intake;
+  private final Inflow inflow;
   private final Outflow outflow;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Consumer<Connection> onClosed = connections::remove;
@@ -44,7 +44,7 @@ public final class KafkaDoor {
     this.streams = streams;
     this.cluster = cluster;
 
-    this.intake = new Intake(loop, streams, settings.requestBytes());
+    this.inflow = new Inflow(loop, streams, settings.requestBytes());
     this.outflow = new Outflow(loop, settings.responseBytes());
 
     var news = new News(loop, streams, cluster);
@@ -88,9 +88,9 @@ public final class KafkaDoor {
       channel.close();
       return;
     }
-    var connection = new Connection(loop, channel, dispatcher, intake, outflow, onClosed);
+    var connection = new Connection(loop, channel, dispatcher, inflow, outflow, onClosed);
     connections.add(connection);
-    channel.config().setRecvByteBufAllocator(new ReadSizes(connection, intake));
+    channel.config().setRecvByteBufAllocator(new ReadSizes(connection, inflow));
     channel.pipeline().addLast(connection);
   }
 
@@ -107,8 +107,8 @@ public final class KafkaDoor {
   public DoorStats stats() {
     return new DoorStats(
         connections.size(),
-        intake.waitingConnections(),
-        intake.heldBytes(),
+        inflow.waitingConnections(),
+        inflow.heldBytes(),
         outflow.heldBytes(),
         dispatcher.failures());
   }
@@ -117,7 +117,7 @@ public final class KafkaDoor {
     if (streams.isCutOff()) {
       dismissClients();
     }
-    intake.evictStalled();
+    inflow.evictStalled();
     outflow.evictStalled();
   }
 }

@@ -12,12 +12,12 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int BULK_BYTES = 128 << 10;
 
   private final Connection connection;
-  private final Intake intake;
+  private final Inflow inflow;
 
-  ReadSizes(Connection connection, Intake intake) {
+  ReadSizes(Connection connection, Inflow inflow) {
     super(1);
     this.connection = connection;
-    this.intake = intake;
+    this.inflow = inflow;
   }
 
   @Override
@@ -26,8 +26,8 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     return new MaxMessageHandle() {
       @Override
       public int guess() {
-        if (intake.isFull()) {
-          return intake.isFinisher(connection) ? BULK_BYTES : SCARCE_BYTES;
+        if (inflow.isFull()) {
+          return inflow.isFinisher(connection) ? BULK_BYTES : SCARCE_BYTES;
         }
         return lastBytesRead() >= USUAL_BYTES ? BULK_BYTES : USUAL_BYTES;
       }

@@ -15,7 +15,7 @@ import java.util.Set;
  * Bounds what all clients together have sent and the node has not yet dealt with. A connection that
  * is told to wait stops reading, and is resumed first come, first served.
  */
-final class Intake {
+final class Inflow {
   /** A request this small may always be completed, so large ones cannot hold up the devices. */
   static final int SMALL_REQUEST_BYTES = 8 << 10;
 
@@ -43,7 +43,7 @@ final class Intake {
   private long keptBytes;
   private boolean retryScheduled;
 
-  Intake(Loop loop, Streams streams, long limitBytes) {
+  Inflow(Loop loop, Streams streams, long limitBytes) {
     this.loop = loop;
     this.streams = streams;
     this.limitBytes = limitBytes;
