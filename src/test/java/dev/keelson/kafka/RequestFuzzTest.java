@@ -2,7 +2,7 @@ package dev.keelson.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
+import dev.keelson.sim.Fuzzing;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -29,33 +29,20 @@ public class RequestFuzzTest {
   private static final byte BATCH = 2;
 
   private static final long MAX_ALLOCATED_BYTES = 32 << 20;
-  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   @Test
   void survivesTheSeedsAndTheirMutations() {
-    var random = new SplittableRandom(1);
-    for (byte[] seed : seeds()) {
-      fuzzerTestOneInput(seed);
-      for (int round = 0; round < 10; round++) {
-        byte[] mutant = seed.clone();
-        mutant[random.nextInt(1, mutant.length)] = (byte) random.nextInt();
-        fuzzerTestOneInput(mutant);
-      }
-    }
+    Fuzzing.replay(seeds(), 10, RequestFuzzTest::fuzzerTestOneInput);
   }
 
   /** Jazzer calls this first, with the folder that is to hold the corpus. */
   public static void fuzzerInitialize(String[] corpus) throws IOException {
-    List<byte[]> seeds = seeds();
-    for (int i = 0; i < seeds.size(); i++) {
-      Files.write(Path.of(corpus[0], "seed-" + i), seeds.get(i));
-    }
+    Fuzzing.writeCorpus(corpus[0], seeds());
   }
 
   public static void fuzzerTestOneInput(byte[] input) {
-    // The first run of an input may load classes, which the fuzzer rewrites at great expense.
-    if (input.length >= 2 && bytesAllocatedFor(input) > MAX_ALLOCATED_BYTES) {
-      assertThat(bytesAllocatedFor(input)).isLessThan(MAX_ALLOCATED_BYTES);
+    if (input.length >= 2) {
+      Fuzzing.expectAllocationBelow(MAX_ALLOCATED_BYTES, () -> bytesAllocatedFor(input));
     }
   }
 
@@ -64,7 +51,7 @@ public class RequestFuzzTest {
     node.lead("scans", 2).getFirst().save(Requests.batch("a"));
     byte[] bytes = wireBytes(input[0], Arrays.copyOfRange(input, 1, input.length));
     TestDoor.Wire client = node.connect();
-    long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
+    long allocatedBefore = Fuzzing.allocatedBytes();
 
     client.sendBytes(Arrays.copyOf(bytes, bytes.length / 2));
     client.sendBytes(Arrays.copyOfRange(bytes, bytes.length / 2, bytes.length));
@@ -76,7 +63,7 @@ public class RequestFuzzTest {
     node.door.dismissClients();
     client.channel.finishAndReleaseAll();
 
-    long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore;
+    long allocatedBytes = Fuzzing.allocatedBytes() - allocatedBefore;
     assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
     assertThat(node.buffers.metric().usedDirectMemory()).isZero();
     for (MemoryStreams.Publish publish : node.streams.publishes) {

@@ -4,7 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
+import dev.keelson.sim.Fuzzing;
 import dev.keelson.group.Groups;
 import dev.keelson.logging.LogDiversion;
 import dev.keelson.peer.Greetings;
@@ -41,40 +41,27 @@ public class PeerFuzzTest {
   private static final int HEARTBEAT_BYTES = 50;
   private static final int FRAME_HEADER_BYTES = 20;
   private static final long MAX_ALLOCATED_BYTES = 64 << 20;
-  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   @Test
   void survivesTheSeedsAndTheirMutations() {
-    var random = new SplittableRandom(1);
-    for (byte[] seed : seeds()) {
-      fuzzerTestOneInput(seed);
-      for (int round = 0; round < 4; round++) {
-        byte[] mutant = seed.clone();
-        mutant[random.nextInt(1, mutant.length)] = (byte) random.nextInt();
-        fuzzerTestOneInput(mutant);
-      }
-    }
+    Fuzzing.replay(seeds(), 4, PeerFuzzTest::fuzzerTestOneInput);
   }
 
   /** Jazzer calls this first, with the folder that is to hold the corpus. */
   public static void fuzzerInitialize(String[] corpus) throws IOException {
-    List<byte[]> seeds = seeds();
-    for (int i = 0; i < seeds.size(); i++) {
-      Files.write(Path.of(corpus[0], "seed-" + i), seeds.get(i));
-    }
+    Fuzzing.writeCorpus(corpus[0], seeds());
   }
 
   public static void fuzzerTestOneInput(byte[] input) {
-    // The first run of an input may load classes, which the fuzzer rewrites at great expense.
-    if (input.length >= 2 && bytesAllocatedFor(input) > MAX_ALLOCATED_BYTES) {
-      assertThat(bytesAllocatedFor(input)).isLessThan(MAX_ALLOCATED_BYTES);
+    if (input.length >= 2) {
+      Fuzzing.expectAllocationBelow(MAX_ALLOCATED_BYTES, () -> bytesAllocatedFor(input));
     }
   }
 
   private static long bytesAllocatedFor(byte[] input) {
-    long before = THREADS.getCurrentThreadAllocatedBytes();
+    long before = Fuzzing.allocatedBytes();
     ScopedValue.where(LogDiversion.CURRENT, (_, _, _) -> {}).run(() -> play(input));
-    return THREADS.getCurrentThreadAllocatedBytes() - before;
+    return Fuzzing.allocatedBytes() - before;
   }
 
   private static void play(byte[] input) {
