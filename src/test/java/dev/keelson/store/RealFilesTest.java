@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.node.DrivenLoop;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
@@ -28,13 +29,13 @@ class RealFilesTest {
 
   /** One run of a process. */
   private final class Run implements AutoCloseable {
-    final ThreadLoop loop = new ThreadLoop();
-    final DiskThreads threads = new DiskThreads(loop);
+    final DrivenLoop driver = new DrivenLoop();
+    final DiskThreads threads = new DiskThreads(driver.executor());
     final FileDisk files = FileDisk.lock(folder);
     final FaultyDisk disk = new FaultyDisk(files, 0);
     final DiskStore store =
         DiskStore.open(
-            loop,
+            driver.loop(),
             disk,
             threads,
             SETTINGS,
@@ -45,13 +46,13 @@ class RealFilesTest {
     Run() throws IOException {}
 
     void sync() throws InterruptedException {
-      loop.runUntil(() -> store.durablePosition() == store.appendedPosition());
+      driver.runUntil(() -> store.durablePosition() == store.appendedPosition());
     }
 
     void shutDown() throws InterruptedException {
       boolean[] closed = {false};
       store.close(() -> closed[0] = true);
-      loop.runUntil(() -> closed[0]);
+      driver.runUntil(() -> closed[0]);
     }
 
     @Override
@@ -75,7 +76,7 @@ class RealFilesTest {
           LongStream.range(0, LOGS).mapToObj(id -> run.store.create(id, 1)).toList();
       logs.forEach(log -> log.attach(new SilentOwner(log)));
       for (long index = 1; index <= 1_000; index++) {
-        run.loop.runUntil(() -> run.store.roomBytes() > 16 << 20);
+        run.driver.runUntil(() -> run.store.roomBytes() > 16 << 20);
         for (StoredLog log : logs) {
           log.append(entry(log.id(), index));
           log.commit(index);
@@ -89,7 +90,7 @@ class RealFilesTest {
         for (long index = 1; index <= 1_000; ) {
           List<Read> answer = new ArrayList<>();
           log.readFromIndex(index, 1 << 20, Priority.BACKGROUND, answer::add);
-          run.loop.runUntil(() -> !answer.isEmpty());
+          run.driver.runUntil(() -> !answer.isEmpty());
           for (Entry entry : ((Read.Entries) answer.getFirst()).entries()) {
             assertThat(entry).isEqualTo(entry(log.id(), index++));
           }
@@ -104,7 +105,7 @@ class RealFilesTest {
       run.disk.stall();
       StoredLog log = run.store.create(1, 1);
       log.append(entry(1, 1));
-      run.loop.runUntil(() -> run.store.oldestPendingWriteNanos() > Nanos.millis(100));
+      run.driver.runUntil(() -> run.store.oldestPendingWriteNanos() > Nanos.millis(100));
       assertThat(log.durableIndex()).isZero();
 
       run.disk.heal();

@@ -1,7 +1,9 @@
 package dev.keelson.store;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.node.DrivenLoop;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog.Owner;
 import dev.keelson.store.StoredLog.Snapshot;
@@ -24,7 +26,8 @@ public final class StoreBenchmark {
   private static final long WARM_UP_NANOS = Nanos.seconds(5);
   private static final StoreSettings SETTINGS = StoreSettings.of(1, 192 << 20);
 
-  private final ThreadLoop loop = new ThreadLoop();
+  private final DrivenLoop driver = new DrivenLoop();
+  private final Loop loop = driver.loop();
   private final List<Replica> replicas = new ArrayList<>();
   private final Histogram waitMicros = new Histogram(3);
   private final Histogram syncMicros = new Histogram(3);
@@ -63,20 +66,22 @@ public final class StoreBenchmark {
 
   private void load(Disk disk, int logs, long rate, long measuredNanos)
       throws IOException, InterruptedException {
-    try (DiskThreads threads = new DiskThreads(loop)) {
+    try (DiskThreads threads = new DiskThreads(driver.executor())) {
       DiskStore store = open(disk, threads);
       for (int id = 0; id < logs; id++) {
         replicas.add(new Replica(store.create(id, 1)));
       }
       replicas.forEach(replica -> replica.log.attach(replica));
       store.onSync(nanos -> syncMicros.recordValue(nanos / 1000));
+      // The loop's clock stands still within a cycle, and recovery has taken a while.
+      driver.runUntil(() -> store.durablePosition() == store.appendedPosition());
       long startNanos = loop.nanos();
       loop.every(TICK_NANOS, () -> appendWhatIsDue(store, startNanos, rate));
-      loop.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS);
+      driver.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS);
       waitMicros.reset();
       syncMicros.reset();
       long cpuNanos = system.getProcessCpuTime();
-      loop.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS + measuredNanos);
+      driver.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS + measuredNanos);
       System.out.printf(
           "%d entries/s; until durable p50 %.2f, p99 %.2f, max %.1f ms; %d syncs/s; %.0f%% of a core; least room %d MB%n",
           waitMicros.getTotalCount() * Nanos.seconds(1) / measuredNanos,
@@ -108,13 +113,13 @@ public final class StoreBenchmark {
   }
 
   private void restart(Disk disk) throws IOException {
-    try (DiskThreads threads = new DiskThreads(loop)) {
-      long startNanos = loop.nanos();
+    try (DiskThreads threads = new DiskThreads(driver.executor())) {
+      long startNanos = System.nanoTime();
       DiskStore store = open(disk, threads);
       store.logs().forEach(log -> log.replay(_ -> appended++));
       System.out.printf(
           "restart %d ms, replaying %d entries of %d MB stored%n",
-          Nanos.toMillis(loop.nanos() - startNanos),
+          Nanos.toMillis(System.nanoTime() - startNanos),
           appended,
           store.logs().stream().mapToLong(StoredLog::sizeBytes).sum() >> 20);
     }
