@@ -27,7 +27,6 @@ public final class Links implements Peers {
   private static final int TICKS_PER_HEARTBEAT = 3;
   private static final int TICKS_PER_SAVE = 40;
   private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
-  private static final long WAIT_FOR_WITNESSES_NANOS = Nanos.seconds(1);
   private static final int MAX_WAITING_BYTES = 4 << 20;
   private static final long MAX_CREDIT_BYTES = 8 << 20;
 
@@ -55,8 +54,6 @@ public final class Links implements Peers {
   private Runnable onNewIncarnation = () -> {};
   private List<Integer> up = List.of();
   private boolean renewing;
-  private boolean vouchedFor;
-  private long foundedAtNanos = Long.MAX_VALUE;
   private long lastTickNanos;
   private long ticks;
 
@@ -69,7 +66,7 @@ public final class Links implements Peers {
     witness = new Witness(settings.node(), loop, store);
     post = new Post(loop, store);
     ceiling = new TermCeiling(store, this::beat);
-    health = new DiskHealth(loop, store, witness.boot().number() == 1);
+    health = new DiskHealth(loop, store, witness.isFirstRun());
     handshakes = new Handshakes(loop, network, this);
     formation = new Formation(loop, network, store, settings, () -> hello(Greeting.NO_SESSION, -1));
     formation.whenFounded(this::onFounded);
@@ -85,8 +82,7 @@ public final class Links implements Peers {
   }
 
   private void onFounded(Founding founding) {
-    foundedAtNanos = loop.nanos();
-    vouchedFor = witness.boot().number() == 1;
+    witness.beginHearing(loop.nanos());
     founding
         .founders()
         .forEach(founder -> addresses.putIfAbsent(founder.node(), founder.address()));
@@ -184,7 +180,7 @@ public final class Links implements Peers {
   /** The highest term in which a node, which may be this one, can vote; -1 if it cannot now. */
   public long ceilingOf(int node) {
     if (node == self()) {
-      return vouchedFor && !renewing ? ceiling.durable() : -1;
+      return witness.isVouchedFor() && !renewing ? ceiling.durable() : -1;
     }
     Link link = link(node);
     return link == null ? -1 : link.latest().ceiling();
@@ -347,10 +343,7 @@ public final class Links implements Peers {
     if (ticks % TICKS_PER_SAVE == 0) {
       witness.save();
     }
-    // After a restart, any peer may be the only one that knows this disk to be old.
-    vouchedFor |=
-        nowNanos - WAIT_FOR_WITNESSES_NANOS > foundedAtNanos
-            || (!up.isEmpty() && up.size() == peers.size());
+    witness.reviewHearing(nowNanos, !up.isEmpty() && up.size() == peers.size());
   }
 
   private void watch(Peer peer, long nowNanos, long lateNanos) {

@@ -1,6 +1,7 @@
 package dev.keelson.peer;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ final class Witness {
   private static final String MARKS_NOTE = "marks";
   private static final int RUNS_KEPT = 64;
   private static final int MARKS_KEPT_PER_NODE = 4;
+  private static final long HEARING_NANOS = Nanos.seconds(1);
 
   /** One run of a node's process. The id tells apart two runs that began from the same backup. */
   record Boot(long number, long id) {}
@@ -55,6 +57,8 @@ final class Witness {
   private final Map<Integer, List<Mark>> marks = new TreeMap<>();
   private boolean unsaved;
   private boolean saving;
+  private long hearingBeganNanos = Long.MAX_VALUE;
+  private boolean vouchedFor;
 
   /**
    * Must be made before anything else is written, while the log still ends where recovery left it.
@@ -79,6 +83,28 @@ final class Witness {
 
   Boot boot() {
     return runs.getLast().boot;
+  }
+
+  boolean isFirstRun() {
+    return boot().number == 1;
+  }
+
+  /**
+   * Whether the peers have had their chance to show that this disk is old. After a restart, any of
+   * them may be the only one that knows.
+   */
+  boolean isVouchedFor() {
+    return vouchedFor;
+  }
+
+  /** Called once links can be made. */
+  void beginHearing(long nowNanos) {
+    hearingBeganNanos = nowNanos;
+    vouchedFor = isFirstRun();
+  }
+
+  void reviewHearing(long nowNanos, boolean allPeersLinked) {
+    vouchedFor |= allPeersLinked || nowNanos - HEARING_NANOS > hearingBeganNanos;
   }
 
   /** No peer may hear of this run until it is on record. */
