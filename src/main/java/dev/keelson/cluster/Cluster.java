@@ -1,6 +1,7 @@
 package dev.keelson.cluster;
 
 import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.stream.Hosting;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The cluster as one node sees it. Only {@link #submit} needs the controller. */
 public interface Cluster {
   /** The controller's own stream, which belongs to no topic. */
-  long CONTROLLER_STREAM = 0;
+  long CONTROLLER_STREAM = Hosting.CONTROLLER_STREAM;
 
   /** This node's id. */
   int self();

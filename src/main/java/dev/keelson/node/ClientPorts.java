@@ -19,7 +19,7 @@ final class ClientPorts {
     void serve(Channel channel, Runnable onSignIn);
   }
 
-  private static final Logger log = LoggerFactory.getLogger(ClientPorts.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ClientPorts.class);
 
   /** Kept from clients, who could otherwise leave the store unable to open a file. */
   private static final long RESERVED_FILES = 2_048;
@@ -37,7 +37,7 @@ final class ClientPorts {
     this.crowded =
         new RareWarning(
             loop,
-            log,
+            LOG,
             "Refusing clients beyond {}. Raise --memory and the limit on open files, or add nodes.");
     long files = maxOpenFiles();
     this.maxClients =

@@ -19,7 +19,7 @@ record Departure(
     Doors doors,
     TcpNetwork network,
     DiskStore store) {
-  private static final Logger log = LoggerFactory.getLogger(Departure.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
 
   private static final long HAND_OFF_NANOS = Nanos.seconds(10);
   private static final long DRAIN_NANOS = Nanos.seconds(3);
@@ -32,7 +32,7 @@ record Departure(
   private static final long POLL_NANOS = Nanos.millis(1);
 
   void begin(Runnable exit) {
-    log.info("Stopping: handing off streams");
+    LOG.info("Stopping: handing off streams");
     doors.redirectClients();
     step("hand off every stream", HAND_OFF_NANOS, hosting::leave, () -> drain(exit));
   }
@@ -77,7 +77,7 @@ record Departure(
         limitNanos,
         () -> {
           if (!once.over) {
-            log.warn("Could not {} in {} ms; going on", aim, Nanos.toMillis(limitNanos));
+            LOG.warn("Could not {} in {} ms; going on", aim, Nanos.toMillis(limitNanos));
             once.run();
           }
         });

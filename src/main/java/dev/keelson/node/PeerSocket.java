@@ -19,7 +19,7 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
   /** The limit on a caller's first frame, by which the layer above judges whether it is a node. */
   static final int MAX_GREETING_BYTES = 16 << 10;
 
-  private static final Logger log = LoggerFactory.getLogger(PeerSocket.class);
+  private static final Logger LOG = LoggerFactory.getLogger(PeerSocket.class);
 
   private final EventLoop loop;
   private final Channel channel;
@@ -114,7 +114,7 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
     } else if (cause.getCause() instanceof SSLException refusal) {
       mistrust.give(channel.remoteAddress(), String.valueOf(refusal.getMessage()));
     }
-    log.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
+    LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
     abort();
   }
 

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * not among those: they are in memory already. LoopTouchesNoFileIT finds what is missing here.
  */
 final class Preload {
-  private static final Logger log = LoggerFactory.getLogger(Preload.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Preload.class);
 
   private Preload() {}
 
@@ -66,7 +66,7 @@ final class Preload {
       throw new IllegalStateException(e);
     }
     if (!ResidentJvm.lock()) {
-      log.info(
+      LOG.info(
           "The JVM's own files are not locked in memory, so a stall of their disk could pause this"
               + " node. In production, raise the limit on locked memory (ulimit -l).");
     }

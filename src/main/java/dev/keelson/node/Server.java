@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /** A real node: it recovers, listens, and then runs its loop until the process ends. */
 public final class Server {
-  private static final Logger log = LoggerFactory.getLogger(Server.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
   private static final long READY_POLL_NANOS = Nanos.millis(10);
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
@@ -85,7 +85,7 @@ public final class Server {
 
   private void serve() {
     Runtime.getRuntime().addShutdownHook(new Thread(this::depart, "keelson-stop"));
-    log.info(
+    LOG.info(
         "Node {} (Keelson {}) is listening: Kafka on {}, peers on {}, HTTP on {}",
         settings.id(),
         Version.current(),
@@ -98,7 +98,7 @@ public final class Server {
 
   private void announceWhenReady() {
     if (core.cluster().isReady()) {
-      log.info("Node {} is ready", settings.id());
+      LOG.info("Node {} is ready", settings.id());
     } else {
       loop.schedule(READY_POLL_NANOS, this::announceWhenReady);
     }
@@ -106,7 +106,7 @@ public final class Server {
 
   private void watchExpiry(Instant expiry) {
     if (Instant.ofEpochMilli(loop.wallMillis()).plus(EXPIRY_NOTICE).isAfter(expiry)) {
-      log.warn("This node's certificate ends at {}. Renew it with `keelson secure`.", expiry);
+      LOG.warn("This node's certificate ends at {}. Renew it with `keelson secure`.", expiry);
     }
     loop.schedule(Duration.ofDays(1).toNanos(), () -> watchExpiry(expiry));
   }
@@ -117,7 +117,7 @@ public final class Server {
         () ->
             departure.begin(
                 () -> {
-                  log.info("Node {} has stopped", settings.id());
+                  LOG.info("Node {} has stopped", settings.id());
                   halt(0);
                 }));
     long deadlineNanos = System.nanoTime() + Departure.MAX_NANOS + Nanos.seconds(2);
@@ -128,12 +128,12 @@ public final class Server {
   }
 
   private static void quit(String reason) {
-    log.error("Stopping at once: {}", reason);
+    LOG.error("Stopping at once: {}", reason);
     halt(1);
   }
 
   private static void crash(Throwable failure) {
-    log.error("Stopping at once, after a bug in Keelson. Please report it.", failure);
+    LOG.error("Stopping at once, after a bug in Keelson. Please report it.", failure);
     halt(1);
   }
 

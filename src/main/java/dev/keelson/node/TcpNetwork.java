@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** The real network between nodes. */
 final class TcpNetwork implements Network {
-  private static final Logger log = LoggerFactory.getLogger(TcpNetwork.class);
+  private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
 
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int MAX_READ_BYTES = 256 << 10;
@@ -50,7 +50,7 @@ final class TcpNetwork implements Network {
     this.mistrust =
         new RareWarning(
             loop,
-            log,
+            LOG,
             "TLS with {} failed ({}). Every node needs a folder from the same `keelson secure`.");
     Channel listener = Listener.bind(loop, listenAddress, "--peer-listen", this::accept);
     if (wire instanceof Wire.Encrypted encrypted) {
@@ -85,7 +85,7 @@ final class TcpNetwork implements Network {
     try {
       channel = loop.newSocket();
     } catch (IOException e) {
-      log.warn("Cannot open a socket to {}: {}", address, e.getMessage());
+      LOG.warn("Cannot open a socket to {}: {}", address, e.getMessage());
       return new FailedConnection(loop, handler);
     }
     configure(channel);
@@ -122,7 +122,7 @@ final class TcpNetwork implements Network {
 
   private static void connect(Channel channel, InetSocketAddress address) {
     if (address.isUnresolved()) {
-      log.debug("Cannot find the address of {}", address.getHostString());
+      LOG.debug("Cannot find the address of {}", address.getHostString());
       channel.close();
     } else if (channel.isOpen()) {
       channel.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);

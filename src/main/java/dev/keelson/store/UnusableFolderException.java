@@ -4,9 +4,7 @@ import java.io.IOException;
 
 /** The data folder must not be used. The message is one line that says what to do. */
 public final class UnusableFolderException extends IOException {
-  private static final long serialVersionUID = 1;
-
-  public UnusableFolderException(String message) {
+  UnusableFolderException(String message) {
     super(message);
   }
 }

@@ -7,7 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The write-ahead log's own thread: one write and one sync for all that the loop has published. */
+/**
+ * What the write-ahead log's threads do, in turns: one write and one sync for all that the loop has
+ * published.
+ */
 final class WalWriter {
   /** What one turn made durable, and the files that it moved on to. */
   record Synced(Place next, List<Integer> enteredFiles) {}

@@ -7,6 +7,9 @@ import java.util.function.LongPredicate;
 
 /** How the cluster layer tells a node which replicas to hold, and learns how they are doing. */
 public interface Hosting {
+  /** The stream in which the cluster layer keeps its own decisions. */
+  long CONTROLLER_STREAM = 0;
+
   /** What the cluster layer knows, and wants to know. */
   interface Directory {
     /** The node last known to lead the stream, or else any that has a replica; -1 if none. */

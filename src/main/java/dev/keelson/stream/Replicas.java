@@ -34,9 +34,6 @@ public final class Replicas implements Hosting {
   private static final int TICKS_PER_SETTLED = 40;
   private static final long LEAVE_WITHIN_NANOS = Nanos.seconds(3);
 
-  /** Deleting a stream frees space, and takes a write to this one. */
-  private static final long CONTROLLER_STREAM = 0;
-
   final Loop loop;
   final Store store;
   final Links links;
@@ -305,6 +302,7 @@ public final class Replicas implements Hosting {
         member ->
             !isFull(nodeOf(member))
                 && (member == replica.raft.self() || replica.isReachable(member));
+    // Deleting a stream frees space, and takes a write to the controller's.
     return replica.stream != CONTROLLER_STREAM && !replica.raft.membership().isMajority(hasSpace);
   }
 
