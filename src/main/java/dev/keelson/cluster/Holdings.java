@@ -6,7 +6,6 @@ import dev.keelson.stream.Assignment;
 import dev.keelson.stream.Assignment.Seat;
 import dev.keelson.stream.Hosting;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,9 +27,6 @@ final class Holdings {
 
   /** What the metadata gives this node. */
   private final Map<Long, Holding> wanted = new TreeMap<>();
-
-  /** The generation of each replica that has been assigned and not yet deleted. */
-  private final Map<Long, Long> hosted = new HashMap<>();
 
   Holdings(
       int self,
@@ -74,7 +70,7 @@ final class Holdings {
         coReplicasChanged.run();
       }
     } else if (!holding.equals(wanted.put(stream, holding))) {
-      host(holding);
+      hosting.assign(holding.assignment());
       coReplicasChanged.run();
     }
   }
@@ -98,31 +94,19 @@ final class Holdings {
     return new Holding(assignment, seat.generation());
   }
 
-  /** A new seat waits until the replica of an earlier one has been deleted. */
-  private void host(Holding holding) {
-    long stream = holding.assignment().stream();
-    if (hosted.computeIfAbsent(stream, _ -> holding.generation()) == holding.generation()) {
-      hosting.assign(holding.assignment());
-    }
-  }
-
   /** To be run once the present version is durable, whatever has changed by then. */
   private Runnable deletionAsOfNow() {
     var generations = new HashMap<Long, Long>();
     wanted.forEach((stream, holding) -> generations.put(stream, holding.generation()));
     long version = copy.version();
-    return () -> deleteAllBut(generations, version);
+    return () -> hosting.deleteUnseated(version, generations).forEach(this::takeNewSeat);
   }
 
-  private void deleteAllBut(Map<Long, Long> kept, long version) {
-    hosted
-        .entrySet()
-        .removeIf(seat -> seat.getValue() <= version && !kept.entrySet().contains(seat));
-    hosting.deleteUnassigned(version, hosted::containsKey);
-    for (Holding holding : List.copyOf(wanted.values())) {
-      if (!hosted.containsKey(holding.assignment().stream())) {
-        host(holding);
-      }
+  /** A seat that was given while the replica of an earlier one was still here has had to wait. */
+  private void takeNewSeat(long stream) {
+    Holding holding = wanted.get(stream);
+    if (holding != null) {
+      hosting.assign(holding.assignment());
     }
   }
 }

@@ -20,7 +20,10 @@ import java.util.zip.CheckedOutputStream;
 
 /** The layout of a checkpoint. Reading trusts no length until the checksum at the end is seen. */
 final class CheckpointCodec {
-  /** A checkpoint that has been read, with its logs ready for the write-ahead log's changes. */
+  /**
+   * A checkpoint that has been read. Its logs are not in it as images, but beside it, ready for the
+   * write-ahead log's changes.
+   */
   record Loaded(Checkpoint checkpoint, List<LogState> logs) {}
 
   private CheckpointCodec() {}

@@ -68,8 +68,9 @@ final class WalFiles {
   }
 
   /**
-   * Called by one of the log's own threads. With no spare ready, it makes a sparse file itself. Letting the
-   * present file grow would be quicker, but then one that was cut short could pass for a torn one.
+   * Called by one of the log's own threads. With no spare ready, it makes a sparse file itself.
+   * Letting the present file grow would be quicker, but then one that was cut short could pass for
+   * a torn one.
    */
   int take() throws IOException {
     Integer spare = spares.poll();

@@ -2,8 +2,8 @@ package dev.keelson.stream;
 
 import dev.keelson.peer.DiskReport;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 
 /** How the cluster layer tells a node which replicas to hold, and learns how they are doing. */
 public interface Hosting {
@@ -24,15 +24,20 @@ public interface Hosting {
 
   void consult(Directory directory);
 
-  /** Creates or updates a replica. This node is among the seats or the leaving. */
+  /**
+   * Creates or updates a replica. This node is among the seats or the leaving. It does nothing
+   * while the stream's replica is that of another seat: call again once that has been deleted.
+   */
   void assign(Assignment assignment);
 
   /**
-   * Deletes each replica whose seat was given at {@code version} or before, unless it is {@code
-   * assigned}. That metadata must be durable here first, or a restart could bring the seat back
-   * with an empty log.
+   * Deletes the replicas whose seats had been taken away by {@code version}, and returns their
+   * streams. That metadata must be durable here first, or a restart could bring a seat back with an
+   * empty log.
+   *
+   * @param generations by stream, of the seats that this node has at that version
    */
-  void deleteUnassigned(long version, LongPredicate assigned);
+  List<Long> deleteUnseated(long version, Map<Long, Long> generations);
 
   /** Hands off every stream and takes no more. Calls back when done, or when no more can move. */
   void leave(Runnable done);

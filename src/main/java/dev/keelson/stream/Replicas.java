@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -47,7 +46,6 @@ public final class Replicas implements Hosting {
   private final List<Replica> all = new ArrayList<>();
   private final Int2ObjectHashMap<Feeder> feedersByNode = new Int2ObjectHashMap<>();
   private final List<Feeder> feeders = new ArrayList<>();
-  private final Map<Long, Assignment> awaitingDeletion = new TreeMap<>();
   private final List<Consumer<StreamEvent>> listeners = new ArrayList<>();
   private final ArrayDeque<Replica> toNotify = new ArrayDeque<>();
   private final Runnable notifyWaiting = this::notifyWaiting;
@@ -122,8 +120,6 @@ public final class Replicas implements Hosting {
     if (replica.log.generation() == generation) {
       replica.assign(assignment);
       reviewLinks();
-    } else if (replica.log.generation() < generation) {
-      awaitingDeletion.put(assignment.stream(), assignment);
     }
   }
 
@@ -135,22 +131,19 @@ public final class Replicas implements Hosting {
   }
 
   @Override
-  public void deleteUnassigned(long version, LongPredicate assigned) {
+  public List<Long> deleteUnseated(long version, Map<Long, Long> generations) {
+    var deleted = new ArrayList<Long>();
     for (Replica replica : List.copyOf(all)) {
-      Assignment next = awaitingDeletion.get(replica.stream);
-      boolean reseated = next != null && ownSeat(next).generation() <= version;
-      boolean wanted = assigned.test(replica.stream);
-      if (replica.log.generation() <= version && (reseated || !wanted)) {
+      long generation = replica.log.generation();
+      if (generation <= version && generation != generations.getOrDefault(replica.stream, -1L)) {
         byStream.remove(replica.stream);
         all.remove(replica);
-        awaitingDeletion.remove(replica.stream);
         replica.delete();
         reviewLinks();
-        if (next != null && wanted) {
-          assign(next);
-        }
+        deleted.add(replica.stream);
       }
     }
+    return deleted;
   }
 
   @Override

@@ -4,7 +4,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.sim.Fuzzing;
 import dev.keelson.group.Groups;
 import dev.keelson.logging.LogDiversion;
 import dev.keelson.peer.Greetings;
@@ -12,18 +11,15 @@ import dev.keelson.peer.Peers.Service;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Message;
 import dev.keelson.raft.Raft;
+import dev.keelson.sim.Fuzzing;
 import dev.keelson.stream.PeerRig.Node;
 import dev.keelson.stream.PeerRig.Tap;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
