@@ -47,3 +47,23 @@ or twice each at 1,000 nodes and 16,000 streams, on a machine busy with other bu
 | one command of 16,000 topics | 480 ms | 500 topics at a time | The submitter sends instalments. One topic with that many partitions is still one step. |
 | each node's note, on any change | 15-50 ms | the deltas alone | A snapshot (1.5 MB) is written only when the deltas since the last reach an eighth of it. |
 | a plan of moves | 60-270 ms | 40-80 ms | Cheaper keys. And a node going down no longer calls for a plan, only its return does. |
+
+## On real machines
+
+Forty nodes of 4 cores each way, at the same time in one cluster, at commit 655271c: 666 streams and
+116,700 messages a second for 40 s, with no fault.
+
+| | copysets | random |
+|---|---|---|
+| peers a node, those for gossip included | 8-11 | 34-39 |
+| server CPU a message | 124 µs | 124 µs |
+| TCP segments a second a node, the tunnel's included | 44,800 | 58,700 |
+| the whole machine's CPU | 36% | 42% |
+| idle server, of a core | 2.4% | 4.1% |
+| p50, p99 | 6.5, 11.2 ms | 7.1, 21.1 ms |
+| worst second's p99 | 209 ms | 109 ms |
+
+The guess was that the server's own CPU would show the difference. It did not: the cost of the extra
+packets appeared in the network's tunnel and in the rest of the machine. This is one run each, on different
+machines, and those of the random half lost more time to other tenants (1.0% against 0.4%). So the
+packets and connections are firm, and the doubled p99 is only suggestive. Copysets stay.
