@@ -258,7 +258,7 @@ final class Leader implements Role {
       follower.durable = Math.min(follower.durable, log.commitIndex());
       follower.heard(host.nanos());
       probeFromEnd(follower);
-      checkQuorum(host.nanos());
+      checkQuorum();
     }
   }
 
@@ -294,14 +294,12 @@ final class Leader implements Role {
     }
     commitAtSurvey = log.commitIndex();
     surveyAtNanos = nowNanos + SURVEY_NANOS;
-    checkQuorum(nowNanos);
+    checkQuorum();
   }
 
   /** A leader that cannot reach a majority steps down, so that its clients move on (thesis 6.2). */
-  private void checkQuorum(long nowNanos) {
-    ToLongFunction<Progress> inTouch =
-        follower -> follower.isInTouch(nowNanos) && host.isReachable(follower.member) ? 1 : 0;
-    if (!isReachedByMajority(1, 1, inTouch)) {
+  private void checkQuorum() {
+    if (!isReachedByMajority(1, 1, follower -> raft.isInTouch(follower) ? 1 : 0)) {
       raft.stepDown();
     }
   }

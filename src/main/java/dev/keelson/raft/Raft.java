@@ -167,6 +167,11 @@ public final class Raft {
     leading().probe(follower);
   }
 
+  /** Whether the follower is answering, or has only just been asked. */
+  public boolean isInTouch(Progress follower) {
+    return follower.isInTouch(host.nanos()) && host.isReachable(follower.member);
+  }
+
   /** Whether the follower could win an election now, were it sent the rest of the log. */
   public boolean canTransferTo(Progress follower) {
     return isAccepting()

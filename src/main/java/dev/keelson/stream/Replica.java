@@ -158,7 +158,7 @@ final class Replica implements Host, StoredLog.Owner {
       long lag = Math.max(0, log.commitIndex() - follower.durableIndex());
       followers.add(
           new ReplicaStatus.Follower(
-              nodeOf(follower.member()), follower.isVoter(), follower.isStreaming(), lag));
+              nodeOf(follower.member()), follower.isVoter(), raft.isInTouch(follower), lag));
     }
     return new ReplicaStatus(
         stream,
