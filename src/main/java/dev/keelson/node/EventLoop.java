@@ -31,8 +31,8 @@ import java.util.random.RandomGenerator;
  */
 final class EventLoop implements Loop, Executor {
   private static final long MAX_WAIT_NANOS = Nanos.seconds(1);
-  private static final long MAX_GATHER_NANOS = Nanos.micros(Long.getLong("gather", 500));
-  private static final int CYCLES_PER_SYNC = Integer.getInteger("cycles", 5);
+  private static final long MAX_GATHER_NANOS = Nanos.micros(500);
+  private static final int CYCLES_PER_SYNC = 5;
   private static final long UNREAD = -1;
 
   private final boolean epoll = Epoll.isAvailable();
