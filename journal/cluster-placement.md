@@ -67,3 +67,6 @@ The guess was that the server's own CPU would show the difference. It did not: t
 packets appeared in the network's tunnel and in the rest of the machine. This is one run each, on different
 machines, and those of the random half lost more time to other tenants (1.0% against 0.4%). So the
 packets and connections are firm, and the doubled p99 is only suggestive. Copysets stay.
+
+Random placement, and the test that counted both, are in commit 655271c (`-Dkeelson.placement=random`).
+The commit "Remove random placement" took them out.

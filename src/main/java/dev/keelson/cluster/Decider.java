@@ -139,7 +139,7 @@ final class Decider {
     var streams = new ArrayList<>(topic.streams());
     while (streams.size() < partitions) {
       List<Seat> seats =
-          placer.place(replicas, draft, random).stream()
+          placer.place(replicas, draft).stream()
               .map(node -> new Seat(node, draft.version()))
               .toList();
       List<Long> founders =

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -69,17 +68,6 @@ final class Layout {
   List<Integer> place() {
     Shelf shelf = emptiest();
     List<Integer> lineUp = shelf == null ? improvise() : lineUp(shelf);
-    count(lineUp, 1);
-    return lineUp;
-  }
-
-  /** The alternative to copysets: leaders in turn, and followers anywhere. */
-  List<Integer> placeAtRandom(RandomGenerator random) {
-    var ids = new ArrayList<>(nodes.stream().map(Node::id).toList());
-    Collections.shuffle(ids, random);
-    Collections.swap(
-        ids, 0, ids.indexOf(Collections.min(ids, Comparator.comparingInt(this::leads))));
-    List<Integer> lineUp = List.copyOf(ids.subList(0, replicas));
     count(lineUp, 1);
     return lineUp;
   }

@@ -99,7 +99,7 @@ final class Mover {
       }
       if (placement.stream() == Cluster.CONTROLLER_STREAM) {
         planController(placement, draft.committed());
-      } else if (!Placer.RANDOM) {
+      } else {
         replicaCounts.add(placement.seats().size());
       }
     }

@@ -6,13 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.random.RandomGenerator;
 
 /** Gives the pure placement code what it needs from the metadata and from gossip. */
 final class Placer {
-  /** For comparison only: {@code -Dkeelson.placement=random}. */
-  static final boolean RANDOM = "random".equals(System.getProperty("keelson.placement"));
-
   private final IntPredicate canTakeReplicas;
 
   /** By number of replicas. Kept from one draft to the next, as making one visits every stream. */
@@ -33,13 +29,12 @@ final class Placer {
   }
 
   /** The nodes for a new stream, its preferred leader first. There are enough in service. */
-  List<Integer> place(int replicas, Draft draft, RandomGenerator random) {
+  List<Integer> place(int replicas, Draft draft) {
     if (surveyedVersion != draft.version()) {
       surveyedVersion = draft.version();
       layouts.values().forEach(layout -> layout.survey(canTakeReplicas));
     }
-    Layout layout = layouts.computeIfAbsent(replicas, _ -> layout(replicas, draft));
-    return RANDOM ? layout.placeAtRandom(random) : layout.place();
+    return layouts.computeIfAbsent(replicas, _ -> layout(replicas, draft)).place();
   }
 
   /** Called when streams or nodes have changed other than through {@link #place}. */

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
@@ -42,13 +41,9 @@ final class Fleet {
   }
 
   Fleet create(int count) {
-    return create(count, Layout::place);
-  }
-
-  Fleet create(int count, Function<Layout, List<Integer>> policy) {
     Layout layout = layout();
     for (int i = 0; i < count; i++) {
-      List<Seat> seats = policy.apply(layout).stream().map(node -> new Seat(node, 0)).toList();
+      List<Seat> seats = layout.place().stream().map(node -> new Seat(node, 0)).toList();
       streams.add(new Placement(streams.size(), 0, seats, List.of(), List.of()));
     }
     return this;

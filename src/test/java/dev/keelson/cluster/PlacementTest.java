@@ -155,36 +155,4 @@ class PlacementTest {
     assertThat(leads.getMax() - leads.getMin()).isLessThanOrEqualTo(4);
     assertThat(fleet.streamsWithTwoInARack()).isZero();
   }
-
-  @Test
-  void twoBadDisksMeetInAStreamFarLessOftenThanUnderRandomPlacement() {
-    var random = new SplittableRandom(1);
-    int[][] shapes = {{6, 300}, {12, 2000}, {120, 2000}, {1000, 16_000}};
-    for (int[] shape : shapes) {
-      var copysets = Fleet.of(shape[0]).create(shape[1]);
-      var anywhere = Fleet.of(shape[0]).create(shape[1], layout -> layout.placeAtRandom(random));
-      System.out.println("copysets " + describe(copysets));
-      System.out.println("random   " + describe(anywhere));
-
-      assertThat(copysets.each(copysets::peers).getSum())
-          .isLessThanOrEqualTo(anywhere.each(anywhere::peers).getSum());
-    }
-  }
-
-  private static String describe(Fleet fleet) {
-    var peers = fleet.each(fleet::peers);
-    var holds = fleet.each(fleet::holds);
-    var leads = fleet.each(fleet::leads);
-    return "%d nodes, %d streams: peers %d-%d, pairs sharing %.1f%%, holds %d-%d, leads %d-%d"
-        .formatted(
-            fleet.nodes.size(),
-            fleet.streams.size(),
-            peers.getMin(),
-            peers.getMax(),
-            100 * peers.getAverage() / (fleet.nodes.size() - 1),
-            holds.getMin(),
-            holds.getMax(),
-            leads.getMin(),
-            leads.getMax());
-  }
 }
