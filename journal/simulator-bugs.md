@@ -22,8 +22,9 @@ answer (9 and 12), and one could end a stream for good (2). The rest cost time o
 | 11 | no seed: found by reading | A gap among a tenure's appends | One that timed out before it was appended was answered "unknown" and skipped, though later ones could be saved. | f017d62: it is refused. `TENURE_LEAVES_NO_GAP` now checks this. |
 | 12 | 7131, at 5979b39 | `COMMITTED_IS_DURABLE_ON_MAJORITY`: a message was acknowledged that only one disk held | A follower acknowledged it, and came back with an old disk. The leader's own slow fsync then returned, and it still counted the follower's word. | fe3fb56: when a link breaks, what the follower said of uncommitted entries is forgotten. |
 | 13 | 11191, 20436 and 20523, at c3509a9 | `CONVERGENCE`: damage stayed for minutes | Each read of a damaged entry fetched another copy before the first was written. Tens of thousands queued behind the disk, and the next damage waited behind them. | 812c4b7: a repair lasts until it is written. |
+| 14 | 149897, the only one of 60,000, at 230da98 | `ANSWERED_ONCE_IN_TIME`: a question about the end offset was never answered | The leader was waiting for a follower to confirm it, and then removed that follower and became the only voter. Nothing counted the confirmations again. | "Count confirmations again when the membership changes". Held by `ReplicationTest`. |
 
-With all of these fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --seeds 10000 --threads 9`):
+With the first 13 fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --seeds 10000 --threads 9`):
 49 simulated hours, 452,496 faults, 325,613 elections and 12.9 million committed entries. That took
 148 s, at 0.12 s of CPU a seed, on a machine that was busy with other work, so the times are rough.
 Near the end about one seed in 4,000 was still finding something, so a longer run may find more.

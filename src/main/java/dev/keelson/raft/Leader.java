@@ -49,7 +49,6 @@ final class Leader implements Role {
   void openTerm() {
     followMembership();
     append(Entry.Kind.LEADER, 0, 0, host.openingPayload());
-    askForConfirmation();
   }
 
   @Override
@@ -329,8 +328,8 @@ final class Leader implements Role {
     }
     for (Progress follower : followers) {
       follower.voter = membership.voters().contains(follower.member);
-      askForConfirmation(follower);
     }
+    askForConfirmation(); // A different majority may be needed now, or be there already.
   }
 
   private @Nullable Progress progressOf(long member) {

@@ -13,6 +13,7 @@ final class Member implements Host, Log {
   Raft raft;
   long ceiling = Long.MAX_VALUE;
   boolean frozen;
+  long confirmedRound;
 
   private final Group group;
   private final long id;
@@ -187,7 +188,9 @@ final class Member implements Host, Log {
   public void committed(long index) {}
 
   @Override
-  public void confirmed(long round) {}
+  public void confirmed(long round) {
+    confirmedRound = Math.max(confirmedRound, round);
+  }
 
   @Override
   public void changed() {}

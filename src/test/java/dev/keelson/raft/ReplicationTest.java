@@ -95,6 +95,17 @@ class ReplicationTest {
   }
 
   @Test
+  void confirmationDoesNotWaitForAVoterThatHasBeenRemoved() {
+    first.raft.changeMembership(first.raft.membership().without(3), 1);
+    group.deliver();
+
+    long round = first.raft.confirm();
+    first.raft.changeMembership(first.raft.membership().without(2), 1);
+
+    assertThat(first.confirmedRound).isEqualTo(round);
+  }
+
+  @Test
   void changeOfMembershipThatIsTruncatedIsUndone() {
     group.add(Membership.NONE);
     group.cut(4, 1, 2, 3);
