@@ -1,0 +1,94 @@
+# An audit of the promises
+
+Done by someone who wrote none of the code: from the documents' promises, a record of clients under
+faults, and a reading of `raft`, `peer`, `stream`, `store`, `group` and the controller. To repeat it:
+
+    bin/chaos --minutes 30
+
+It ends with "every promise was kept" and status 0, or with examples of each breach and the folder that
+holds the nodes' logs and data. `--seed` fixes the faults but not how processes race, so a failure
+usually comes back, and not always. `--faults PAUSE,WIPE` begins with those. It takes about five cores.
+
+## What a run does
+
+Five node processes, with `--memory 256m`, talk through a proxy that can cut any direction of any link.
+The clients are two idempotent Java producers, a plain one with `acks=1` and no retries, ten HTTP devices,
+a live and a wandering Java consumer, an HTTP reader, a group of two, three that ask for offsets, and
+one that moves 1.5 MB a second through a stream that keeps 8 MB.
+
+The faults are kill -9 of one node or all, SIGTERM, a pause, slow, spiky and frozen disks, one-way and
+two-way cuts, several of these at once, a wiped disk, an old copy of a disk, flipped, cut and deleted
+files of each kind, and draining, removing and adding nodes. One node at a time loses its memory. Half
+the time another is made to lag first, and half the time a further fault strikes while it catches up.
+
+## How each promise is checked
+
+The numbers are those of [guarantees](../docs/guarantees.md), and the names those of `chaos/Promise.java`.
+
+| promise | check |
+|---|---|
+| 1, 7: what is saved stays, whatever one disk forgets | `SAVED_STAYS`: each acknowledged message is in the final read, at its offset. `METADATA_STAYS`: so are streams. |
+| 2: one order, no gap | `ONE_PREFIX`: each read is the reader's next offset, and what the final read has there. `REAL_TIME_ORDER`: a message follows all that anyone knew of when it was sent. |
+| 3: stored once, in order | `STORED_ONCE`, `PRODUCER_ORDER`. `DUPLICATE_IS_TRUE`: devices repeat saved messages at other nodes, and never hear "duplicate" of a first attempt. |
+| 4: a refusal is definite | `REFUSED_IS_NOT_STORED`: a refused device gives the sequence number to another message. |
+| 5: no majority, no answer | `NO_MAJORITY_NO_ANSWER`: nothing sent while four disks are frozen is acknowledged, read or counted before they thaw. |
+| 6: offsets are never stale | `END_OFFSET_IS_TRUE`, `COMMIT_STAYS`: no answer is below what anyone was told before the question. |
+| 8: damage is never served | `NOTHING_INVENTED`: every byte of a message follows from its number. |
+| 9, 10: a minority's fault stops nobody | `PROGRESS`: such a fault *stays* until every client has got on, on every stream. After any fault all nodes must say "healthy" again. The limit is two minutes, so latency is not checked. |
+| 11: memory | `BOUNDED_MEMORY`: peak resident size is within `--memory` plus the 250 MB that the JVM is said to need. |
+| a fault costs only time | `NO_FATAL_ERROR` for clients, and `NO_CRASH`: no node exits or logs an error. |
+
+**Not checked here:** true power cuts, since kill -9 keeps the page cache (the simulator and the referee
+do those); failed fsyncs; clocks (13); overload (14); a controller that stays down (12); TLS; clients other
+than Java's. A full disk (15) was tried once by hand; see below.
+
+**Does the check catch anything?** `CheckerTest` plants twelve wrongs in a record, and each is caught. Two
+were also planted in the server. Followers that acknowledge before their fsync broke
+`NO_MAJORITY_NO_ANSWER` 8,860 times in one freeze. A leader that appends retries broke `STORED_ONCE` 119 times.
+
+## Found and fixed
+
+Each fix came with a test in the simulator that failed first. No check had to be loosened or corrected.
+
+| | what went wrong | found by | fix |
+|---|---|---|---|
+| 1 | **A saved message was lost to one flipped bit and a power cut.** Damage to a log's last write passes for a tear, and no peer may have heard of that write. The damaged replica and a lagging one then elected each other, though the third was up and had the message. The simulator had always let a peer hear first. | reading; `LastWriteDamagedTest` then lost it in 32 of 400 seeds, and now in none | b1d152d: after a restart the longest log within reach wins |
+| 2 | **A group's offsets went back**, by up to ten seconds. A paused or cut-off node held a commit, its client gave up and committed elsewhere, and the node forwarded it on its return. | seeds 3 and 4 | 83e9c2c: a forwarded commit cannot undo one that came through another node |
+| 3 | **A false duplicate.** A device's first attempt was answered `"duplicate":true`, because its node had forwarded it twice. | seeds 2 and 3, within 13 s | 0e32e9e: that is an unknown outcome |
+| 4 | **A consumer hung for as long as a disk was frozen**, if it was reading old messages from it, though the stream had moved. | seeds 2 and 3 | 67f6c3f: reads end with the tenure |
+| 5 | **"Healthy" was said too soon**: of a node that had started without some segments, until the scrub got there, and of a controller that lacked a voter. | reading | b44d388: lost segments are found at start, and the status waits. Only the segments have a test. |
+
+## Runs
+
+On a shared machine, with a load average between 20 and 135 on 32 cores. Faults count each part of a
+compound one.
+
+| commit | seed | minutes | faults | saved | reads | result |
+|---|---|---|---|---|---|---|
+| 9275219 | 2, 3 | 0.2 each | 2, 4 | 7,489, 6,549 | | finding 3 |
+| 0e32e9e | 2, 3 | 3, 4 | | 190,666, 286,401 | | finding 4; in seed 3 also finding 2 |
+| 67f6c3f | 2 | 7 | 58 | 376,609 | 1,280,055 | passed |
+| 67f6c3f | 3, 4 | 7 each | 65, 67 | 353,248, 357,808 | | finding 2 |
+| b44d388 | 30 | 8 | | | | stopped to free the machine, so never checked |
+| a93d7b6, with the clients of 85cfa71 | 31 | **30** | 401 | 1,921,984 | 7,933,068 | passed |
+| e2988a3, at a quarter of the load | 40 | 15 | 143 | 278,739 | 1,109,916 | passed |
+
+The last two have all five fixes. The 30-minute run had 31 kills of all nodes, 12 frozen majorities, 12
+wipes, 13 old disks, 51 damaged folders and 12 drains. It checked 14,523 refusals, 11,435 unknown
+outcomes, 240,063 end offsets and 454,260 committed offsets. No node held more than 416 MiB.
+`ChaosIT` deals a fixed hand of seven faults, and took 111 s on two busy cores.
+
+## Open
+
+- Finding 1 is narrowed, not closed: if the only intact copy is out of reach during the election, the
+  message is still lost. Closing it needs a way to tell damage from a tear, such as a second write after
+  each sync. That was only reasoned about. `guarantees.md` states the limit.
+- A late commit can still move an offset *forward* after a deliberate rewind. That is stated too.
+- A flipped bit in an old segment is unknown until a reader or the scrub meets it, and the status says
+  "healthy" meanwhile. The scrub starts from the beginning at each restart, and at 4 MB/s a round of 770 GB
+  takes two days.
+- Three nodes on 450 MB file systems refused writes with 507 when full, and went on serving reads. When
+  another program then took every last byte, two waited and recovered. The third was in the middle of a
+  write, and stopped, advising that the disk be repaired or replaced. That is safe, but poor advice.
+- One failure was reported from elsewhere, on f1fce15: a Java consumer that never resumed after a power
+  cut of all nodes. No run here showed it after a kill of all nodes.
