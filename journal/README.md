@@ -1,0 +1,24 @@
+# Journal
+
+One page for each key decision: the problem and how it showed, what was tried, the numbers, and the
+wrong guesses. Pages say what was true when they were written; [`docs/`](../docs) says what is true now.
+Figures called *rough* were taken on a machine that was busy with other work. *The referee* is an outside
+check that drives real nodes with the stock Java Kafka client and injects faults below the program.
+
+## The baseline
+
+Commit **f1fce15** is the first that was seen to do the main job, and later versions are measured against it.
+
+BASELINE
+
+## Pages
+
+| | |
+|---|---|
+| **Speed** | [the bottlenecks, in order](node-bottlenecks.md) · [the first hand-off](node-first-hand-off.md) · [one fsync or several](store-overlapping-syncs.md) · [one loop or several](node-one-loop-or-several.md) · [G1 or ZGC](node-collector.md) · [cycles on a real network](fleet-cycle-spacing.md) · [the load generator](bench-generator.md) |
+| **Slow disks** | [what each mechanism is worth](stream-what-each-mechanism-is-worth.md) · [the detector](peer-slow-disk-detector.md) · [no file on the loop](node-no-file-on-the-loop.md) · [no heartbeats, no stored votes](raft-no-heartbeats.md) |
+| **Safety** | [breaking each rule](safety-rules.md) · [what the simulator found](simulator-bugs.md) · [the audit](audit.md) · [lost memory](stream-lost-memory.md) · [nothing goes early](store-nothing-goes-early.md) · [fuzzing the peer port](peer-fuzzing.md) |
+| **Limits** | [overload](stream-overload.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [what clients can cost](kafka-bounds.md) |
+| **Storage** | [one log, sweeps and checkpoints](store-design.md) · [segments or a sorted log](store-segment-layout.md) |
+| **Cluster** | [the controller](cluster-controller.md) · [gossip](cluster-gossip.md) · [copysets or random placement](cluster-placement.md) |
+| **Doors** | [errors](kafka-errors.md) · [fetches](kafka-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [HTTP](http-door.md) · [status](http-status.md) · [signing in](security-sign-in.md) |
