@@ -8,6 +8,7 @@ import dev.keelson.store.StoredLog.Read;
 import dev.keelson.stream.Feed.Lane;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends entries to one other node, for all the streams that this one leads and that one follows, as
@@ -18,12 +19,22 @@ final class Feeder {
   private static final int CHUNK_BYTES = 128 << 10;
   private static final int MAX_READS = 2;
   private static final long WAIT_FOR_REPAIR_NANOS = Nanos.millis(200);
+  private static final long TRANSIT_NANOS = Nanos.millis(4);
+
+  private record Chunk(Feed feed, long lastIndex, long sentAtNanos) {
+    boolean isUnderWay() {
+      return feed.lane == Lane.CATCH_UP
+          && feed.follower.nextIndex() > lastIndex
+          && feed.follower.durableIndex() < lastIndex;
+    }
+  }
 
   private final Replicas node;
   private final int peer;
   private final Pace pace;
   private final ArrayDeque<Feed> live = new ArrayDeque<>();
   private final ArrayDeque<Feed> behind = new ArrayDeque<>();
+  private @Nullable Chunk timed;
   private int reads;
   private boolean peerIsFull;
 
@@ -55,11 +66,19 @@ final class Feeder {
     peerIsFull = disk != null && disk.fitness() == DiskReport.Fitness.FULL;
     if (disk != null && !behind.isEmpty()) {
       long pendingNanos = Math.max(disk.pendingNanos(), node.store.oldestPendingWriteNanos());
-      pace.adjust(pendingNanos, node.links.health().peersNanos());
+      pace.adjust(Math.max(pendingNanos, overdueNanos()), node.links.health().peersNanos());
     }
     if (hasBacklog()) {
       node.links.post().flushSoon();
     }
+  }
+
+  /** A quick disk is not enough: chunks also queue for the link and for the follower's loop. */
+  private long overdueNanos() {
+    if (timed != null && !timed.isUnderWay()) {
+      timed = null;
+    }
+    return timed == null ? 0 : node.loop.nanos() - timed.sentAtNanos() - TRANSIT_NANOS;
   }
 
   void drain() {
@@ -135,8 +154,7 @@ final class Feeder {
     }
     List<Entry> entries = cached(feed);
     if (!entries.isEmpty()) {
-      pace.spend(RaftCodec.encodedBytes(entries));
-      send(feed, entries);
+      sendPaced(feed, entries);
       return true;
     }
     return reads < (feed.isUrgent() ? 2 * MAX_READS : MAX_READS) && read(feed);
@@ -167,8 +185,7 @@ final class Feeder {
         && feed.follower.nextIndex() == index
         && index > feed.replica.log.baseIndex()
         && (mayBeSent(feed) || feed.isUrgent())) {
-      pace.spend(RaftCodec.encodedBytes(found.entries()));
-      send(feed, found.entries());
+      sendPaced(feed, found.entries());
     }
     node.links.post().flushSoon();
   }
@@ -180,6 +197,14 @@ final class Feeder {
 
   private int chunkBytes() {
     return Math.clamp(node.links.creditBytes(peer), 1, CHUNK_BYTES);
+  }
+
+  private void sendPaced(Feed feed, List<Entry> entries) {
+    pace.spend(RaftCodec.encodedBytes(entries));
+    send(feed, entries);
+    if (timed == null || !timed.isUnderWay()) {
+      timed = new Chunk(feed, feed.follower.nextIndex() - 1, node.loop.nanos());
+    }
   }
 
   private static void send(Feed feed, List<Entry> entries) {
