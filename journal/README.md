@@ -9,7 +9,7 @@ check that drives real nodes with the stock Java Kafka client and injects faults
 
 Commit **f1fce15** is the first that was seen to do the main job, and later versions are measured against it.
 
-BASELINE
+Its figures beside Kafka's are on [the performance page](../docs/performance.md).
 
 ## Pages
 

@@ -50,7 +50,10 @@ public final class Server {
             new DiskThreads(loop),
             StoreSettings.of(settings.id(), settings.memory().storeBytes()),
             failure ->
-                quit("the disk failed (" + failure + "). Make room on it, or replace it, then start again."));
+                quit(
+                    "the disk failed ("
+                        + failure
+                        + "). Make room on it, or replace it, then start again."));
     Preload.await(preloaded);
 
     var network = new TcpNetwork(loop, settings.listen().peer(), wire);
