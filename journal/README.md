@@ -21,4 +21,5 @@ Its figures beside Kafka's are on [the performance page](../docs/performance.md)
 | **Limits** | [overload](stream-overload.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [what clients can cost](kafka-bounds.md) |
 | **Storage** | [one log, sweeps and checkpoints](store-design.md) · [segments or a sorted log](store-segment-layout.md) |
 | **Cluster** | [the controller](cluster-controller.md) · [gossip](cluster-gossip.md) · [copysets or random placement](cluster-placement.md) |
+| **Real machines** | [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) |
 | **Doors** | [errors](kafka-errors.md) · [fetches](kafka-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [HTTP](http-door.md) · [status](http-status.md) · [signing in](security-sign-in.md) |
