@@ -30,6 +30,7 @@ final class StreamHistory {
 
   /** The last entry that each member has fsynced. It outlives the member, as its word may. */
   private final Map<Long, Written> durable = new HashMap<>();
+  private final Map<Long, Written> durableBeforeRestart = new HashMap<>();
 
   private List<Long> founders = List.of();
 
@@ -169,6 +170,13 @@ final class StreamHistory {
     }
   }
 
+  void recovered(long member, Written upTo) {
+    Written before = durable.put(member, upTo);
+    if (before != null) {
+      durableBeforeRestart.put(member, before);
+    }
+  }
+
   void fsynced(long member, Written upTo) {
     durable.put(member, upTo);
   }
@@ -185,7 +193,7 @@ final class StreamHistory {
     List<Long> voters = votersAt(last);
     if (entry.term != last.term
         || last.author != node.processId()
-        || (!voters.isEmpty() && !Members.isMajority(voters, voter -> holds(voter, entry)))) {
+        || (!voters.isEmpty() && !Members.isMajority(voters, voter -> holds(voter, entry) || saidSoTruly(voter, entry, node)))) {
       throw COMMITTED_IS_DURABLE_ON_MAJORITY.broken(
           "%s, whose log ends at %s, commits %s of %s, which %s of %s have fsynced"
               .formatted(
@@ -207,6 +215,19 @@ final class StreamHistory {
       answers.committed(next);
     }
     history.reached(first ? Moment.FIRST_COMMIT : Moment.COMMIT, node, stream);
+  }
+
+  /**
+   * Whether the member had fsynced the entry before its disk was put back, and the leader is still
+   * linked to the process that said so. No leader could tell that from a rollback just after the commit.
+   */
+  private boolean saidSoTruly(long member, Written entry, SimNode leader) {
+    Written upTo = durableBeforeRestart.get(member);
+    SimNode follower = leader.simulation.node(Seat.nodeOf(member));
+    return upTo != null
+        && upTo.includes(entry)
+        && leader.core().peers().isUp(follower.id())
+        && !(follower.isRunning() && follower.core().peers().isUp(leader.id()));
   }
 
   private boolean holds(long member, Written entry) {
