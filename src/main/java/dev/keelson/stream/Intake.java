@@ -74,10 +74,12 @@ final class Intake {
 
   /**
    * Gives back what was admitted before the stream was known to be stuck. The oldest publish stays,
-   * so that the stream is still known to be.
+   * so that the stream is still known to be, unless such publishes alone use up the budget.
    */
   private void shed(long nowNanos) {
-    while (unanswered.size() > 1 && isStuck(nowNanos) && gateway.isNearlyFull()) {
+    while (unanswered.size() > (gateway.isCongested() ? 0 : 1)
+        && isStuck(nowNanos)
+        && gateway.isNearlyFull()) {
       unanswered.removeLast().giveUp();
     }
   }

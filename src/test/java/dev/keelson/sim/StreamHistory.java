@@ -30,6 +30,7 @@ final class StreamHistory {
 
   /** The last entry that each member has fsynced. It outlives the member, as its word may. */
   private final Map<Long, Written> durable = new HashMap<>();
+
   private final Map<Long, Written> durableBeforeRestart = new HashMap<>();
 
   private List<Long> founders = List.of();
@@ -193,7 +194,9 @@ final class StreamHistory {
     List<Long> voters = votersAt(last);
     if (entry.term != last.term
         || last.author != node.processId()
-        || (!voters.isEmpty() && !Members.isMajority(voters, voter -> holds(voter, entry) || saidSoTruly(voter, entry, node)))) {
+        || (!voters.isEmpty()
+            && !Members.isMajority(
+                voters, voter -> holds(voter, entry) || saidSoTruly(voter, entry, node)))) {
       throw COMMITTED_IS_DURABLE_ON_MAJORITY.broken(
           "%s, whose log ends at %s, commits %s of %s, which %s of %s have fsynced"
               .formatted(
@@ -219,7 +222,8 @@ final class StreamHistory {
 
   /**
    * Whether the member had fsynced the entry before its disk was put back, and the leader is still
-   * linked to the process that said so. No leader could tell that from a rollback just after the commit.
+   * linked to the process that said so. No leader could tell that from a rollback just after the
+   * commit.
    */
   private boolean saidSoTruly(long member, Written entry, SimNode leader) {
     Written upTo = durableBeforeRestart.get(member);
