@@ -9,17 +9,24 @@ check that drives real nodes with the stock Java Kafka client and injects faults
 
 Commit **f1fce15** is the first that was seen to do the main job, and later versions are measured against it.
 
-Its figures beside Kafka's are on [the performance page](../docs/performance.md).
+Under the referee's steady load (6 nodes, 17,500 messages a second), in three alternating runs:
+
+| | p50, ms | p99, ms | messages per CPU-second | peak MB a node |
+|---|---|---|---|---|
+| the baseline, fsynced on a majority | 4.6; 4.6; 4.6 | 7.0; 7.0; 7.0 | 5,259; 5,413; 5,292 | 575 |
+| Kafka, with no fsync | 3.7; 4.0; 3.6 | 17.4; 20.0; 18.2 | 1,173; 1,087; 1,213 | 1,468 |
+
+[The performance page](../docs/performance.md) has the present version beside both.
 
 ## Pages
 
 | | |
 |---|---|
-| **Speed** | [the bottlenecks, in order](node-bottlenecks.md) · [the first hand-off](node-first-hand-off.md) · [one fsync or several](store-overlapping-syncs.md) · [one loop or several](node-one-loop-or-several.md) · [G1 or ZGC](node-collector.md) · [cycles on a real network](fleet-cycle-spacing.md) · [the load generator](bench-generator.md) |
+| **Speed** | [the bottlenecks, in order](node-bottlenecks.md) · [the first hand-off](node-first-hand-off.md) · [one fsync or several](store-overlapping-syncs.md) · [one loop or several](node-one-loop-or-several.md) · [G1 or ZGC](node-collector.md) · [cycles on a real network](fleet-cycle-spacing.md) · [catch-up on a real network](fleet-catch-up.md) · [the load generator](bench-generator.md) |
 | **Slow disks** | [what each mechanism is worth](stream-what-each-mechanism-is-worth.md) · [the detector](peer-slow-disk-detector.md) · [no file on the loop](node-no-file-on-the-loop.md) · [no heartbeats, no stored votes](raft-no-heartbeats.md) |
 | **Safety** | [breaking each rule](safety-rules.md) · [what the simulator found](simulator-bugs.md) · [the audit](audit.md) · [lost memory](stream-lost-memory.md) · [nothing goes early](store-nothing-goes-early.md) · [fuzzing the peer port](peer-fuzzing.md) |
 | **Limits** | [overload](stream-overload.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [what clients can cost](kafka-bounds.md) |
 | **Storage** | [one log, sweeps and checkpoints](store-design.md) · [segments or a sorted log](store-segment-layout.md) |
-| **Cluster** | [the controller](cluster-controller.md) · [gossip](cluster-gossip.md) · [copysets or random placement](cluster-placement.md) |
+| **Cluster** | [the controller](cluster-controller.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) |
 | **Real machines** | [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) |
 | **Doors** | [errors](kafka-errors.md) · [fetches](kafka-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [HTTP](http-door.md) · [status](http-status.md) · [signing in](security-sign-in.md) |

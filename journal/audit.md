@@ -89,6 +89,6 @@ outcomes, 240,063 end offsets and 454,260 committed offsets. No node held more t
   takes two days.
 - Three nodes on 450 MB file systems refused writes with 507 when full, and went on serving reads. When
   another program then took every last byte, two waited and recovered. The third was in the middle of a
-  write, and stopped, advising that the disk be repaired or replaced. That is safe, but poor advice.
+  write, and stopped, advising that the disk be repaired or replaced. That is safe; the advice has since been mended.
 - One failure was reported from elsewhere, on f1fce15: a Java consumer that never resumed after a power
-  cut of all nodes. No run here showed it after a kill of all nodes.
+  cut of all nodes. No run here showed it after a kill of all nodes. It was [found and fixed](kafka-stuck-consumer.md) apart.

@@ -20,8 +20,21 @@ catch-up chunk at a time until its acknowledgment, and backed off when that was 
 
 The first row is not a fair comparison: the second run had 6,000 streams, so its busiest was a third
 quieter. The second row is fair, though rough, being from a busy machine; it does not show the problem at all.
-The change would also hold a catch-up at its slowest pace on any network with a long round trip. With no
-proof of a gain, it was not kept.
+The change also holds a catch-up at its slowest pace on any network with a long round trip.
 
-**What is left to try:** the same change against the same load on real machines; a lower top pace for a node
-that is forwarding; sending its producers to the new leaders during the fault.
+**A fair trial on real machines.** Two clusters of six 4-core nodes, 18,000 messages a second over 100 streams with
+Zipf 1.2, and 2 s fsyncs for a minute on the leader of the busiest. The builds (7d9d25e and ed1e4e6) swapped
+clusters after each run. Each cell is the affected streams' p99 in the 15 s of catch-up, in ms, for two runs.
+
+| | without | with |
+|---|---|---|
+| first set of machines | 192; 192 | 47; 169 |
+| second set | 13.1; 23.5 | 12.5; 20.6 |
+
+So the problem is real, depends on the machines, and is eased but not cured. The change was kept (c9f59db). Without it,
+each bad run had five seconds running with a p99 of 209 to 254 ms; with it, one run peaked at 117 ms and the other had two such seconds.
+That plateau is just above TCP's shortest retransmission timeout, which points to lost packets rather than a busy loop:
+forwarded publishes share a connection with the catch-up's bursts. Retransmissions were not counted, so this is a guess.
+
+**What is left to try:** a connection of its own for catch-up; a top pace for the receiving node, not for each of its
+leaders; sending a slow node's producers to the new leaders during the fault.

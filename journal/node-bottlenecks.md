@@ -54,14 +54,18 @@ The worst second of every run was the one in which the slow node handed off. See
 
 With one disk out, a commit needs both of the others, so a pause on either shows. G1's log had pauses of
 2 to 4 ms every 0.8 s, with almost nothing surviving: it had shrunk the young generation to 14 MB to meet
-a 5 ms goal, though a collection of 190 MB took only 6.6 ms. (Rough: the machine was overloaded.) The young
-generation now has a floor of 35% of the heap. The gain was not measured apart.
+a 5 ms goal, though a collection of 190 MB took only 6.6 ms. (Rough: the machine was overloaded.) So the young
+generation was given a floor of 35% of the heap (19cde4f), without measuring. **That was a mistake**, and took steady
+p99.9 from 8 to 15 ms. A large young generation has large survivor spaces, so the 20 MB made at start-up were copied
+in each of the first fifteen collections instead of being promoted at once. Side by side (rough), pauses were 10 to 30 ms
+with the floor and mostly 3 to 8 ms without, and G1 grew the young generation by itself. It was undone in 1ee8075.
 
 ## 4. A consumer that replays
 
 A consumer reading everything from the start lifted that second's p99 from about 10 ms to 35 and 39 ms
 (rough, two runs). The disk is read on another thread, but nothing limited how many megabyte answers the
 loop then copied and sent. `Replays` now makes such reads 128 KB and paces them while there are publishes.
+The effect was not measured on a quiet machine.
 
 ## 5. At 20,000 publishes a second a node
 
@@ -75,3 +79,9 @@ collector's threads 9%, decoding and checking produce requests 8%, followers' ap
 
 What is left is mostly one read and one write system call for each request, which a client that sends one
 message at a time makes unavoidable.
+
+## 6. Left: an idle node with many replicas
+
+With 500 replicas, an idle node's loop used 3.4% of a core, and its compiler as much again, 22 s after the streams were
+made (rough). A third of the loop's time is the 25 ms tick visiting every replica, a few cache misses each; heartbeats
+are a tenth. Visiting quiet replicas less often would bring it under 3%. That has not been done.

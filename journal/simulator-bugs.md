@@ -23,6 +23,7 @@ answer (9 and 12), and one could end a stream for good (2). The rest cost time o
 | 12 | 7131, at 5979b39 | `COMMITTED_IS_DURABLE_ON_MAJORITY`: a message was acknowledged that only one disk held | A follower acknowledged it, and came back with an old disk. The leader's own slow fsync then returned, and it still counted the follower's word. | fe3fb56: when a link breaks, what the follower said of uncommitted entries is forgotten. |
 | 13 | 11191, 20436 and 20523, at c3509a9 | `CONVERGENCE`: damage stayed for minutes | Each read of a damaged entry fetched another copy before the first was written. Tens of thousands queued behind the disk, and the next damage waited behind them. | 812c4b7: a repair lasts until it is written. |
 | 14 | 149897, the only one of 60,000, at 230da98 | `ANSWERED_ONCE_IN_TIME`: a question about the end offset was never answered | The leader was waiting for a follower to confirm it, and then removed that follower and became the only voter. Nothing counted the confirmations again. | "Count confirmations again when the membership changes". Held by `ReplicationTest`. |
+| 15 | 24471, one of two in 100,000, at ed1e4e6 | `PROGRESS`: a healthy stream was refused for 10 s | A stuck stream gave back all but its oldest publish, and what stuck streams had kept filled the node's whole budget. | df661cb: then that one goes too. Held by no story test, only by the search. |
 
 With the first 13 fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --seeds 10000 --threads 9`):
 49 simulated hours, 452,496 faults, 325,613 elections and 12.9 million committed entries. That took
@@ -41,6 +42,10 @@ Near the end about one seed in 4,000 was still finding something, so a longer ru
 - **One client starved** (21834, at c3509a9). The stream was saving messages, but the probe lost every
   race for an overloaded node. Progress now means any new message that is saved through a healthy node.
   Nothing promises fairness between clients.
+- **An acknowledgment outlived its disk** (69552, the other of those two). A follower fsynced an entry, said so, and was
+  given an old disk 2 ms later, while its message was on the way. The leader committed, and the check found one copy. No
+  leader could tell that from a rollback just after the commit. fe4dff4 counts such a copy only while the leader is
+  still linked to the process that spoke, which leaves bug 12 a failure.
 
 ## What it does not reach
 
