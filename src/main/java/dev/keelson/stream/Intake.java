@@ -167,6 +167,12 @@ final class Intake {
     return guess >= 0 && guess != node.links.self() && node.links.reach(guess) ? guess : -1;
   }
 
+  /** Whether no leader will turn up: this node is cut off, or the stream has been deleted. */
+  private boolean isHopeless() {
+    return gateway.isCutOff()
+        || (node.replica(stream) == null && node.directory.leaderOf(stream) < 0);
+  }
+
   /** Returns whether anything is still going on. */
   boolean tick(long nowNanos) {
     if (unanswered.isEmpty() && queue.isEmpty() && sentBack.isEmpty()) {
@@ -183,7 +189,7 @@ final class Intake {
     hint = -1;
     if (!queue.isEmpty() && leader(node.replica(stream)) >= 0) {
       routableAtNanos = nowNanos;
-    } else if (nowNanos - routableAtNanos > PATIENCE_FOR_LEADER_NANOS || gateway.isCutOff()) {
+    } else if (nowNanos - routableAtNanos > PATIENCE_FOR_LEADER_NANOS || isHopeless()) {
       List<Publish> stranded = List.copyOf(queue);
       queue.clear();
       stranded.forEach(publish -> publish.refuse(Outcome.Reason.NO_LEADER));
