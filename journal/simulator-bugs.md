@@ -24,6 +24,7 @@ answer (9 and 12), and one could end a stream for good (2). The rest cost time o
 | 13 | 11191, 20436 and 20523, at c3509a9 | `CONVERGENCE`: damage stayed for minutes | Each read of a damaged entry fetched another copy before the first was written. Tens of thousands queued behind the disk, and the next damage waited behind them. | 812c4b7: a repair lasts until it is written. |
 | 14 | 149897, the only one of 60,000, at 230da98 | `ANSWERED_ONCE_IN_TIME`: a question about the end offset was never answered | The leader was waiting for a follower to confirm it, and then removed that follower and became the only voter. Nothing counted the confirmations again. | "Count confirmations again when the membership changes". Held by `ReplicationTest`. |
 | 15 | 24471, one of two in 100,000, at ed1e4e6 | `PROGRESS`: a healthy stream was refused for 10 s | A stuck stream gave back all but its oldest publish, and what stuck streams had kept filled the node's whole budget. | df661cb: then that one goes too. Held by no story test, only by the search. |
+| 16 | 8628, the only one of 100,000, at df661cb | `CONVERGENCE`: a producer crawled | Producers kept publishing to six deleted streams. Each publish waited half a second for a leader, and together they filled the nodes' budgets. The real doors refuse a deleted topic earlier. | "Refuse at once the publishes to a stream that has been deleted". Held only by the search. |
 
 With the first 13 fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --seeds 10000 --threads 9`):
 49 simulated hours, 452,496 faults, 325,613 elections and 12.9 million committed entries. That took
