@@ -31,6 +31,17 @@ With the first 13 fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --see
 148 s, at 0.12 s of CPU a seed, on a machine that was busy with other work, so the times are rough.
 Near the end about one seed in 4,000 was still finding something, so a longer run may find more.
 
+## Still failing
+
+With all 16 fixed, at c6c2f72, 99,997 of seeds 1 to 100,000 pass. None of the other three lost a message or gave a
+wrong answer; each failed to make progress. They have been looked at only briefly.
+
+| seed | what broke | what the trace shows |
+|---|---|---|
+| 11354 | `CONVERGENCE`: the controller and another stream have no leader for good | A learner was promoted 130 ms after its disk was wiped, in the middle of a move, and another new voter then lost its disk too. That is two of four voters. Either the second wipe went beyond what is promised, or a move should not pass through four voters on so little evidence. |
+| 27113 | `PROGRESS`: a stream with two healthy replicas saves nothing | Its follower's store had only its reserve left, so it granted no credit. The memory is probably held by other streams that have no majority. |
+| 71222 | `CONVERGENCE`: a producer never finishes | Its topic had been deleted. The check probably fails to excuse it. |
+
 ## Where the check was wrong
 
 - **Retention by size** (about a quarter of the first 200 seeds). The check counted only committed
