@@ -72,8 +72,10 @@ compound one.
 | b44d388 | 30 | 8 | | | | stopped to free the machine, so never checked |
 | a93d7b6, with the clients of 85cfa71 | 31 | **30** | 401 | 1,921,984 | 7,933,068 | passed |
 | e2988a3, at a quarter of the load | 40 | 15 | 143 | 278,739 | 1,109,916 | passed |
+| ed1e4e6 | 130684 | **30** | 429 | 1,920,002 | 7,935,903 | passed |
+| df661cb, by a second auditor | 769418 | 15 | 214 | 996,645 | 4,088,389 | passed |
 
-The last two have all five fixes. The 30-minute run had 31 kills of all nodes, 12 frozen majorities, 12
+The last four have all five fixes. The first 30-minute run had 31 kills of all nodes, 12 frozen majorities, 12
 wipes, 13 old disks, 51 damaged folders and 12 drains. It checked 14,523 refusals, 11,435 unknown
 outcomes, 240,063 end offsets and 454,260 committed offsets. No node held more than 416 MiB.
 `ChaosIT` deals a fixed hand of seven faults, and took 111 s on two busy cores.
@@ -92,3 +94,6 @@ outcomes, 240,063 end offsets and 454,260 committed offsets. No node held more t
   write, and stopped, advising that the disk be repaired or replaced. That is safe; the advice has since been mended.
 - One failure was reported from elsewhere, on f1fce15: a Java consumer that never resumed after a power
   cut of all nodes. No run here showed it after a kill of all nodes. It was [found and fixed](kafka-stuck-consumer.md) apart.
+- The second auditor found the simulator's changed check (fe4dff4) justified, but a little looser than it says: a new
+  link that is half open also counts as the old one. The simulator's bugs 12, 15 and 16 have no test of their own.
+  After four of that run's pauses, the slowest client needed 11 to 14 s.
