@@ -20,7 +20,7 @@ would then never get the old one. That too was reasoned, not measured.
 
 ## The interval between answers
 
-Three nodes at commit 1d53503, with the default in `DoorSettings` changed for each run:
+Three nodes at commit bee4ff2 (before a rebase), with the default in `DoorSettings` changed for each run:
 
     bin/keelson bench --local=3 --under=/dev/shm --streams=150 --create --producers=3000 \
         --rate=15000 --warmup=15 --seconds=15 --consumers=2
