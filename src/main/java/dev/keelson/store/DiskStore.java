@@ -85,6 +85,14 @@ public final class DiskStore implements Store {
   }
 
   @Override
+  public boolean mayBeACopy() {
+    return false;
+  }
+
+  @Override
+  public void vouchedFor() {}
+
+  @Override
   public Collection<StoredLog> logs() {
     return List.copyOf(catalog.logs.values());
   }

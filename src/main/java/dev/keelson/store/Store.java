@@ -20,6 +20,18 @@ public interface Store {
   /** Draws a new incarnation and keeps the data. It takes effect just before the callback. */
   void renewIncarnation(Runnable whenDurable);
 
+  /**
+   * True if the folder's files are not the very ones that this node wrote, but copies, which may be
+   * older than what it acknowledged. It stays true, over restarts too, until {@link #vouchedFor}.
+   */
+  boolean mayBeACopy();
+
+  /**
+   * Accepts the folder as this node's own. {@link #mayBeACopy} turns false once that is durable.
+   * Calling it again, or for a folder that is not in doubt, does nothing.
+   */
+  void vouchedFor();
+
   /** The logs that exist, including those found by recovery. */
   Collection<StoredLog> logs();
 

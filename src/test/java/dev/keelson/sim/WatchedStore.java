@@ -124,6 +124,16 @@ final class WatchedStore implements Store {
   }
 
   @Override
+  public boolean mayBeACopy() {
+    return store.mayBeACopy();
+  }
+
+  @Override
+  public void vouchedFor() {
+    store.vouchedFor();
+  }
+
+  @Override
   public Collection<StoredLog> logs() {
     return List.copyOf(logs.values());
   }
