@@ -24,8 +24,7 @@ A rolled-back node keeps its data. An old log is still a valid Raft log, so it c
 highest. Comparing that mark with the node's present position is not enough: a restored node that runs
 for a while unseen writes past it. So a mark names one run of the process, and the node keeps the
 position at which each of its last 64 runs ended. Marks are shown in the handshake, before any vote.
-After a restart a node also withholds its vote until all its peers have linked, or for 1 s.
+After a restart a node also withholds its vote until its peers have had their say: [how long](peer-absent-witness.md).
 
 **The price.** The swap needs a majority of the old voters, so with three replicas both others must be
-up. If two of three lose their memory, the stream stops rather than guess. A rollback that only
-unreachable peers could have seen looks exactly like a restart; `docs/guarantees.md` says so.
+up. If two of three lose their memory, the stream stops rather than guess.

@@ -7,6 +7,7 @@ import dev.keelson.node.Memory;
 import dev.keelson.node.NodeSettings;
 import dev.keelson.node.Server;
 import dev.keelson.peer.Address;
+import dev.keelson.peer.Hearing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -107,6 +108,15 @@ final class ServerCommand implements Callable<Integer> {
   long rebuildAfterSeconds = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS / Nanos.seconds(1);
 
   @Option(
+      names = "--witness-wait",
+      paramLabel = "SECONDS",
+      description =
+          "After a restart that no peer watched, how long to withhold votes while a peer is away"
+              + " that might know this disk to be an old one (default: ${DEFAULT-VALUE})."
+              + " A copied folder waits without limit, unless this is 0.")
+  int witnessWaitSeconds = (int) (Hearing.DEFAULT_WAIT_NANOS / Nanos.seconds(1));
+
+  @Option(
       names = "--security",
       paramLabel = "DIR",
       description =
@@ -140,6 +150,7 @@ final class ServerCommand implements Callable<Integer> {
     var listen = new NodeSettings.Listen(kafka, peer, http);
     require(id >= 1, "nodes are numbered from 1. Give another --id.");
     require(rebuildAfterSeconds > 0, "--rebuild-after must be a second or more.");
+    require(witnessWaitSeconds >= 0, "--witness-wait must be 0 or more.");
     require(faults || fsyncDelayMillis == 0, "--fsync-delay-ms needs --faults.");
     require(
         Set.copyOf(seeds).size() == seeds.size(), "--seeds names a node twice. Name each once.");
@@ -159,6 +170,7 @@ final class ServerCommand implements Callable<Integer> {
             advertised(peer, advertisedPeer),
             Nanos.seconds(rebuildAfterSeconds)),
         memory(),
+        Nanos.seconds(witnessWaitSeconds),
         security,
         faults ? new NodeSettings.Faults(Math.round(fsyncDelayMillis * 1e6)) : null);
   }

@@ -27,6 +27,8 @@ public final class Core {
    *
    * @param unansweredBytes the memory for publishes that have been taken and not yet answered
    * @param maxProducers how many producers all its replicas together may remember
+   * @param witnessWaitNanos how long after a restart it withholds its vote for an absent peer's
+   *     word
    * @param refusal told, in one line, if it turns out that the node must not run
    */
   public record Settings(
@@ -35,6 +37,7 @@ public final class Core {
       ClusterSettings cluster,
       long unansweredBytes,
       long maxProducers,
+      long witnessWaitNanos,
       Consumer<String> refusal) {}
 
   private final Links links;
@@ -45,7 +48,11 @@ public final class Core {
   public Core(Loop loop, Network network, Store store, Settings settings) {
     var identity =
         new Links.Settings(
-            settings.node, settings.cluster.peer(), settings.seeds, settings.refusal);
+            settings.node,
+            settings.cluster.peer(),
+            settings.seeds,
+            settings.witnessWaitNanos,
+            settings.refusal);
     links = new Links(loop, network, store, identity);
     replicas = new Replicas(loop, store, links, settings.unansweredBytes, settings.maxProducers);
     cluster = new ClusterMember(loop, links, replicas.streams(), replicas, store, settings.cluster);

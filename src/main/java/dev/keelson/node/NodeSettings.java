@@ -20,6 +20,7 @@ public record NodeSettings(
     Listen listen,
     ClusterSettings cluster,
     Memory memory,
+    long witnessWaitNanos,
     @Nullable Path security,
     @Nullable Faults faults) {
 

@@ -64,6 +64,7 @@ public final class Server {
             settings.cluster(),
             settings.memory().unansweredBytes(),
             settings.memory().maxProducers(),
+            settings.witnessWaitNanos(),
             Server::quit);
     core = new Core(loop, network, store, coreSettings);
     loop.every(Links.TICK_NANOS, () -> loop.paceFor(core.hosting().disk().typicalSyncNanos()));

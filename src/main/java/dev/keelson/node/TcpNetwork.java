@@ -5,10 +5,10 @@ import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -93,7 +93,7 @@ final class TcpNetwork implements Network {
     wire.dialPeer(channel);
     var socket = new PeerSocket(loop, channel, mistrust, null);
     socket.attach(handler);
-    connect(channel, address);
+    connect(channel, address, handler);
     return socket;
   }
 
@@ -103,11 +103,11 @@ final class TcpNetwork implements Network {
     List.copyOf(channels).forEach(Channel::close);
   }
 
-  private void connect(Channel channel, Address address) {
+  private void connect(Channel channel, Address address, Handler handler) {
     Runnable lookUp =
         () -> {
           var resolved = new InetSocketAddress(address.host(), address.port());
-          loop.execute(() -> connect(channel, resolved));
+          loop.execute(() -> connect(channel, resolved, handler));
         };
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
       lookUp.run();
@@ -120,13 +120,29 @@ final class TcpNetwork implements Network {
     }
   }
 
-  private static void connect(Channel channel, InetSocketAddress address) {
+  private static void connect(Channel channel, InetSocketAddress address, Handler handler) {
     if (address.isUnresolved()) {
       LOG.debug("Cannot find the address of {}", address.getHostString());
       channel.close();
     } else if (channel.isOpen()) {
-      channel.connect(address).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      channel
+          .connect(address)
+          .addListener(
+              attempt -> {
+                if (isRefusal(attempt.cause())) {
+                  handler.refused();
+                }
+                if (!attempt.isSuccess()) {
+                  channel.close();
+                }
+              });
     }
+  }
+
+  /** Timeouts and missing routes come as the same class, so only the text tells them apart. */
+  private static boolean isRefusal(@Nullable Throwable failure) {
+    return failure instanceof ConnectException
+        && String.valueOf(failure.getMessage()).contains("Connection refused");
   }
 
   private void configure(Channel channel) {

@@ -13,6 +13,7 @@ final class Channel implements Network.Handler {
   private Network.@Nullable Connection connection;
   private Consumer<ByteBuffer> reader = _ -> {};
   private Runnable onClosed = () -> {};
+  private boolean refused;
 
   static Channel accepted(Network.Connection connection) {
     var channel = new Channel();
@@ -42,6 +43,10 @@ final class Channel implements Network.Handler {
     return connection != null;
   }
 
+  boolean wasRefused() {
+    return refused;
+  }
+
   long queuedBytes() {
     return connection == null ? 0 : connection.queuedBytes();
   }
@@ -62,6 +67,11 @@ final class Channel implements Network.Handler {
       close();
       onClosed.run();
     }
+  }
+
+  @Override
+  public void refused() {
+    refused = true;
   }
 
   @Override

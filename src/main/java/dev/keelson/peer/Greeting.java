@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The first frame on a connection. It starts with the version of the protocol between nodes. */
 sealed interface Greeting {
   int MAGIC = 0x4b4c534e;
-  short VERSION = 1;
+  short VERSION = 2;
 
   /** The session of a caller that wants only to know who is there. */
   long NO_SESSION = 0;
@@ -24,6 +24,7 @@ sealed interface Greeting {
    *
    * @param seedsHash so that seeds found a cluster only if they agree on who the seeds are
    * @param marks what the sender remembers of the receiver's disk
+   * @param unseenNanos for how long the receiver may have been running unknown to the sender
    */
   record Hello(
       long session,
@@ -33,7 +34,8 @@ sealed interface Greeting {
       Address address,
       int seedsHash,
       @Nullable Founding founding,
-      List<Mark> marks)
+      List<Mark> marks,
+      long unseenNanos)
       implements Greeting {}
 
   /** Opens a link's data connection, and answers that. */
@@ -48,6 +50,7 @@ sealed interface Greeting {
         put(out, hello.address).putInt(hello.seedsHash);
         put(out, hello.founding).put((byte) hello.marks.size());
         hello.marks.forEach(mark -> mark.encode(out));
+        out.putLong(hello.unseenNanos);
       }
       case Attach attach -> attach.heartbeat.encode(out.put((byte) 1).putLong(attach.session));
     }
@@ -69,7 +72,8 @@ sealed interface Greeting {
         address(in),
         in.getInt(),
         founding(in),
-        marks(in));
+        marks(in),
+        in.getLong());
   }
 
   static ByteBuffer put(ByteBuffer out, @Nullable Founding founding) {

@@ -42,6 +42,9 @@ final class Handshakes {
 
     void abandon() {
       pending.remove(this);
+      if (control.wasRefused()) {
+        links.witness.foundStopped(node);
+      }
       control.close();
       if (data != null) {
         data.close();

@@ -33,16 +33,22 @@ public final class Links implements Peers {
   /**
    * Who this node is.
    *
+   * @param witnessWaitNanos see {@link Hearing#excusesAbsentees}
    * @param refusal told, in one line, if the node must not run
    */
   public record Settings(
-      int node, Address address, List<Address> seeds, Consumer<String> refusal) {}
+      int node,
+      Address address,
+      List<Address> seeds,
+      long witnessWaitNanos,
+      Consumer<String> refusal) {}
 
   final Loop loop;
   final Witness witness;
   private final Network network;
   private final Store store;
   private final Settings settings;
+  private final Hearing hearing;
   private final Post post;
   private final TermCeiling ceiling;
   private final DiskHealth health;
@@ -64,6 +70,7 @@ public final class Links implements Peers {
     this.store = store;
     this.settings = settings;
     witness = new Witness(settings.node(), loop, store);
+    hearing = new Hearing(loop, store, settings.witnessWaitNanos());
     post = new Post(loop, store);
     ceiling = new TermCeiling(store, this::beat);
     health = new DiskHealth(loop, store, witness.isFirstRun());
@@ -82,7 +89,7 @@ public final class Links implements Peers {
   }
 
   private void onFounded(Founding founding) {
-    witness.beginHearing(loop.nanos());
+    hearing.begin(witness.isFirstRun());
     founding
         .founders()
         .forEach(founder -> addresses.putIfAbsent(founder.node(), founder.address()));
@@ -100,6 +107,10 @@ public final class Links implements Peers {
 
   public TermCeiling ceiling() {
     return ceiling;
+  }
+
+  public Hearing hearing() {
+    return hearing;
   }
 
   public Post post() {
@@ -180,7 +191,7 @@ public final class Links implements Peers {
   /** The highest term in which a node, which may be this one, can vote; -1 if it cannot now. */
   public long ceilingOf(int node) {
     if (node == self()) {
-      return witness.isVouchedFor() && !renewing ? ceiling.durable() : -1;
+      return hearing.isRollCalled() && !renewing ? ceiling.durable() : -1;
     }
     Link link = link(node);
     return link == null ? -1 : link.latest().ceiling();
@@ -256,7 +267,8 @@ public final class Links implements Peers {
         settings.address(),
         formation.seedsHash(),
         formation.founding(),
-        witness.marksOf(to));
+        witness.marksOf(to),
+        witness.unseenNanos(to));
   }
 
   Heartbeat heartbeat(long receivedBytes, boolean wanted) {
@@ -303,6 +315,7 @@ public final class Links implements Peers {
   void establish(Hello hello, Channel control, Channel data, Heartbeat first) {
     Peer peer = peer(hello.node());
     drop(peer);
+    hearing.passed(hello);
     addresses.put(peer.node, hello.address());
     peer.linked(new Link(this, peer, hello, control, data, first));
     listUp();
@@ -343,7 +356,7 @@ public final class Links implements Peers {
     if (ticks % TICKS_PER_SAVE == 0) {
       witness.save();
     }
-    witness.reviewHearing(nowNanos, !up.isEmpty() && up.size() == peers.size());
+    hearing.review(!up.isEmpty() && up.size() == peers.size());
   }
 
   private void watch(Peer peer, long nowNanos, long lateNanos) {

@@ -15,11 +15,14 @@ import java.util.TreeMap;
  * own record of where each of its runs ended: it may have written past the mark again since.
  */
 final class Witness {
+  /** A peer that is out of sight for no longer than this is taken to have done nothing unseen. */
+  static final long BLINK_NANOS = Nanos.seconds(1);
+
+  private static final long NEVER = -1;
   private static final String RUNS_NOTE = "runs";
   private static final String MARKS_NOTE = "marks";
   private static final int RUNS_KEPT = 64;
   private static final int MARKS_KEPT_PER_NODE = 4;
-  private static final long HEARING_NANOS = Nanos.seconds(1);
 
   /** One run of a node's process. The id tells apart two runs that began from the same backup. */
   record Boot(long number, long id) {}
@@ -34,6 +37,9 @@ final class Witness {
     private final int incarnation;
     private final Boot boot;
     private long position;
+
+    /** Until when the run was heard, or its port was known to be closed. Not saved. */
+    private long inSightUntilNanos = NEVER;
 
     private Mark(int node, int incarnation, Boot boot, long position) {
       this.node = node;
@@ -52,19 +58,19 @@ final class Witness {
   }
 
   private final int self;
+  private final Loop loop;
   private final Store store;
   private final List<Run> runs = new ArrayList<>();
   private final Map<Integer, List<Mark>> marks = new TreeMap<>();
   private boolean unsaved;
   private boolean saving;
-  private long hearingBeganNanos = Long.MAX_VALUE;
-  private boolean vouchedFor;
 
   /**
    * Must be made before anything else is written, while the log still ends where recovery left it.
    */
   Witness(int self, Loop loop, Store store) {
     this.self = self;
+    this.loop = loop;
     this.store = store;
     for (ByteBuffer in = note(RUNS_NOTE); in.hasRemaining(); ) {
       var boot = new Boot(in.getLong(), in.getLong());
@@ -87,24 +93,6 @@ final class Witness {
 
   boolean isFirstRun() {
     return boot().number == 1;
-  }
-
-  /**
-   * Whether the peers have had their chance to show that this disk is old. After a restart, any of
-   * them may be the only one that knows.
-   */
-  boolean isVouchedFor() {
-    return vouchedFor;
-  }
-
-  /** Called once links can be made. */
-  void beginHearing(long nowNanos) {
-    hearingBeganNanos = nowNanos;
-    vouchedFor = isFirstRun();
-  }
-
-  void reviewHearing(long nowNanos, boolean allPeersLinked) {
-    vouchedFor |= allPeersLinked || nowNanos - HEARING_NANOS > hearingBeganNanos;
   }
 
   /** No peer may hear of this run until it is on record. */
@@ -144,7 +132,23 @@ final class Witness {
     return known.getLast();
   }
 
+  /** How long it is since the node could last be accounted for; as good as for ever if unknown. */
+  long unseenNanos(int node) {
+    List<Mark> known = marksOf(node);
+    return known.isEmpty() || known.getLast().inSightUntilNanos == NEVER
+        ? Long.MAX_VALUE
+        : loop.nanos() - known.getLast().inSightUntilNanos;
+  }
+
+  /** Its machine says that nothing listens on its port, so it is not acknowledging anything. */
+  void foundStopped(int node) {
+    if (unseenNanos(node) <= BLINK_NANOS) {
+      marksOf(node).getLast().inSightUntilNanos = loop.nanos();
+    }
+  }
+
   void heard(Mark mark, long position) {
+    mark.inSightUntilNanos = loop.nanos();
     if (position > mark.position) {
       mark.position = position;
       unsaved = true;

@@ -16,6 +16,7 @@ import dev.keelson.stream.Assignment.Seat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one stream: it joins the stream's Raft core to its log, state and links. */
@@ -35,6 +36,9 @@ final class Replica implements Host, StoredLog.Owner {
 
   /** No hand-off is tried before this, so that one that fails does not stall the stream again. */
   long handOffAfterNanos;
+
+  /** See {@link Probation}. */
+  boolean onProbation;
 
   /** Whether {@link #notifyWaiting()} is already due in this cycle. */
   boolean notifying;
@@ -82,6 +86,13 @@ final class Replica implements Host, StoredLog.Owner {
   /** The node that leads, as far as this replica knows; -1 if none. */
   int leaderNode() {
     return raft.leader() == Raft.NOBODY ? -1 : nodeOf(raft.leader());
+  }
+
+  /** The nodes that have a copy of the stream, or are to have one. Some come twice. */
+  Stream<Integer> nodes() {
+    return Stream.concat(
+        raft.membership().members().stream().map(Seat::nodeOf),
+        assignment == null ? Stream.empty() : assignment.seats().stream().map(Seat::node));
   }
 
   long startOffset() {
@@ -229,7 +240,7 @@ final class Replica implements Host, StoredLog.Owner {
   @Override
   public boolean canVote(long member, long term) {
     return links.ceilingOf(nodeOf(member)) >= term
-        && (nodeOf(member) != links.self() || member == raft.self());
+        && (nodeOf(member) != links.self() || (member == raft.self() && !onProbation));
   }
 
   @Override

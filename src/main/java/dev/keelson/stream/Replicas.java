@@ -1,6 +1,7 @@
 package dev.keelson.stream;
 
 import static dev.keelson.stream.Assignment.Seat.nodeOf;
+import static java.util.stream.Collectors.toSet;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -16,10 +17,8 @@ import dev.keelson.stream.Assignment.Seat;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -42,6 +41,7 @@ public final class Replicas implements Hosting {
   Directory directory = new NoDirectory();
 
   private final Forgetting forgetting;
+  private final Probation probation;
   private final Long2ObjectHashMap<Replica> byStream = new Long2ObjectHashMap<>();
   private final List<Replica> all = new ArrayList<>();
   private final Int2ObjectHashMap<Feeder> feedersByNode = new Int2ObjectHashMap<>();
@@ -62,6 +62,7 @@ public final class Replicas implements Hosting {
     succession = new Succession(this);
     repairs = new Repairs(this);
     forgetting = new Forgetting(links, all, maxProducers);
+    probation = new Probation(links, store);
     List.copyOf(store.logs()).forEach(this::open);
     reviewLinks();
     links.receive(Service.RAFT, this::receive);
@@ -102,6 +103,7 @@ public final class Replicas implements Hosting {
     var replica = new Replica(this, log);
     byStream.put(log.id(), replica);
     all.add(replica);
+    probation.admit(replica);
     return replica;
   }
 
@@ -244,18 +246,12 @@ public final class Replicas implements Hosting {
 
   private void keepLinks() {
     linksNeedReview = false;
-    Set<Integer> nodes = new HashSet<>();
-    for (Replica replica : all) {
-      replica.raft.membership().members().forEach(member -> nodes.add(nodeOf(member)));
-      if (replica.assignment != null) {
-        replica.assignment.seats().forEach(seat -> nodes.add(seat.node()));
-      }
-    }
-    links.keep(Service.RAFT, nodes);
+    links.keep(Service.RAFT, all.stream().flatMap(Replica::nodes).collect(toSet()));
   }
 
   private void tick() {
     long nowNanos = loop.nanos();
+    probation.review(nowNanos);
     var led = new ArrayList<Replica>();
     for (int i = 0; i < all.size(); i++) {
       Replica replica = all.get(i);

@@ -35,7 +35,7 @@ class HoldingsTest {
 
     Run() throws IOException {
       var network = new SimNetwork(scheduler).host(SEEDS.getFirst()).start(loop);
-      var identity = new Links.Settings(1, SEEDS.getFirst(), SEEDS, _ -> {});
+      var identity = new Links.Settings(1, SEEDS.getFirst(), SEEDS, 0, _ -> {});
       var links = new Links(loop, network, store, identity);
       var replicas = new Replicas(loop, store, links, 1 << 20, 100);
       new Holdings(1, loop, store, replicas, copy, () -> {}).recover(new Metadata(1, 0, 0));

@@ -64,6 +64,7 @@ class TcpNetworkTest {
     assertThat(caller.closed).isFalse();
 
     runUntil(() -> caller.closed);
+    assertThat(caller.refused).isTrue();
   }
 
   @Test
@@ -74,6 +75,7 @@ class TcpNetworkTest {
     runUntil(() -> caller.closed && called.closed);
 
     assertThat(called.frames).isEmpty();
+    assertThat(caller.refused).as("something was listening").isFalse();
   }
 
   @Test
@@ -109,6 +111,12 @@ class TcpNetworkTest {
   private static final class Ear implements Network.Handler {
     final List<ByteBuffer> frames = new ArrayList<>();
     boolean closed;
+    boolean refused;
+
+    @Override
+    public void refused() {
+      refused = true;
+    }
 
     @Override
     public void received(ByteBuffer frame) {

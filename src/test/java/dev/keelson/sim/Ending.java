@@ -75,7 +75,21 @@ final class Ending {
         owed.add(stream);
       }
     }
-    demand(PROGRESS, PROGRESS_WITHIN_NANOS, () -> stuck(owed, healthy, sinceNanos));
+    long withinNanos = PROGRESS_WITHIN_NANOS + witnessWaitLeftNanos(healthy);
+    demand(PROGRESS, withinNanos, () -> stuck(owed, healthy, sinceNanos));
+  }
+
+  /**
+   * A node that has just restarted may withhold its vote while a peer is away, for as long as it is
+   * set to. One second of that is part of the usual limit, and half of all runs set no more.
+   */
+  private long witnessWaitLeftNanos(List<SimNode> healthy) {
+    long waitNanos = simulation.setup.witnessWaitNanos - seconds(1);
+    return healthy.stream()
+        .filter(node -> node.isRunning() && healthy.size() < simulation.nodes().size())
+        .mapToLong(node -> Math.max(0, waitNanos - node.loop().nanos()))
+        .max()
+        .orElse(0);
   }
 
   /** Any client's message will do, as one client may lose every race for an overloaded node. */

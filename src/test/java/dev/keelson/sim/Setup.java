@@ -1,6 +1,7 @@
 package dev.keelson.sim;
 
 import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.peer.Hearing;
 import dev.keelson.store.SimDisk;
 import dev.keelson.store.StoreSettings;
 import java.util.function.Consumer;
@@ -20,6 +21,7 @@ public final class Setup {
   long unansweredBytes = 1 << 20;
   long maxProducers = Long.MAX_VALUE;
   long rebuildAfterNanos = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS;
+  long witnessWaitNanos = Hearing.DEFAULT_WAIT_NANOS;
   long maxCycleNanos;
   @Nullable Consumer<String> trace;
 
@@ -64,6 +66,11 @@ public final class Setup {
 
   public Setup rebuildAfterNanos(long nanos) {
     rebuildAfterNanos = nanos;
+    return this;
+  }
+
+  public Setup witnessWaitNanos(long nanos) {
+    witnessWaitNanos = nanos;
     return this;
   }
 

@@ -263,7 +263,13 @@ public final class SimNode {
             address(id, 9093),
             setup.rebuildAfterNanos);
     return new Core.Settings(
-        id, seeds, cluster, setup.unansweredBytes, setup.maxProducers, why -> exitSoon(loop, why));
+        id,
+        seeds,
+        cluster,
+        setup.unansweredBytes,
+        setup.maxProducers,
+        setup.witnessWaitNanos,
+        why -> exitSoon(loop, why));
   }
 
   private void requireKept(WatchedStore before, Store recovered) {

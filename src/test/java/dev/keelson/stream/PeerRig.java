@@ -87,7 +87,10 @@ final class PeerRig {
       var cluster = new ClusterSettings("", at, at, at, seconds(600));
       core =
           new Core(
-              loop, this, store, new Core.Settings(id, ADDRESSES, cluster, 1 << 20, 100, _ -> {}));
+              loop,
+              this,
+              store,
+              new Core.Settings(id, ADDRESSES, cluster, 1 << 20, 100, 0, _ -> {}));
       groups = new Groups(loop, core.peers(), core.streams(), core.cluster());
     }
 

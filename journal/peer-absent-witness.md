@@ -1,0 +1,36 @@
+# When the only peer that knows a disk is old is away
+
+**The problem.** A restarted node waited 1 s for its peers to show their marks, and then voted. An audit gave the
+schedule that beats this. C is cut off. A and B save a message. B is put back to a moment when C could still have
+known everything about it; A is paused; C returns. B and C elect a leader, and the message is gone.
+`ProbationTest` tells that story.
+
+**It cannot be closed for free.** Leave out the rollback, and let B simply crash at the moment of the backup: B and C
+then hold the same bytes and have seen the same packets, are a healthy majority, and are expected to go on without A.
+Whatever they do in one history they do in the other. So all that can be chosen is how often they are left in that
+doubt, and what they do then.
+
+**Options** (compared by argument, and in the stories).
+
+| | closes | costs |
+|---|---|---|
+| Wait for every peer, for ever | all of it | One dead machine and one restart stop streams until an operator acts. No other Raft system asks that. |
+| A longer wait, for the whole node | absences shorter than the wait | A node with one dead neighbour votes in none of its streams meanwhile. |
+| Record each start with a majority of some witnesses | rollbacks to an earlier run | It needs four nodes, misses a snapshot of a running node, and makes a stream depend on nodes that hold none of it. |
+| Gather more evidence, and wait only where doubt is left | most | About 150 lines. |
+
+**Choice: the last.**
+
+- The wait is for each stream, and ends when that stream's other nodes have been heard. With everyone up it costs nothing.
+- A peer that redials and is *refused* knows that the node's machine is there and the process is not. If it has had
+  the node in sight in that way ever since the run that its mark names, there was no unseen run, and its word is enough.
+  That covers a crash and restart while a third node is dead, the one case where 30 s would be most of the outage.
+- The store notices when its files are copies. That is how a person restores a backup, so it waits without limit.
+- Otherwise the wait is 30 s, and is a setting. It falls on streams that have just been down for a reboot anyway.
+
+**Two wrong turns,** both caught on a second reading and not by a test. The first draft excused a replica that was not
+a voter, as having promised nothing; but the disk may be from before its promotion. It also held back only the replicas
+that were recovered; but the disk may be from before the stream existed, and would be given the same seat again.
+
+**The simulator's deadline changed with the promise.** Half of its runs set the wait to 1 s, and keep the old deadline
+for progress. The rest use the default, and add what is left of a restarted node's wait, if some node is kept down.

@@ -1,0 +1,70 @@
+package dev.keelson.peer;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Greeting.Hello;
+import dev.keelson.store.Store;
+import org.agrona.collections.IntHashSet;
+
+/**
+ * What a restarted node has heard in favour of its disk. A disk that has gone back in time looks
+ * like any other, and the only peer that knows better may be one that is away.
+ */
+public final class Hearing {
+  /** How long a node waits for an absent peer's word, unless told otherwise. */
+  public static final long DEFAULT_WAIT_NANOS = Nanos.seconds(30);
+
+  /** Long enough for every peer within reach to link. */
+  private static final long ROLL_CALL_NANOS = Nanos.seconds(1);
+
+  private final Loop loop;
+  private final Store store;
+  private final long waitNanos;
+  private final IntHashSet heard = new IntHashSet();
+  private long beganNanos = Long.MAX_VALUE;
+  private boolean rollCalled;
+  private boolean watched;
+
+  Hearing(Loop loop, Store store, long waitNanos) {
+    this.loop = loop;
+    this.store = store;
+    this.waitNanos = waitNanos;
+  }
+
+  /** Whether the node has shown its marks since this one started, and they proved no loss. */
+  public boolean hasHeard(int node) {
+    return heard.contains(node);
+  }
+
+  /**
+   * Whether to do without the word of those that are away: a peer has had this node in sight since
+   * its last run, or the wait is over. A copied folder is too likely to be old for any time limit.
+   */
+  public boolean excusesAbsentees() {
+    return watched
+        || waitNanos == 0
+        || (!store.mayBeACopy() && loop.nanos() - waitNanos > beganNanos);
+  }
+
+  /** Until this is true the node votes in no stream. */
+  public boolean isRollCalled() {
+    return rollCalled;
+  }
+
+  /** Called once links can be made. */
+  void begin(boolean firstRun) {
+    beganNanos = loop.nanos();
+    rollCalled = firstRun;
+    watched |= firstRun;
+  }
+
+  void review(boolean allPeersLinked) {
+    rollCalled |= allPeersLinked || loop.nanos() - ROLL_CALL_NANOS > beganNanos;
+  }
+
+  /** While this process has been running, no other can have used its folder unseen. */
+  void passed(Hello hello) {
+    heard.add(hello.node());
+    watched |= hello.unseenNanos() - Witness.BLINK_NANOS <= loop.nanos();
+  }
+}

@@ -1,0 +1,69 @@
+package dev.keelson.stream;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Hearing;
+import dev.keelson.peer.Links;
+import dev.keelson.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replicas that may not vote yet, after a restart. Any of a stream's other voters may have counted
+ * on something that this disk no longer has, so each must first have its say at the {@link
+ * Hearing}.
+ */
+final class Probation {
+  private static final Logger LOG = LoggerFactory.getLogger(Probation.class);
+  private static final long WARNING_GAP_NANOS = Nanos.seconds(20);
+
+  private final Links links;
+  private final Store store;
+  private final List<Replica> waiting = new ArrayList<>();
+  private boolean over;
+  private long warnAtNanos;
+
+  Probation(Links links, Store store) {
+    this.links = links;
+    this.store = store;
+  }
+
+  /** A new replica waits too: the disk may be from before it was first given the stream. */
+  void admit(Replica replica) {
+    if (!over) {
+      replica.onProbation = true;
+      waiting.add(replica);
+    }
+  }
+
+  void review(long nowNanos) {
+    if (over || !links.hearing().isRollCalled()) {
+      return;
+    }
+    for (Replica replica : waiting) {
+      replica.onProbation =
+          !replica.isDeleted()
+              && !links.hearing().excusesAbsentees()
+              && absentees(replica).findAny().isPresent();
+    }
+    waiting.removeIf(replica -> !replica.onProbation);
+    if (waiting.isEmpty()) {
+      over = true;
+      store.vouchedFor();
+    } else if (nowNanos >= warnAtNanos) {
+      warnAtNanos = nowNanos + WARNING_GAP_NANOS;
+      LOG.warn(
+          "{} replicas here do not vote until nodes {} confirm that this disk is not an old one{}."
+              + " If those are gone for good, and it is not, start again with --witness-wait 0.",
+          waiting.size(),
+          waiting.stream().flatMap(this::absentees).distinct().sorted().toList(),
+          store.mayBeACopy() ? " (its files are copies)" : ", or --witness-wait is over");
+    }
+  }
+
+  private Stream<Integer> absentees(Replica replica) {
+    return replica.nodes().filter(node -> node != links.self() && !links.hearing().hasHeard(node));
+  }
+}

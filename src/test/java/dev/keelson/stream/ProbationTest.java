@@ -1,0 +1,116 @@
+package dev.keelson.stream;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.peer.Hearing;
+import dev.keelson.sim.Publish;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import org.junit.jupiter.api.Test;
+
+/** A node restarts while the only peer that could know its disk to be old is away. */
+class ProbationTest {
+  private static final String PARCEL = "parcel 7 left the depot";
+
+  private Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private SimNode leader = cluster.leaderOf("scans");
+  private SimNode stale = cluster.followersOf("scans").getFirst();
+  private SimNode restarted = cluster.followersOf("scans").getLast();
+
+  @Test
+  void oldDiskThatOnlyAnAbsentPeerHasSeenDoesNotHelpAStaleNodeToWin() {
+    rollBackBehindTheStaleNodesBack();
+    assertNothingIsLostIfTheLeaderReturnsAfter(Hearing.DEFAULT_WAIT_NANOS - seconds(1));
+  }
+
+  @Test
+  void waitCanBeMadeAsLongAsOneLikes() {
+    cluster = Simulation.setup(3).witnessWaitNanos(seconds(1L << 30)).start().withStream("scans");
+    leader = cluster.leaderOf("scans");
+    stale = cluster.followersOf("scans").getFirst();
+    restarted = cluster.followersOf("scans").getLast();
+
+    rollBackBehindTheStaleNodesBack();
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(300));
+  }
+
+  @Test
+  void peerThatSawThePortClosedAllAlongIsWitnessEnough() {
+    leader.cutPower();
+    cluster.runFor(seconds(1));
+    restarted.crash();
+    cluster.runFor(seconds(60));
+
+    restarted.start();
+
+    assertServesWithin(seconds(2));
+  }
+
+  @Test
+  void peerThatLookedAwayIsNotWitnessEnough() {
+    leader.cutPower();
+    restarted.crash();
+    stale.host().isolate();
+    cluster.runFor(seconds(5));
+    stale.host().rejoin();
+    cluster.runFor(seconds(5));
+
+    restarted.start();
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.currentLeaderOf(cluster.streamOf("scans"))).isNull();
+  }
+
+  @Test
+  void majorityGoesOnAfterTheWaitWhenOneNodeNeverReturnsFromAPowerCut() {
+    cluster.nodes().forEach(SimNode::cutPower);
+
+    stale.start();
+    restarted.start();
+
+    assertServesWithin(Hearing.DEFAULT_WAIT_NANOS + seconds(2));
+  }
+
+  @Test
+  void nobodyWaitsWhenAllReturnFromAPowerCut() {
+    cluster.nodes().forEach(SimNode::cutPower);
+
+    cluster.nodes().forEach(SimNode::start);
+
+    assertServesWithin(seconds(1));
+  }
+
+  /** Leaves the parcel on the paused leader alone, with the other two able to elect. */
+  private void rollBackBehindTheStaleNodesBack() {
+    stale.host().isolate();
+    cluster.runFor(millis(500));
+    var backup = restarted.disk().backup();
+    Publish publish = cluster.publish(leader, "scans", PARCEL);
+    cluster.await("the publish", publish::isSaved);
+    cluster.runFor(seconds(2));
+
+    leader.pause();
+    restarted.crash();
+    restarted.tamper(disk -> disk.restore(backup));
+    restarted.start();
+    stale.host().rejoin();
+  }
+
+  private void assertNothingIsLostIfTheLeaderReturnsAfter(long awayNanos) {
+    cluster.runFor(awayNanos);
+    assertThat(cluster.electionsOf("scans")).isEqualTo(1);
+
+    leader.resume();
+    cluster.runFor(seconds(10));
+    leader.cutPower();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  private void assertServesWithin(long limitNanos) {
+    long stream = cluster.streamOf("scans");
+    assertThat(cluster.runUntil(() -> cluster.currentLeaderOf(stream) != null, limitNanos))
+        .isTrue();
+  }
+}
