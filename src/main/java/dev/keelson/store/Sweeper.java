@@ -188,10 +188,22 @@ final class Sweeper {
     loop.schedule(pressed ? 0 : settings.sweepNanos() / PAUSES_PER_SWEEP, this::step);
   }
 
-  /** About one sweep's worth stays cached, for followers and consumers that are a little behind. */
+  /**
+   * About one sweep's worth stays cached, for followers and consumers that are a little behind. The
+   * cache gives way to entries that wait for a commit. Together they could leave less room than it
+   * takes to bring on the next sweep, and every stream would then wait for the timer.
+   */
   private void release() {
     long capacity = settings.memoryBytes();
     long keptBytes = Math.clamp(targetPosition - sweptPosition, capacity / 16, capacity / 4);
+    releaseAllBut(keptBytes);
+    if (keptBytes + heapBytes > capacity / 2) {
+      releaseAllBut(capacity / 16);
+    }
+    sweptPosition = targetPosition;
+  }
+
+  private void releaseAllBut(long keptBytes) {
     WalMemory memory = wal.memory();
     long position = Math.max(memory.start(), targetPosition - keptBytes);
     heapBytes = 0;
@@ -199,7 +211,6 @@ final class Sweeper {
       heapBytes += log.state().tail().vacate(position, log.state().spilledIndex(), memory.view());
     }
     memory.release(position);
-    sweptPosition = targetPosition;
   }
 
   /** A sweep that was short of disk space leaves its cause in place, and must not spin on it. */
