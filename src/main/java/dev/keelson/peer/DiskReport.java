@@ -26,4 +26,8 @@ public record DiskReport(long typicalSyncNanos, long pendingNanos, Fitness fitne
   public long latencyNanos() {
     return Math.max(typicalSyncNanos, pendingNanos);
   }
+
+  public boolean isFarBehind(long othersNanos) {
+    return SlowDiskDetector.isFarBehind(latencyNanos(), othersNanos);
+  }
 }

@@ -16,6 +16,7 @@ final class Gateway implements Streams {
 
   final Forwarding forwarding;
   final Replays replays;
+  final Laggards laggards;
   private final Replicas node;
   private final Reading reading;
   private final long budgetBytes;
@@ -32,6 +33,7 @@ final class Gateway implements Streams {
     this.budgetBytes = budgetBytes;
     forwarding = new Forwarding(node, this);
     replays = new Replays(node.loop);
+    laggards = new Laggards(node.links, budgetBytes);
     reading = new Reading(node, this);
   }
 
@@ -59,10 +61,6 @@ final class Gateway implements Streams {
   @Override
   public boolean isCongested() {
     return unansweredBytes >= budgetBytes;
-  }
-
-  boolean isHalfFull() {
-    return unansweredBytes >= budgetBytes / 2;
   }
 
   boolean isNearlyFull() {
@@ -131,6 +129,7 @@ final class Gateway implements Streams {
     long syncNanos = Math.min(node.disk().latencyNanos(), node.links.health().peersNanos());
     patienceNanos = STUCK_AFTER_NANOS + STUCK_AFTER_SYNCS * syncNanos;
     cutOff = !leadsAny && node.links.isInMinority();
+    laggards.tick();
     for (Intake intake : List.copyOf(intakes.values())) {
       if (!intake.tick(nowNanos) && node.replica(intake.stream) == null) {
         intakes.remove(intake.stream);

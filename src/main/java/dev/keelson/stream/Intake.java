@@ -31,11 +31,13 @@ final class Intake {
   private final ArrayDeque<Publish> queue = new ArrayDeque<>();
   private final List<Publish> sentBack = new ArrayList<>(0);
   private long arrivals;
+  private long heldBytes;
   private long progressAtNanos;
   private long routableAtNanos;
   private int forwarded;
   private int forwardedTo = -1;
   private int hint = -1;
+  private boolean lagging;
   private boolean resting;
   private boolean draining;
 
@@ -45,41 +47,53 @@ final class Intake {
     this.stream = stream;
   }
 
-  /**
-   * Charges a publish to the node's budget, or refuses it. Streams that are getting nowhere may
-   * fill only half of the budget, so that they never stop the node from reading for the others.
-   */
+  /** Charges a publish to the node's budget, or refuses it. */
   @Nullable Publish admit(Entry.Kind kind, ByteBuffer payload, Consumer<Outcome> done) {
     long nowNanos = node.loop.nanos();
     if (unanswered.isEmpty()) {
       progressAtNanos = nowNanos;
     }
-    if (gateway.isOverfull() || (gateway.isHalfFull() && isStuck(nowNanos))) {
+    if (gateway.isOverfull() || (lagging && !gateway.laggards.haveRoomForOneThatHolds(heldBytes))) {
       done.accept(new Outcome.Refused(Outcome.Reason.OVERLOADED));
       return null;
     }
     var publish = new Publish(this, arrivals++, nowNanos, kind, payload, done);
     unanswered.addLast(publish);
-    gateway.charge(publish.sizeBytes);
+    charge(publish.sizeBytes);
     return publish;
   }
 
-  private boolean isStuck(long nowNanos) {
-    if (!gateway.isStuckSince(progressAtNanos, nowNanos)) {
-      return false;
+  private void charge(long bytes) {
+    heldBytes += bytes;
+    gateway.charge(bytes);
+    if (lagging) {
+      gateway.laggards.charge(bytes);
     }
+  }
+
+  /** Finds out whether the stream is one of the {@link Laggards}. */
+  private void assess(long nowNanos) {
     Replica replica = node.replica(stream);
-    return replica == null || !node.succession.awaitsOnlyCredit(replica);
+    boolean stuck =
+        !unanswered.isEmpty()
+            && gateway.isStuckSince(progressAtNanos, nowNanos)
+            && (replica == null || !node.succession.awaitsOnlyCredit(replica));
+    boolean lags = stuck || (replica != null && gateway.laggards.lacksQuickMajority(replica));
+    if (lags != lagging) {
+      lagging = lags;
+      gateway.laggards.charge(lags ? heldBytes : -heldBytes);
+    }
   }
 
   /**
-   * Gives back what was admitted before the stream was known to be stuck. The oldest publish stays,
-   * so that the stream is still known to be, unless such publishes alone use up the budget.
+   * Gives back what was admitted before the stream was known to lag. The oldest publish stays, so
+   * that a stuck stream is still known to be, unless such publishes alone hold too much.
    */
-  private void shed(long nowNanos) {
-    while (unanswered.size() > (gateway.isCongested() ? 0 : 1)
-        && isStuck(nowNanos)
-        && gateway.isNearlyFull()) {
+  private void shed() {
+    while (lagging
+        && gateway.isNearlyFull()
+        && gateway.laggards.exceedShare()
+        && unanswered.size() > (gateway.laggards.farExceedShare() ? 0 : 1)) {
       unanswered.removeLast().giveUp();
     }
   }
@@ -90,7 +104,7 @@ final class Intake {
   }
 
   void answered(Publish publish) {
-    gateway.charge(-publish.sizeBytes);
+    charge(-publish.sizeBytes);
     while (!unanswered.isEmpty() && unanswered.getFirst().isAnswered()) {
       unanswered.removeFirst();
     }
@@ -175,6 +189,9 @@ final class Intake {
 
   /** Returns whether anything is still going on. */
   boolean tick(long nowNanos) {
+    if (lagging || !unanswered.isEmpty()) {
+      assess(nowNanos);
+    }
     if (unanswered.isEmpty() && queue.isEmpty() && sentBack.isEmpty()) {
       hint = -1;
       return forwarded > 0;
@@ -183,7 +200,7 @@ final class Intake {
         && nowNanos - unanswered.getFirst().arrivedNanos > ANSWER_WITHIN_NANOS) {
       unanswered.getFirst().giveUp();
     }
-    shed(nowNanos);
+    shed();
     resting = false;
     drain();
     hint = -1;

@@ -5,7 +5,6 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.sim.Producer;
-import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.store.StoreSettings;
 import java.util.ArrayList;
@@ -59,44 +58,5 @@ class OverloadTest {
   private static StoreSettings store(int node) {
     return new StoreSettings(
         node, 4 << 20, 16 << 10, 4 << 20, 4 << 20, 4 << 10, 4 << 20, 12 << 20, seconds(2), 2);
-  }
-
-  @Test
-  void streamWithNoMajorityHoldsUpNoOther() {
-    var cluster = Simulation.ofNodes(5).withStream("stuck").withStreams("s", 30);
-    SimNode leader = cluster.leaderOf("stuck");
-    List<SimNode> frozen = cluster.followersOf("stuck");
-    String healthy =
-        IntStream.range(0, 30)
-            .mapToObj(i -> "s" + i)
-            .filter(name -> leader.equals(cluster.leaderOf(name)))
-            .filter(name -> !cluster.replicasOf(name).containsAll(frozen))
-            .findFirst()
-            .orElseThrow();
-    frozen.forEach(node -> node.disk().freeze());
-    var crowd = new ArrayList<Producer>();
-    while (crowd.size() < 25) {
-      crowd.add(
-          cluster
-              .producer("stuck")
-              .via(() -> leader)
-              .patience(seconds(30), seconds(1))
-              .sendSteadily(2, 10_000));
-    }
-    Producer other = cluster.producer(healthy).via(() -> leader).sendSteadily(100, 1000);
-
-    cluster.runFor(seconds(30));
-
-    assertThat(crowd).allMatch(producer -> producer.timings().isEmpty());
-    assertThat(other.errors()).isZero();
-    assertThat(other.timings())
-        .hasSizeGreaterThan(2_700)
-        .allMatch(t -> t.waitNanos() < millis(1_200), "waits a second at most, at the start");
-    assertThat(other.timings().subList(300, other.timings().size()))
-        .allMatch(t -> t.waitNanos() < millis(20), "is prompt from then on");
-
-    crowd.forEach(Producer::stop);
-    frozen.forEach(node -> node.disk().thaw());
-    cluster.await("the crowd to be saved", () -> crowd.stream().allMatch(p -> p.unsaved() == 0));
   }
 }

@@ -1,0 +1,69 @@
+package dev.keelson.stream;
+
+import static dev.keelson.stream.Assignment.Seat.nodeOf;
+
+import dev.keelson.peer.DiskReport;
+import dev.keelson.peer.Links;
+import dev.keelson.raft.Membership;
+
+/**
+ * The streams that save far more slowly than others on this node can, or not at all. Together they
+ * may fill only half of the budget for unanswered publishes, so they never stop the doors from
+ * reading for the rest.
+ */
+final class Laggards {
+  private final Links links;
+  private final long shareBytes;
+  private long heldBytes;
+  private long attainableNanos;
+
+  Laggards(Links links, long budgetBytes) {
+    this.links = links;
+    this.shareBytes = budgetBytes / 2;
+  }
+
+  void charge(long bytes) {
+    heldBytes += bytes;
+  }
+
+  /** Each may hold as much as is still free, so a busy one leaves room for a quiet one. */
+  boolean haveRoomForOneThatHolds(long bytes) {
+    return bytes < shareBytes - heldBytes;
+  }
+
+  boolean exceedShare() {
+    return heldBytes > shareBytes;
+  }
+
+  boolean farExceedShare() {
+    return heldBytes > shareBytes + shareBytes / 2;
+  }
+
+  /**
+   * A commit takes two disks, so the second quickest in sight is the standard. Where that is slow
+   * too, no stream is better off than another, and all are left to wait.
+   */
+  void tick() {
+    long quickestNanos = links.health().report().latencyNanos();
+    attainableNanos = links.up().isEmpty() ? quickestNanos : Long.MAX_VALUE;
+    for (int peer : links.up()) {
+      DiskReport disk = links.diskOf(peer);
+      if (disk != null) {
+        attainableNanos = Math.min(attainableNanos, Math.max(quickestNanos, disk.latencyNanos()));
+        quickestNanos = Math.min(quickestNanos, disk.latencyNanos());
+      }
+    }
+  }
+
+  /** Heartbeats tell this within a few ticks, long before the stream's own silence would. */
+  boolean lacksQuickMajority(Replica replica) {
+    Membership membership = replica.raft.membership();
+    return membership.voters().contains(replica.raft.self())
+        && !membership.isMajority(voter -> isQuick(nodeOf(voter)));
+  }
+
+  private boolean isQuick(int node) {
+    DiskReport disk = node == links.self() ? links.health().report() : links.diskOf(node);
+    return disk != null && !disk.isFarBehind(attainableNanos);
+  }
+}
