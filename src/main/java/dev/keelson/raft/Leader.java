@@ -202,6 +202,14 @@ final class Leader implements Role {
   }
 
   private boolean isReachedByMajority(long target, long own, ToLongFunction<Progress> value) {
+    if (raft.membership().swapping()) {
+      return raft.membership()
+          .isMajority(
+              voter -> {
+                Progress follower = progressOf(voter);
+                return (follower == null ? own : value.applyAsLong(follower)) >= target;
+              });
+    }
     int count = own >= target ? 1 : 0;
     for (Progress follower : followers) {
       count += follower.voter && value.applyAsLong(follower) >= target ? 1 : 0;

@@ -11,9 +11,19 @@ import java.util.stream.Stream;
  *
  * @param index the entry that made it so; 0 for the founders
  * @param version the caller's number for the plan that it was following
+ * @param swapping whether the last voter is taking the place of the one before it. The two share
+ *     one vote, which takes both. That is joint consensus (thesis 4.3) for a single swap.
  */
-public record Membership(long index, long version, List<Long> voters, List<Long> learners) {
-  public static final Membership NONE = new Membership(0, 0, List.of(), List.of());
+public record Membership(
+    long index, long version, List<Long> voters, List<Long> learners, boolean swapping) {
+  public static final Membership NONE = foundedBy(List.of());
+
+  /** Stored in the top bit of the number of voters. */
+  private static final int SWAPPING = 0x80;
+
+  public static Membership foundedBy(List<Long> founders) {
+    return new Membership(0, 0, founders, List.of(), false);
+  }
 
   public boolean contains(long member) {
     return voters.contains(member) || learners.contains(member);
@@ -28,23 +38,45 @@ public record Membership(long index, long version, List<Long> voters, List<Long>
     for (long voter : voters) {
       count += agrees.test(voter) ? 1 : 0;
     }
-    return count > voters.size() / 2;
+    if (swapping && (agrees.test(predecessor()) || agrees.test(successor()))) {
+      count--;
+    }
+    return count > (voters.size() - (swapping ? 1 : 0)) / 2;
+  }
+
+  /** Only while swapping. */
+  public long predecessor() {
+    return voters.get(voters.size() - 2);
+  }
+
+  /** Only while swapping. */
+  public long successor() {
+    return voters.getLast();
   }
 
   public Membership withLearner(long member) {
-    return new Membership(index, version, voters, plus(learners, member));
+    return new Membership(index, version, voters, plus(learners, member), swapping);
   }
 
   public Membership withVoter(long member) {
-    return new Membership(index, version, plus(voters, member), minus(learners, member));
+    Raft.check(!swapping, "a swap ends before other voters change");
+    return new Membership(index, version, plus(voters, member), minus(learners, member), false);
+  }
+
+  /** Begins a swap. Removing the voter completes it, and removing the learner calls it off. */
+  public Membership withSwap(long voter, long learner) {
+    Membership both = without(voter).withVoter(voter).withVoter(learner);
+    return new Membership(index, version, both.voters, both.learners, true);
   }
 
   public Membership without(long member) {
-    return new Membership(index, version, minus(voters, member), minus(learners, member));
+    boolean goesOn = swapping && member != predecessor() && member != successor();
+    Raft.check(!goesOn || !voters.contains(member), "a swap ends before other voters change");
+    return new Membership(index, version, minus(voters, member), minus(learners, member), goesOn);
   }
 
   public Membership at(long newIndex, long newVersion) {
-    return new Membership(newIndex, newVersion, voters, learners);
+    return new Membership(newIndex, newVersion, voters, learners, swapping);
   }
 
   public int encodedBytes() {
@@ -52,7 +84,8 @@ public record Membership(long index, long version, List<Long> voters, List<Long>
   }
 
   public ByteBuffer encode(ByteBuffer out) {
-    out.putLong(index).putLong(version).put((byte) voters.size()).put((byte) learners.size());
+    out.putLong(index).putLong(version);
+    out.put((byte) (voters.size() | (swapping ? SWAPPING : 0))).put((byte) learners.size());
     members().forEach(out::putLong);
     return out;
   }
@@ -60,9 +93,14 @@ public record Membership(long index, long version, List<Long> voters, List<Long>
   public static Membership decode(ByteBuffer in) {
     long index = in.getLong();
     long version = in.getLong();
-    int voters = Byte.toUnsignedInt(in.get());
+    byte counted = in.get();
+    int voters = counted & (SWAPPING - 1);
+    boolean swapping = (counted & SWAPPING) != 0;
+    if (swapping && voters < 2) {
+      throw new IllegalArgumentException("a swap takes two voters, not " + voters);
+    }
     int learners = Byte.toUnsignedInt(in.get());
-    return new Membership(index, version, longs(in, voters), longs(in, learners));
+    return new Membership(index, version, longs(in, voters), longs(in, learners), swapping);
   }
 
   private static List<Long> longs(ByteBuffer in, int count) {

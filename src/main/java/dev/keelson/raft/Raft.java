@@ -56,7 +56,7 @@ public final class Raft {
   /** Names the first voters of a group of which nothing is yet known. */
   public void found(List<Long> founders) {
     if (memberships.committed().voters().isEmpty()) {
-      memberships.founded(new Membership(0, 0, founders, List.of()));
+      memberships.founded(Membership.foundedBy(founders));
       host.changed();
     }
   }

@@ -24,7 +24,7 @@ final class Replica implements Host, StoredLog.Owner {
   /** The stream, and the low halves of the sending and the receiving member's names. */
   private static final int ENVELOPE_BYTES = 16;
 
-  private static final byte SNAPSHOT_VERSION = 1;
+  private static final byte SNAPSHOT_VERSION = 2;
 
   final long stream;
   final StoredLog log;
@@ -62,7 +62,7 @@ final class Replica implements Host, StoredLog.Owner {
     Membership membership = Membership.NONE;
     if (snapshot.state().length > 0) {
       var in = ByteBuffer.wrap(snapshot.state());
-      if (in.get() != SNAPSHOT_VERSION) {
+      if (Byte.toUnsignedInt(in.get()) > SNAPSHOT_VERSION) {
         throw new IllegalStateException("stream " + stream + " was stored by a newer Keelson");
       }
       membership = Membership.decode(in);

@@ -7,14 +7,17 @@ import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
 import dev.keelson.stream.Assignment.Seat;
+import java.util.Comparator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a stream's membership toward its assignment, a step at a time: a newcomer learns, is made a
- * voter once it is level, and only then is its predecessor removed. A node that has lost its memory
- * is a newcomer to its own seat, so this one procedure also repairs lost and rolled-back disks.
- * There the predecessor goes first: it will never vote again, and with two voters on one node, that
- * node alone could take the majority with it.
+ * Moves a stream's membership toward its assignment, a step at a time: a newcomer learns, shares its
+ * predecessor's vote once it is level, and then has it alone. With a vote each, the two would raise
+ * the majority, and the newcomer's loss could take it away.
+ *
+ * <p>A node that has lost its memory is a newcomer to its own seat, so this one procedure also
+ * repairs lost and rolled-back disks. There the predecessor goes first: it will never vote again.
  */
 final class Reseating {
   private final Raft raft;
@@ -39,19 +42,23 @@ final class Reseating {
         && new Reseating(replica, assignment, links).advance();
   }
 
-  /** Whether the leader has no seat, and all who have one are ready to carry on without it. */
+  /** Whether the leader has no seat, and the next step is to remove it. */
   static boolean awaitsOnlyLeader(Replica replica, Links links) {
     if (replica.assignment == null) {
       return false;
     }
     var reseating = new Reseating(replica, replica.assignment, links);
-    return !reseating.isSeated(replica.raft.self()) && reseating.allSeatsVote();
+    Membership now = reseating.now;
+    long self = replica.raft.self();
+    return !reseating.isSeated(self)
+        && (now.swapping() ? now.predecessor() == self : reseating.allSeatsVote());
   }
 
   private boolean advance() {
     Membership next = nextStep();
     boolean arrived =
         !assignment.leaving().isEmpty()
+            && !now.swapping()
             && now.learners().isEmpty()
             && allSeatsVote()
             && now.voters().size() == assignment.seats().size();
@@ -65,11 +72,13 @@ final class Reseating {
   }
 
   private @Nullable Membership nextStep() {
+    if (now.swapping()) {
+      return endSwap();
+    }
     for (long learner : now.learners()) {
-      if (!isSeated(learner)) {
-        return now.without(learner);
-      } else if (isLevel(learner) && now.voters().stream().noneMatch(v -> sameNode(v, learner))) {
-        return now.withVoter(learner);
+      Membership next = isSeated(learner) ? promote(learner) : now.without(learner);
+      if (next != null) {
+        return next;
       }
     }
     for (Seat seat : assignment.seats()) {
@@ -87,6 +96,40 @@ final class Reseating {
       }
     }
     return null;
+  }
+
+  private @Nullable Membership promote(long learner) {
+    if (!isLevel(learner) || now.voters().stream().anyMatch(voter -> sameNode(voter, learner))) {
+      return null;
+    } else if (now.voters().size() < assignment.seats().size()) {
+      return now.withVoter(learner);
+    }
+    // The leader goes last, as it must hand over before its swap can end.
+    return now.voters().stream()
+        .filter(voter -> !isSeated(voter) && canBeSpared(voter))
+        .min(Comparator.comparing(voter -> voter == raft.self()))
+        .map(voter -> now.withSwap(voter, learner))
+        .orElse(null);
+  }
+
+  /**
+   * The newcomer may be gone already, unseen, and the shared vote with it. So the others should be
+   * a majority, unless the stream has too few replicas for that.
+   */
+  private boolean canBeSpared(long voter) {
+    return now.isMajority(other -> other != voter && holds(other, Progress::isStreaming))
+        || now.voters().stream().allMatch(any -> holds(any, Progress::isStreaming));
+  }
+
+  /** Either end only makes a majority easier to find. */
+  private @Nullable Membership endSwap() {
+    long successor = now.successor();
+    boolean leads = now.predecessor() == raft.self();
+    boolean unwanted = !isSeated(successor) || (leads && isSeated(raft.self()));
+    if (successor != raft.self() && (unwanted || !holds(successor, raft::isInTouch))) {
+      return now.without(successor);
+    }
+    return leads ? null : now.without(now.predecessor());
   }
 
   /** A member on a node that cannot be asked for its incarnation has the benefit of the doubt. */
@@ -113,9 +156,14 @@ final class Reseating {
   }
 
   private boolean isLevel(long member) {
+    return holds(member, Progress::isLevel);
+  }
+
+  /** Whatever is asked of a follower is true of the leader. */
+  private boolean holds(long member, Predicate<Progress> condition) {
     for (Progress follower : raft.followers()) {
       if (follower.member() == member) {
-        return follower.isLevel();
+        return condition.test(follower);
       }
     }
     return member == raft.self();

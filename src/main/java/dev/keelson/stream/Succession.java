@@ -100,15 +100,20 @@ final class Succession {
 
   /** Whether the stream is led here, and a majority have sound disks and nothing to catch up on. */
   boolean awaitsOnlyCredit(Replica replica) {
-    int ready = isWell(links.health().report()) ? 1 : 0;
-    for (Progress follower : replica.raft.followers()) {
-      boolean level = follower.isStreaming() && follower.nextIndex() > replica.log.commitIndex();
-      DiskReport disk = links.diskOf(nodeOf(follower.member()));
-      ready += follower.isVoter() && level && disk != null && isWell(disk) ? 1 : 0;
-    }
     return replica.raft.isLeader()
         && replica.raft.stuckNanos() < STUCK_WHILE_BUSY_NANOS
-        && ready > replica.raft.membership().voters().size() / 2;
+        && replica.raft.membership().isMajority(voter -> isReady(replica, voter));
+  }
+
+  private boolean isReady(Replica replica, long voter) {
+    for (Progress follower : replica.raft.followers()) {
+      if (follower.member() == voter) {
+        boolean level = follower.isStreaming() && follower.nextIndex() > replica.log.commitIndex();
+        DiskReport disk = links.diskOf(nodeOf(voter));
+        return level && disk != null && isWell(disk);
+      }
+    }
+    return isWell(links.health().report());
   }
 
   private boolean mayBeWell(long member) {

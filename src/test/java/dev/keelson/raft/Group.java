@@ -22,7 +22,7 @@ final class Group {
 
   Group() {
     while (members.size() < 3) {
-      add(new Membership(0, 0, List.of(1L, 2L, 3L), List.of()));
+      add(Membership.foundedBy(List.of(1L, 2L, 3L)));
     }
   }
 

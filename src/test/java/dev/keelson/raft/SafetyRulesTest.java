@@ -8,6 +8,8 @@ import dev.keelson.raft.Message.AskVote;
 import dev.keelson.raft.Message.Vote;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The parts of the safety rules whose breach random runs seldom reach. */
@@ -41,6 +43,21 @@ class SafetyRulesTest {
     replica.raft.receive(2, new Appended(1, 1, 1));
 
     assertThat(replica.raft.followers().getFirst().nextIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void swapTakesAMajorityOfTheOldVotersAndOfTheNew() {
+    for (int size = 1; size <= 5; size++) {
+      var before = Membership.foundedBy(LongStream.range(0, size).boxed().toList());
+      Membership swap = before.withLearner(size).withSwap(0, size);
+      for (int subset = 0; subset < 2 << size; subset++) {
+        int bits = subset;
+        LongPredicate agrees = member -> (bits >> member & 1) != 0;
+
+        assertThat(swap.isMajority(agrees))
+            .isEqualTo(before.isMajority(agrees) && swap.without(0).isMajority(agrees));
+      }
+    }
   }
 
   @Test

@@ -12,7 +12,7 @@ public enum Invariant {
   COMMITTED_NEVER_CHANGES,
   /** At the instant of a commit, the entry is of the leader's term and fsynced on a majority. */
   COMMITTED_IS_DURABLE_ON_MAJORITY,
-  /** One voter at a time, after the last change and an entry of this term have committed. */
+  /** One voter or one half of a swap at a time, after the last change and an entry of this term have committed. */
   MEMBERSHIP_CHANGES_SINGLY,
   /** What a store calls durable is found by recovery from the synced bytes alone. */
   DURABLE_SURVIVES_POWER_CUT,

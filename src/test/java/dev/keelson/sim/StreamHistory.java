@@ -16,6 +16,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that any replica of one stream has written, held to Raft's invariants as it comes. */
@@ -87,12 +89,29 @@ final class StreamHistory {
     return founders;
   }
 
+  /** The sets of voters that must each give a majority: during a swap, the old and the new. */
+  private List<List<Long>> electoratesAt(Written entry) {
+    List<Long> voters = votersAt(entry);
+    if (entry.membership == null || !entry.membership.swapping()) {
+      return List.of(voters);
+    }
+    return Stream.of(entry.membership.successor(), entry.membership.predecessor())
+        .map(other -> voters.stream().filter(voter -> !voter.equals(other)).toList())
+        .toList();
+  }
+
+  /** True too if the founders are not yet known. */
+  private boolean isMajorityAt(Written entry, LongPredicate counts) {
+    return electoratesAt(entry).stream()
+        .allMatch(voters -> voters.isEmpty() || Members.isMajority(voters, counts));
+  }
+
   /** The committed voters, and those of every change that could still be committed. */
   List<List<Long>> votersInPlay() {
     membershipChanges.removeIf(change -> change.isCommitted() || !change.includes(lastCommitted()));
     var all = new ArrayList<List<Long>>();
-    all.add(votersAt(lastCommitted()));
-    membershipChanges.forEach(change -> all.add(votersAt(change)));
+    all.addAll(electoratesAt(lastCommitted()));
+    membershipChanges.forEach(change -> all.addAll(electoratesAt(change)));
     return all;
   }
 
@@ -142,10 +161,7 @@ final class StreamHistory {
       throw LEADER_HAS_ALL_COMMITTED.broken(
           "%s leads %s from %s, without %s".formatted(leader, this, opening, owed));
     }
-    List<Long> voters = votersAt(opening);
-    if (!voters.isEmpty()
-        && !Members.isMajority(
-            voters, voter -> history.ceilingOf(Seat.nodeOf(voter)) >= opening.term)) {
+    if (!isMajorityAt(opening, voter -> history.ceilingOf(Seat.nodeOf(voter)) >= opening.term)) {
       throw VOTES_STAY_UNDER_CEILINGS.broken(
           "%s leads %s from %s".formatted(leader, this, opening));
     }
@@ -154,21 +170,29 @@ final class StreamHistory {
   private void checkMembershipChange(Written change) {
     Written previous = change.previous();
     List<Long> before = votersAt(previous);
-    List<Long> after = votersAt(change);
-    long differences =
-        before.stream().filter(voter -> !after.contains(voter)).count()
-            + after.stream().filter(voter -> !before.contains(voter)).count();
     Written lastCommittedHere = previous;
     while (!lastCommittedHere.isCommitted()) {
       lastCommittedHere = lastCommittedHere.previous();
     }
-    if ((differences > 1 && !before.isEmpty())
+    if ((!before.isEmpty() && !isOneStep(electoratesAt(previous), electoratesAt(change)))
         || lastCommittedHere.term != change.term
         || (previous.membership != null && previous.membership.index() > lastCommittedHere.index)) {
       throw MEMBERSHIP_CHANGES_SINGLY.broken(
           "%s of %s follows %s, with %s committed"
               .formatted(change, this, Members.describe(before), lastCommittedHere));
     }
+  }
+
+  /** A voter comes or goes; or a swap begins from the present voters, or ends in one of its sides. */
+  private static boolean isOneStep(List<List<Long>> before, List<List<Long>> after) {
+    List<Set<Long>> from = before.stream().map(Set::copyOf).toList();
+    List<Set<Long>> to = after.stream().map(Set::copyOf).toList();
+    if (from.size() > 1 || to.size() > 1) {
+      return from.containsAll(to) || to.containsAll(from);
+    }
+    long added = to.getFirst().stream().filter(voter -> !from.getFirst().contains(voter)).count();
+    long removed = from.getFirst().stream().filter(voter -> !to.getFirst().contains(voter)).count();
+    return added + removed <= 1;
   }
 
   void recovered(long member, Written upTo) {
@@ -194,9 +218,7 @@ final class StreamHistory {
     List<Long> voters = votersAt(last);
     if (entry.term != last.term
         || last.author != node.processId()
-        || (!voters.isEmpty()
-            && !Members.isMajority(
-                voters, voter -> holds(voter, entry) || saidSoTruly(voter, entry, node)))) {
+        || !isMajorityAt(last, voter -> holds(voter, entry) || saidSoTruly(voter, entry, node))) {
       throw COMMITTED_IS_DURABLE_ON_MAJORITY.broken(
           "%s, whose log ends at %s, commits %s of %s, which %s of %s have fsynced"
               .formatted(

@@ -1,0 +1,97 @@
+package dev.keelson.stream;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.stream.Assignment.Seat.nodeOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.raft.Membership;
+import dev.keelson.sim.Producer;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks are lost while one replica is being replaced by another. */
+class MoveTest {
+  private final Simulation cluster =
+      Simulation.setup(4).rebuildAfterNanos(seconds(1)).start().withStream("scans");
+  private final SimNode leader = cluster.leaderOf("scans");
+  private final SimNode staying = cluster.followersOf("scans").getFirst();
+  private final SimNode leaving = cluster.followersOf("scans").getLast();
+  private final SimNode newcomer =
+      cluster.nodes().stream()
+          .filter(node -> !cluster.replicasOf("scans").contains(node))
+          .findFirst()
+          .orElseThrow();
+  private final Producer producer = cluster.producer("scans").sendSteadily(50, 100);
+
+  /** A power cut is silent, so the leader goes on to promote a learner that is gone. */
+  @Test
+  void newcomerThatIsLostAsItReplacesALostReplicaTakesNothingWithIt() {
+    lose(leaving);
+    cluster.await("a learner", () -> !membership().learners().isEmpty());
+    cluster.runFor(millis(190));
+
+    lose(newcomer);
+    cluster.await("its promotion", () -> votes(newcomer));
+    cluster.runFor(seconds(2));
+
+    assertThat(producer.timings()).allMatch(timing -> timing.waitNanos() < millis(20));
+    assertThat(producer.unsaved()).isLessThan(2);
+    assertRecovers();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void anyOneOfTheFourMayBeLostHalfWay(int which) {
+    cluster.submit(new Command.DrainNode(leaving.id()));
+    cluster.await("the promotion", () -> votes(newcomer));
+
+    lose(List.of(leader, staying, leaving, newcomer).get(which));
+
+    assertRecovers();
+  }
+
+  /** Its own disk may be next, and the one that it was to replace would then be needed. */
+  @Test
+  void newcomerDoesNotVoteWhileTheMajorityNeedsTheOneThatItReplaces() {
+    cluster.submit(new Command.DrainNode(leaving.id()));
+    cluster.await("a learner", () -> !membership().learners().isEmpty());
+    staying.wipe();
+    cluster.runFor(millis(500));
+
+    lose(newcomer);
+
+    assertRecovers();
+  }
+
+  private void assertRecovers() {
+    cluster.runFor(seconds(1));
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(20));
+    producer.stop();
+    cluster.await("every message", () -> producer.unsaved() == 0);
+    assertThat(membership().voters().stream().map(Assignment.Seat::nodeOf))
+        .containsExactlyInAnyOrderElementsOf(
+            cluster.replicasOf("scans").stream().map(SimNode::id).toList());
+  }
+
+  private static void lose(SimNode node) {
+    node.cutPower();
+    node.wipe();
+  }
+
+  private boolean votes(SimNode node) {
+    return membership().voters().stream().anyMatch(voter -> nodeOf(voter) == node.id());
+  }
+
+  private Membership membership() {
+    long stream = cluster.streamOf("scans");
+    return Objects.requireNonNull(cluster.leaderOf(stream).core().raftOf(stream)).membership();
+  }
+}
