@@ -37,6 +37,7 @@ final class Administrator {
   /** Every topic that any node has seen, and the version by which it existed. */
   private final Map<String, Long> createdBy = new LinkedHashMap<>();
 
+  private final Map<Long, String> topicByStream = new HashMap<>();
   private final Set<String> neverCreated = new HashSet<>();
   private final Set<String> condemned = new HashSet<>();
   private final Set<Integer> dismissed = new HashSet<>();
@@ -65,6 +66,12 @@ final class Administrator {
   /** Whether the topic may have been deleted, or may yet be. */
   boolean isCondemned(String topic) {
     return condemned.contains(topic);
+  }
+
+  /** Whether the metadata lacks a stream that it is new enough to have had. */
+  boolean isDeleted(long stream, Metadata metadata) {
+    return metadata.placement(stream) == null
+        && metadata.version() >= createdBy.getOrDefault(topicByStream.get(stream), Long.MAX_VALUE);
   }
 
   /** Whether the node may have been removed, or may yet be. */
@@ -186,6 +193,7 @@ final class Administrator {
         throw METADATA_AGREES.broken(topic.name() + " was refused, but exists");
       }
       if (createdBy.putIfAbsent(topic.name(), metadata.version()) == null) {
+        topic.streams().forEach(stream -> topicByStream.put(stream, topic.name()));
         simulation.after(0, () -> topic.streams().forEach(onNewStream::accept));
       }
     }

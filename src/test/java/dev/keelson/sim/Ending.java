@@ -173,8 +173,7 @@ final class Ending {
     }
     Metadata metadata = simulation.metadata();
     for (Workload.Clients clients : workload.clients()) {
-      if (metadata.placement(clients.stream()) == null
-          && metadata.version() >= simulation.history.of(0).answers.endOffset() - 1) {
+      if (administrator.isDeleted(clients.stream(), metadata)) {
         clients.producers().forEach(Producer::abandon);
       } else if (clients.producers().stream().anyMatch(producer -> producer.unsaved() > 0)) {
         return "a producer cannot finish on s" + clients.stream();
