@@ -10,7 +10,11 @@ public enum Invariant {
   /** A leader's majority had durable term ceilings of its term or more. */
   VOTES_STAY_UNDER_CEILINGS,
   COMMITTED_NEVER_CHANGES,
-  /** At the instant of a commit, the entry is of the leader's term and fsynced on a majority. */
+  /**
+   * At the instant of a commit, the entry is of the leader's term and has been fsynced by a
+   * majority. A copy that a rollback has since taken counts only while the leader's link is still to
+   * the process that fsynced it. One whose member is gone for good, as by a wipe, still counts.
+   */
   COMMITTED_IS_DURABLE_ON_MAJORITY,
   /** One voter or one half of a swap at a time, after the last change and an entry of this term have committed. */
   MEMBERSHIP_CHANGES_SINGLY,

@@ -27,7 +27,7 @@ public final class SimNode {
   /** What elections, notes and one overdrawn entry for each peer may add to a full buffer. */
   private static final long OVERSHOOT_BYTES = 256 << 10;
 
-  private record Running(SimLoop loop, DiskStore disk, WatchedStore store, Core core) {}
+  private record Running(SimLoop loop, DiskStore disk, WatchedStore store, Core core, Linked linked) {}
 
   final Simulation simulation;
   private final int id;
@@ -43,6 +43,7 @@ public final class SimNode {
 
   private @Nullable String exitReason;
   private long processId;
+  private long previousProcessId;
   private boolean tamperedWith;
   private boolean rolledBack;
 
@@ -238,11 +239,12 @@ public final class SimNode {
       requireKept(promised, opened);
     }
     rolledBack = false;
+    previousProcessId = processId;
     processId = simulation.nextProcessId();
     var store = new WatchedStore(opened, this);
     promised = store;
     var core = new Core(loop, host.start(loop), store, settings(setup, loop));
-    process = new Running(loop, opened, store, core);
+    process = new Running(loop, opened, store, core, new Linked(simulation, core.peers()));
     core.streams().onTenure(this::tenureBegan);
     core.hosting().onEvent(this::happened);
     loop.afterEachCycle(this::checkBounds);
@@ -360,6 +362,14 @@ public final class SimNode {
 
   long processId() {
     return processId;
+  }
+
+  long previousProcessId() {
+    return previousProcessId;
+  }
+
+  boolean isLinkedToProcess(long other) {
+    return running().linked.isTo(other);
   }
 
   void trace(Supplier<String> what) {

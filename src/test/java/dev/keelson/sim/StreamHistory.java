@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that any replica of one stream has written, held to Raft's invariants as it comes. */
 final class StreamHistory {
+  /** What a process had fsynced, and its successor did not find. */
+  private record Rollback(long process, Written fsynced) {}
+
   final long stream;
   final Answers answers = new Answers(this);
   private final History history;
@@ -33,7 +36,8 @@ final class StreamHistory {
   /** The last entry that each member has fsynced. It outlives the member, as its word may. */
   private final Map<Long, Written> durable = new HashMap<>();
 
-  private final Map<Long, Written> durableBeforeRestart = new HashMap<>();
+  /** For each member whose last start found less than it had fsynced. */
+  private final Map<Long, Rollback> rollbacks = new HashMap<>();
 
   private List<Long> founders = List.of();
 
@@ -195,10 +199,12 @@ final class StreamHistory {
     return added + removed <= 1;
   }
 
-  void recovered(long member, Written upTo) {
+  void recovered(long member, Written upTo, long previousProcess) {
     Written before = durable.put(member, upTo);
-    if (before != null) {
-      durableBeforeRestart.put(member, before);
+    if (before != null && !upTo.includes(before)) {
+      rollbacks.put(member, new Rollback(previousProcess, before));
+    } else {
+      rollbacks.remove(member);
     }
   }
 
@@ -248,12 +254,10 @@ final class StreamHistory {
    * commit.
    */
   private boolean saidSoTruly(long member, Written entry, SimNode leader) {
-    Written upTo = durableBeforeRestart.get(member);
-    SimNode follower = leader.simulation.node(Seat.nodeOf(member));
-    return upTo != null
-        && upTo.includes(entry)
-        && leader.core().peers().isUp(follower.id())
-        && !(follower.isRunning() && follower.core().peers().isUp(leader.id()));
+    Rollback rollback = rollbacks.get(member);
+    return rollback != null
+        && rollback.fsynced.includes(entry)
+        && leader.isLinkedToProcess(rollback.process);
   }
 
   private boolean holds(long member, Written entry) {

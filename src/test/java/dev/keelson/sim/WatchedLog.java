@@ -38,7 +38,7 @@ final class WatchedLog implements StoredLog {
     this.history = node.simulation.history.of(log.id());
     last = endOfRecovered(log, history, node);
     durable = last;
-    history.recovered(member(), durable);
+    history.recovered(member(), durable, node.previousProcessId());
   }
 
   /** The last entry of a log that recovery has found, once the log has been checked. */
