@@ -40,6 +40,19 @@ class StuckStreamsTest {
   }
 
   @Test
+  void nodeReadsAgainEvenIfOnePublishForEachStreamFillsItsBudget() {
+    for (int i = 0; i < STREAMS; i++) {
+      cluster.publish(well, "scans" + i, "x".repeat(2_500));
+    }
+    cluster.runFor(millis(10));
+    assertThat(well.core().streams().isCongested()).isTrue();
+
+    cluster.runFor(seconds(2));
+
+    assertThat(well.core().streams().isCongested()).isFalse();
+  }
+
+  @Test
   void entriesThatCannotCommitStopPilingUp() {
     for (int second = 0; second < 600; second++) {
       for (int i = 0; i < STREAMS; i++) {

@@ -134,6 +134,32 @@ class FailoverTest {
   }
 
   @Test
+  void acknowledgmentFromADiskThatIsThenPutBackCommitsNothing() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode restored = cluster.followersOf("scans").getFirst();
+    SimNode frozen = cluster.followersOf("scans").getLast();
+    cluster.runFor(seconds(1));
+    var backup = restored.disk().backup();
+    leader.disk().freeze();
+    frozen.disk().freeze();
+    Publish publish = cluster.publish("scans", "parcel 7 left the depot");
+    cluster.runFor(millis(50));
+
+    restored.crash();
+    restored.tamper(disk -> disk.restore(backup));
+    restored.start();
+    restored.disk().freeze();
+    cluster.runFor(millis(50));
+    leader.disk().thaw();
+    cluster.runFor(millis(50));
+    assertThat(publish.isAnswered()).as("only the leader's disk has it").isFalse();
+
+    frozen.disk().thaw();
+    cluster.await("the publish", publish::isSaved);
+  }
+
+  @Test
   void batchThatOvertakesItsPredecessorWaitsForIt() {
     var cluster = Simulation.ofNodes(3).withStream("scans");
     SimNode leader = cluster.leaderOf("scans");

@@ -4,17 +4,19 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
 import dev.keelson.sim.Producer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Two of five disks go bad. Streams that have both must cost the others nothing. */
+/** Streams in trouble, as when two of five disks go bad, must cost the others nothing. */
 class NeighboursTest {
   private static final int STREAMS = 60;
   private static final int STORE_BYTES = 1 << 20;
@@ -53,6 +55,17 @@ class NeighboursTest {
     crowdOn("s0", bad.getFirst());
 
     assertPrompt(healthyStreamLedBy(shared), bad.getFirst(), 100);
+  }
+
+  @Test
+  void producersOfADeletedStreamHoldUpNoOther() {
+    var topic = Objects.requireNonNull(cluster.metadata().topic("s0"));
+    String healthy = healthyStreamLedBy(shared);
+    cluster.submit(new Command.DeleteTopics(List.of(topic.id())));
+    cluster.runFor(seconds(1));
+    crowdOn("s0", shared);
+
+    assertPrompt(healthy, shared, 100);
   }
 
   /** Here it is the store that fills, as it would if clients went on retrying for long enough. */
