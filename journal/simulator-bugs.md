@@ -5,7 +5,7 @@ them. So each row gives the commit at which its seed failed. `bin/simulate --see
 and writes the trace.
 
 No seed lost or duplicated an acknowledged message, or served a wrong one. Two bugs gave a wrong
-answer (9 and 12), and one could end a stream for good (2). The rest cost time or memory.
+answer (9 and 12), and two could end a stream for good (2 and 17). The rest cost time or memory.
 
 | # | seed, at commit | what broke | cause | fix |
 |---|---|---|---|---|
@@ -20,27 +20,21 @@ answer (9 and 12), and one could end a stream for good (2). The rest cost time o
 | 9 | 942, 4377 and 30 more of 5,000, with the checks of 5979b39 and before the fix | `CALLS_KEEP_THEIR_ORDER`: two messages with no producer ID, sent through one node, were both saved, in the wrong order | A node sent the first back because it did not lead, won the election, and then took the second, which was already on its way. | 5c01367: it sends back everything behind one that it has sent back. |
 | 10 | no seed: found by reading, shown by `StuckStreamsTest` | 971 KB of uncommitted entries on a node with 256 KiB of memory | With two disks frozen, each publish that timed out made room for another, and only each stream had a limit. The first fix for 6 had made this faster. | 70bc637: a stream that has been stuck for 5 s appends nothing. |
 | 11 | no seed: found by reading | A gap among a tenure's appends | One that timed out before it was appended was answered "unknown" and skipped, though later ones could be saved. | f017d62: it is refused. `TENURE_LEAVES_NO_GAP` now checks this. |
-| 12 | 7131, at 5979b39 | `COMMITTED_IS_DURABLE_ON_MAJORITY`: a message was acknowledged that only one disk held | A follower acknowledged it, and came back with an old disk. The leader's own slow fsync then returned, and it still counted the follower's word. | fe3fb56: when a link breaks, what the follower said of uncommitted entries is forgotten. |
+| 12 | 7131, at 5979b39 | `COMMITTED_IS_DURABLE_ON_MAJORITY`: a message was acknowledged that only one disk held | A follower acknowledged it, and came back with an old disk. The leader's own slow fsync then returned, and it still counted the follower's word. | fe3fb56: when a link breaks, what the follower said of uncommitted entries is forgotten. Held by `FailoverTest`. |
 | 13 | 11191, 20436 and 20523, at c3509a9 | `CONVERGENCE`: damage stayed for minutes | Each read of a damaged entry fetched another copy before the first was written. Tens of thousands queued behind the disk, and the next damage waited behind them. | 812c4b7: a repair lasts until it is written. |
 | 14 | 149897, the only one of 60,000, at 230da98 | `ANSWERED_ONCE_IN_TIME`: a question about the end offset was never answered | The leader was waiting for a follower to confirm it, and then removed that follower and became the only voter. Nothing counted the confirmations again. | "Count confirmations again when the membership changes". Held by `ReplicationTest`. |
-| 15 | 24471, one of two in 100,000, at ed1e4e6 | `PROGRESS`: a healthy stream was refused for 10 s | A stuck stream gave back all but its oldest publish, and what stuck streams had kept filled the node's whole budget. | df661cb: then that one goes too. Held by no story test, only by the search. |
-| 16 | 8628, the only one of 100,000, at df661cb | `CONVERGENCE`: a producer crawled | Producers kept publishing to six deleted streams. Each publish waited half a second for a leader, and together they filled the nodes' budgets. The real doors refuse a deleted topic earlier. | "Refuse at once the publishes to a stream that has been deleted". Held only by the search. |
+| 15 | 24471, one of two in 100,000, at ed1e4e6 | `PROGRESS`: a healthy stream was refused for 10 s | A stuck stream gave back all but its oldest publish, and what stuck streams had kept filled the node's whole budget. | df661cb: then that one goes too. Held by `StuckStreamsTest`. |
+| 16 | 8628, the only one of 100,000, at df661cb | `CONVERGENCE`: a producer crawled | Producers kept publishing to six deleted streams. Each publish waited half a second for a leader, and together they filled the nodes' budgets. The real doors refuse a deleted topic earlier. | 5118f72: they are refused at once. Held by `NeighboursTest`. |
+| 17 | 11354, one of three in 100,000, at 29863a3 | `CONVERGENCE`: the controller and two other streams had no leader for good | A voter had lost its disk, and was being replaced. The learner lost its own, and was promoted 130 ms later, before the silence showed. That made two of four voters. We first read it as a second loss after the promotion. | [A newcomer shares its predecessor's vote](stream-lost-memory.md). Held by `MoveTest`. |
+| 18 | 27113, likewise | `PROGRESS`: a stream with two healthy replicas saved nothing | Entries with no majority held half of a follower's store, the cache up to a quarter, and the reserve a quarter. What was left was less than it takes to bring on a sweep, so the node granted credit only after each timed one. It was a crawl, not the deadlock that we had guessed. | The cache gives way to such entries. Held by `NeighboursTest`, where the longest wait fell from 5.1 s to under 20 ms. |
 
 With the first 13 fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --seeds 10000 --threads 9`):
 49 simulated hours, 452,496 faults, 325,613 elections and 12.9 million committed entries. That took
 148 s, at 0.12 s of CPU a seed, on a machine that was busy with other work, so the times are rough.
 Near the end about one seed in 4,000 was still finding something, so a longer run may find more.
 
-## Still failing
-
-With all 16 fixed, at c6c2f72, 99,997 of seeds 1 to 100,000 pass. None of the other three lost a message or gave a
-wrong answer; each failed to make progress. They have been looked at only briefly.
-
-| seed | what broke | what the trace shows |
-|---|---|---|
-| 11354 | `CONVERGENCE`: the controller and another stream have no leader for good | A learner was promoted 130 ms after its disk was wiped, in the middle of a move, and another new voter then lost its disk too. That is two of four voters. Either the second wipe went beyond what is promised, or a move should not pass through four voters on so little evidence. |
-| 27113 | `PROGRESS`: a stream with two healthy replicas saves nothing | Its follower's store had only its reserve left, so it granted no credit. The memory is probably held by other streams that have no majority. |
-| 71222 | `CONVERGENCE`: a producer never finishes | Its topic had been deleted. The check probably fails to excuse it. |
+With 16 fixed, at c6c2f72, 99,997 of seeds 1 to 100,000 passed. The other three are 17, 18 and the last mistake below.
+The stories for 12, 15, 16 and 18 were each seen to fail with their fix taken out.
 
 ## Where the check was wrong
 
@@ -57,7 +51,11 @@ wrong answer; each failed to make progress. They have been looked at only briefl
 - **An acknowledgment outlived its disk** (69552, the other of those two). A follower fsynced an entry, said so, and was
   given an old disk 2 ms later, while its message was on the way. The leader committed, and the check found one copy. No
   leader could tell that from a rollback just after the commit. fe4dff4 counts such a copy only while the leader is
-  still linked to the process that spoke, which leaves bug 12 a failure.
+  still linked to the process that spoke, which leaves bug 12 a failure. At first any link that only the leader thought
+  up would do, however much later. The check now knows which process each link is to.
+- **A deleted topic was waited for** (71222, at 29863a3). A producer is excused once its topic is deleted, which the check
+  believed only if the metadata's version had reached the end of the controller's log. That log also keeps the retries of a change
+  whose outcome was unknown, and they raise no version. It now compares with the version at which the topic existed.
 
 ## What it does not reach
 

@@ -28,3 +28,19 @@ After a restart a node also withholds its vote until its peers have had their sa
 
 **The price.** The swap needs a majority of the old voters, so with three replicas both others must be
 up. If two of three lose their memory, the stream stops rather than guess.
+
+**A move must not raise the majority.** A move used to pass through four voters: the newcomer was promoted, and then its
+predecessor removed. The simulator (seed 11354 at 29863a3) found the cost. With the predecessor dead, two of three
+were a majority, and the promotion made it three of four. The newcomer had lost its disk 130 ms earlier, in silence, so the
+promotion itself ended the stream. The options, compared by argument:
+
+1. *Ask for fresher evidence before promoting.* It narrows the window and cannot close it: the disk may go just after.
+2. *Remove the predecessor first, if it seems dead.* That passes through two voters. If the predecessor was only out of
+   reach, one lost disk then ends the stream, which is worse than before.
+3. *Joint consensus.* A majority of the old voters and of the new. For a single swap that is the same as the two sharing one
+   vote, which takes both, so it costs one flag in `Membership`. Every majority of the four is still one, and so
+   are the two that stay. Either way out of it, forward or back, only adds majorities.
+
+We took the third. A swap also waits until the voters that stay are a majority that answers, so that it does not stake a
+stream that is already one short on a newcomer. `MoveTest` has both stories, and both failed before. What remains is
+inherent: a newcomer and a voter that stays, lost so close together that the leader has seen neither, are two of three.

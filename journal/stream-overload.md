@@ -54,7 +54,30 @@ first version saved one message in 30 s, which was the simulator's 16 KiB log fi
 No simulated test has a follower that is short of credit while its disk is quick, so the second fix
 and the clause on credit were tried only on real nodes.
 
-## Left as it is
+## A stream that lags must not use up the budget
 
-A busy stream with two slow disks, which still commits now and then, can fill its leader's budget, and
-the node's other producers then queue with it. That is reasoned, not measured.
+We had left this as reasoned, not measured: a busy stream with two slow disks, which still commits now and
+then, can fill its leader's budget, and the node's other producers then queue with it. `NeighboursTest` showed it,
+in simulated time, with five nodes, two bad disks, and 40 producers on one stream that has both.
+
+| a healthy stream on the same node, for 10 s | before | after |
+|---|---|---|
+| longest wait, both disks frozen | 1.0 s | under 20 ms |
+| longest wait, both at 400 ms a sync | 7.4 s | under 20 ms |
+| saved of about 1,000, through a node that forwards to the slow stream | 53 | over 900, none slower than 20 ms |
+
+The options were compared by argument, and only the last was built.
+
+1. *A fixed share for every stream.* One hot stream on sound disks would be refused under overload, and refusals
+   are what cost goodput above.
+2. *Stop reading the connections that feed the stream.* A request must be read to learn its stream, so thousands of
+   connections would each still hold one, and a Kafka connection carries healthy streams too.
+3. *Notice sooner that later publishes have overtaken it.* That needs healthy traffic as evidence, and a full budget is
+   exactly what stops that traffic.
+4. *Ask the disks.* Heartbeats already say how slow each is. A stream lags if no majority of its voters is within five
+   times of the second quickest disk in sight, or if it is stuck as before. `Laggards` share half of the budget, and each may
+   hold as much of that as is still free, so a busy one leaves room for a quiet one. Where all disks are slow,
+   or two of only three, nothing lags and all producers wait.
+
+The price: a lagging stream is refused beyond a quarter of the budget (8 MB by default) even if no other stream wants
+the rest. That includes a stream so hot that it slows its own disks, in a cluster whose other disks are idle.

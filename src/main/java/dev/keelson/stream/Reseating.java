@@ -12,9 +12,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a stream's membership toward its assignment, a step at a time: a newcomer learns, shares its
- * predecessor's vote once it is level, and then has it alone. With a vote each, the two would raise
- * the majority, and the newcomer's loss could take it away.
+ * Moves a stream's membership toward its assignment, a step at a time: a newcomer learns, shares
+ * its predecessor's vote once it is level, and then has it alone. With a vote each, the two would
+ * raise the majority, and the newcomer's loss could take it away.
  *
  * <p>A node that has lost its memory is a newcomer to its own seat, so this one procedure also
  * repairs lost and rolled-back disks. There the predecessor goes first: it will never vote again.

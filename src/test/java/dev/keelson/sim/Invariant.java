@@ -12,11 +12,14 @@ public enum Invariant {
   COMMITTED_NEVER_CHANGES,
   /**
    * At the instant of a commit, the entry is of the leader's term and has been fsynced by a
-   * majority. A copy that a rollback has since taken counts only while the leader's link is still to
-   * the process that fsynced it. One whose member is gone for good, as by a wipe, still counts.
+   * majority. A copy that a rollback has since taken counts only while the leader's link is still
+   * to the process that fsynced it. One whose member is gone for good, as by a wipe, still counts.
    */
   COMMITTED_IS_DURABLE_ON_MAJORITY,
-  /** One voter or one half of a swap at a time, after the last change and an entry of this term have committed. */
+  /**
+   * One voter or one half of a swap at a time, after the last change and an entry of this term have
+   * committed.
+   */
   MEMBERSHIP_CHANGES_SINGLY,
   /** What a store calls durable is found by recovery from the synced bytes alone. */
   DURABLE_SURVIVES_POWER_CUT,

@@ -38,6 +38,8 @@ final class Members {
   static String describe(@Nullable Membership membership) {
     return membership == null
         ? "the founders"
-        : describe(membership.voters()) + (membership.swapping() ? " swapping + " : " + ") + describe(membership.learners());
+        : describe(membership.voters())
+            + (membership.swapping() ? " swapping + " : " + ")
+            + describe(membership.learners());
   }
 }

@@ -27,7 +27,8 @@ public final class SimNode {
   /** What elections, notes and one overdrawn entry for each peer may add to a full buffer. */
   private static final long OVERSHOOT_BYTES = 256 << 10;
 
-  private record Running(SimLoop loop, DiskStore disk, WatchedStore store, Core core, Linked linked) {}
+  private record Running(
+      SimLoop loop, DiskStore disk, WatchedStore store, Core core, Linked linked) {}
 
   final Simulation simulation;
   private final int id;

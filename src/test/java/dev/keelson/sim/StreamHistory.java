@@ -187,7 +187,9 @@ final class StreamHistory {
     }
   }
 
-  /** A voter comes or goes; or a swap begins from the present voters, or ends in one of its sides. */
+  /**
+   * A voter comes or goes; or a swap begins from the present voters, or ends in one of its sides.
+   */
   private static boolean isOneStep(List<List<Long>> before, List<List<Long>> after) {
     List<Set<Long>> from = before.stream().map(Set::copyOf).toList();
     List<Set<Long>> to = after.stream().map(Set::copyOf).toList();

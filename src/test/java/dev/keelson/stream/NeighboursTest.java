@@ -113,7 +113,8 @@ class NeighboursTest {
 
   private String healthyStreamLedBy(SimNode node) {
     return streams(
-            name -> node.equals(cluster.leaderOf(name)) && !cluster.replicasOf(name).containsAll(bad))
+            name ->
+                node.equals(cluster.leaderOf(name)) && !cluster.replicasOf(name).containsAll(bad))
         .getFirst();
   }
 
