@@ -28,10 +28,10 @@ final class Fleets {
         new Traffic(2_900L * size, 2_900_000L * size, 0, 3.1, 6.2),
         IntStream.rangeClosed(1, size).mapToObj(id -> node(id, racks, random)).toList(),
         List.of(
-            new Event(Event.Kind.ELECTED, 44, -1, 9, 41_000, 0),
-            new Event(Event.Kind.ELECTED, 78, -1, 7, 41_100, 0),
-            new Event(Event.Kind.HANDED_OFF, 17, -1, 16, 185_000, 200),
-            new Event(Event.Kind.DISK_SLOW, 17, -1, 1, 185_100, 0)));
+            new Event("elected", 44, -1, 9, 41_000, 0),
+            new Event("elected", 78, -1, 7, 41_100, 0),
+            new Event("handed_off", 17, -1, 16, 185_000, 200),
+            new Event("disk_slow", 17, -1, 1, 185_100, 0)));
   }
 
   private static NodeView node(int id, int racks, Random random) {

@@ -36,6 +36,20 @@ class StatusTest {
   }
 
   @Test
+  void aSlowDiskIsNotSaidToHaveRecoveredBecauseItsNodeIsStopping() {
+    cluster.node(2).disk().setSyncNanos(seconds(2));
+    cluster.producer("s0").sendSteadily(20, 100);
+    cluster.runFor(seconds(10));
+
+    cluster.node(2).core().hosting().leave(() -> {});
+    cluster.runFor(seconds(2));
+
+    assertThat(doors.connect(cluster.node(2)).get("/v1/node").json().findValuesAsText("kind"))
+        .contains("disk_slow")
+        .doesNotContain("disk_recovered");
+  }
+
+  @Test
   void aDeadNodeDegradesTheCluster() {
     cluster.runFor(seconds(2));
     cluster.node(3).cutPower();

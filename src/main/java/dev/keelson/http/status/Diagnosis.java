@@ -7,6 +7,7 @@ import dev.keelson.http.status.ClusterStatus.Health;
 import dev.keelson.http.status.ClusterStatus.NodeView;
 import dev.keelson.http.status.ClusterStatus.StreamCounts;
 import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.stream.StreamEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -98,8 +99,9 @@ final class Diagnosis {
       find(Health.HEALTHY, "it still leads " + count(node.leads(), "stream"));
       return;
     }
+    String handedOff = Event.nameOf(StreamEvent.Kind.HANDED_OFF);
     events.stream()
-        .filter(event -> event.node() == node.id() && event.kind() == Event.Kind.HANDED_OFF)
+        .filter(event -> event.node() == node.id() && event.kind().equals(handedOff))
         .findFirst()
         .ifPresent(
             moved ->

@@ -31,7 +31,7 @@ public final class Monitor {
   private final SyncTimes syncs = new SyncTimes();
   private final Timeline timeline;
   private final TreeMap<Integer, Long> neighbourSeenNanos = new TreeMap<>();
-  private Event.Kind diskState = Event.Kind.DISK_RECOVERED;
+  private Event.OfNode diskState = Event.OfNode.DISK_RECOVERED;
   private long secondBeganNanos;
 
   private List<ReplicaStatus> replicas = List.of();
@@ -45,7 +45,7 @@ public final class Monitor {
     this.hosting = hosting;
     this.cluster = cluster;
     timeline = new Timeline(cluster.self());
-    timeline.add(Event.Kind.STARTED, -1, loop.nanos());
+    timeline.add(Event.OfNode.STARTED, -1, loop.nanos());
     secondBeganNanos = loop.nanos();
     store.onSync(durationNanos -> syncs.record(durationNanos, loop.nanos()));
     hosting.onEvent(this::note);
@@ -113,7 +113,7 @@ public final class Monitor {
       var neighbour = seen.next();
       long goneNanos = loop.nanos() - neighbour.getValue();
       if (goneNanos > 0 && !cluster.isUp(neighbour.getKey())) {
-        timeline.add(Event.Kind.LOST_CONTACT, neighbour.getKey(), neighbour.getValue());
+        timeline.add(Event.OfNode.LOST_CONTACT, neighbour.getKey(), neighbour.getValue());
         seen.remove();
       } else if (goneNanos > BELIEF_NANOS) {
         seen.remove();
@@ -123,8 +123,8 @@ public final class Monitor {
 
   /** The controller's stream is in no count of streams, but damage to it matters like any other. */
   private void note(StreamEvent event) {
-    Event.Kind kind = Event.Kind.of(event.kind());
-    boolean damage = kind == Event.Kind.DAMAGE_FOUND || kind == Event.Kind.REPAIRED;
+    StreamEvent.Kind kind = event.kind();
+    boolean damage = kind == StreamEvent.Kind.DAMAGE_FOUND || kind == StreamEvent.Kind.REPAIRED;
     if (event.stream() != Cluster.CONTROLLER_STREAM || damage) {
       noteDisk();
       timeline.add(kind, event.node(), loop.nanos());
@@ -133,7 +133,13 @@ public final class Monitor {
 
   /** Also before each event, so that a cause is never shown after its effect. */
   private void noteDisk() {
-    Event.Kind now = Event.Kind.ofDisk(hosting.disk().fitness());
+    Event.OfNode now =
+        switch (hosting.disk().fitness()) {
+          case SLOW -> Event.OfNode.DISK_SLOW;
+          case FULL -> Event.OfNode.DISK_FULL;
+          case FIT, RECOVERING -> Event.OfNode.DISK_RECOVERED;
+          case LEAVING -> diskState;
+        };
     if (now != diskState) {
       diskState = now;
       timeline.add(now, -1, loop.nanos());

@@ -1,7 +1,7 @@
 package dev.keelson.http.status;
 
-import dev.keelson.http.status.Event.Kind;
 import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.stream.StreamEvent.Kind;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;

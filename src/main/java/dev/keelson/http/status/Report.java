@@ -1,5 +1,7 @@
 package dev.keelson.http.status;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.keelson.peer.DiskReport.Fitness;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,8 +14,8 @@ import java.util.TreeMap;
  */
 record Report(NodeStatus status, Latencies latencies) {
   ByteBuffer encode() {
-    var out =
-        ByteBuffer.allocate(256 + 12 * status.lagByFollower().size() + 25 * status.events().size());
+    int eventBytes = status.events().stream().mapToInt(event -> 25 + event.kind().length()).sum();
+    var out = ByteBuffer.allocate(256 + 12 * status.lagByFollower().size() + eventBytes);
     NodeStatus.Disk disk = status.disk();
     out.putInt(status.node()).put((byte) disk.fitness().ordinal());
     out.putDouble(disk.latencyMillis()).putDouble(disk.pendingMillis()).putLong(disk.freeBytes());
@@ -28,7 +30,8 @@ record Report(NodeStatus status, Latencies latencies) {
     out.putLong(traffic.failuresPerSecond());
     out.putInt(status.events().size());
     for (Event event : status.events()) {
-      out.put((byte) event.kind().ordinal()).putInt(event.other()).putInt(event.count());
+      out.put((byte) event.kind().length()).put(event.kind().getBytes(US_ASCII));
+      out.putInt(event.other()).putInt(event.count());
       out.putLong(event.ageMillis()).putLong(event.durationMillis());
     }
     return out.flip();
@@ -52,7 +55,9 @@ record Report(NodeStatus status, Latencies latencies) {
     Traffic traffic = Traffic.of(in.getLong(), in.getLong(), in.getLong(), latencies);
     var events = new ArrayList<Event>();
     for (int left = in.getInt(); left > 0; left--) {
-      Event.Kind kind = Event.Kind.values()[in.get()];
+      var name = new byte[in.get()];
+      in.get(name);
+      String kind = new String(name, US_ASCII);
       events.add(new Event(kind, node, in.getInt(), in.getInt(), in.getLong(), in.getLong()));
     }
     return new Report(

@@ -2,7 +2,9 @@ package dev.keelson.http.status;
 
 import dev.keelson.loop.Nanos;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A node's latest events. Fifty streams that move in one second are one event. */
 final class Timeline {
@@ -10,13 +12,13 @@ final class Timeline {
   private static final long BURST_GAP_NANOS = Nanos.seconds(3);
 
   private static final class Burst {
-    final Event.Kind kind;
+    final Enum<?> kind;
     final long firstNanos;
     long lastNanos;
     int other;
     int count;
 
-    Burst(Event.Kind kind, int other, long nowNanos) {
+    Burst(Enum<?> kind, int other, long nowNanos) {
       this.kind = kind;
       this.other = other;
       this.firstNanos = nowNanos;
@@ -26,23 +28,23 @@ final class Timeline {
 
   private final int node;
   private final ArrayDeque<Burst> newestFirst = new ArrayDeque<>();
-  private final long[] totals = new long[Event.Kind.values().length];
+  private final Map<Enum<?>, Long> totals = new HashMap<>();
 
   Timeline(int node) {
     this.node = node;
   }
 
-  void add(Event.Kind kind, int other, long nowNanos) {
-    totals[kind.ordinal()]++;
+  void add(Enum<?> kind, int other, long nowNanos) {
+    totals.merge(kind, 1L, Long::sum);
     Burst burst = burstFor(kind, other, nowNanos);
     burst.count++;
     burst.lastNanos = Math.max(burst.lastNanos, nowNanos);
     burst.other = burst.other == other ? other : -1;
   }
 
-  private Burst burstFor(Event.Kind kind, int other, long nowNanos) {
+  private Burst burstFor(Enum<?> kind, int other, long nowNanos) {
     for (Burst burst : newestFirst) {
-      if (burst.kind == kind && nowNanos - burst.lastNanos <= BURST_GAP_NANOS) {
+      if (burst.kind.equals(kind) && nowNanos - burst.lastNanos <= BURST_GAP_NANOS) {
         return burst;
       }
     }
@@ -53,8 +55,8 @@ final class Timeline {
     return newestFirst.getFirst();
   }
 
-  long total(Event.Kind kind) {
-    return totals[kind.ordinal()];
+  long total(Enum<?> kind) {
+    return totals.getOrDefault(kind, 0L);
   }
 
   /** Newest first. */
@@ -63,7 +65,7 @@ final class Timeline {
         .map(
             burst ->
                 new Event(
-                    burst.kind,
+                    Event.nameOf(burst.kind),
                     node,
                     burst.other,
                     burst.count,
