@@ -133,10 +133,11 @@ function card(id) {
   const badge = element('span');
   const role = element('span', { className: 'quiet' });
   const figure = element('b');
+  const unit = element('span', { className: 'quiet' }, 'a sync');
   const facts = element('dl');
   const root = element('article', { ariaLabel: `Node ${id}` },
     element('div', { className: 'name' }, element('h3', {}, `Node ${id}`), role, badge),
-    element('p', { className: 'figure' }, figure, element('span', { className: 'quiet' }, 'a sync')),
+    element('p', { className: 'figure' }, figure, unit),
     facts);
   if (status.faults) {
     root.append(element('div', { className: 'actions' },
@@ -149,6 +150,8 @@ function card(id) {
     Object.assign(badge, { textContent: condition, className: `badge ${tone}` });
     role.textContent = status.controller === id ? 'controller' : node.rack;
     figure.textContent = node.disk ? latency(node.disk.latencyMillis) : '–';
+    unit.hidden = !node.disk;
+    for (const button of root.querySelectorAll('button')) button.disabled = !node.disk;
     const rows = {
       Leads: node.disk ? count(node.leads, 'stream') : '–',
       Follows: node.disk ? count(node.follows, 'stream') : '–',
