@@ -22,6 +22,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} replicas know of no leader. Bring a majority of their nodes back."
+      - alert: KeelsonStreamsAreOffline
+        expr: max by (job) (keelson_streams_offline) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Every replica of {{ $value }} streams is down. Bring their nodes back."
       - alert: KeelsonPublishesFail
         expr: sum by (job, instance) (rate(keelson_publishes_total{outcome=~"refused|unknown"}[1m])) > 0
         for: 2m

@@ -94,6 +94,13 @@ class StatusTest {
 
     assertThat(verdict(cluster.node(holder.id() % 3 + 1)))
         .startsWith("unavailable: 1 stream has no leader; node " + holder.id() + " is down");
+    assertThat(
+            cluster.nodes().stream()
+                .filter(SimNode::isRunning)
+                .map(node -> doors.metric(node, "streams_offline")))
+        .containsExactlyInAnyOrder(0.0, 1.0);
+    assertThat(doors.connect(cluster.node(holder.id() % 3 + 1)).get("/v1/streams/single").body())
+        .contains("\"log\":null", "{\"node\":" + holder.id() + ",\"role\":\"down\"");
   }
 
   @Test

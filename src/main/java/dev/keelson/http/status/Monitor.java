@@ -1,6 +1,7 @@
 package dev.keelson.http.status;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Placement;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -11,12 +12,21 @@ import dev.keelson.stream.Outcome;
 import dev.keelson.stream.ReplicaStatus;
 import dev.keelson.stream.StreamEvent;
 import dev.keelson.stream.Streams;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Watches this node. While nobody asks, it only counts. */
+/** Watches this node. While nobody asks, it only counts, and logs what has happened. */
 public final class Monitor {
+  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
+
   /** However many ask, the replicas are walked no more often than this. */
   private static final long FRESH_NANOS = Nanos.millis(200);
 
@@ -30,6 +40,7 @@ public final class Monitor {
   private final Publishes publishes = new Publishes();
   private final SyncTimes syncs = new SyncTimes();
   private final Timeline timeline;
+  private final Map<StreamEvent.Kind, Integer> unlogged = new EnumMap<>(StreamEvent.Kind.class);
   private final TreeMap<Integer, Long> neighbourSeenNanos = new TreeMap<>();
   private Event.OfNode diskState = Event.OfNode.DISK_RECOVERED;
   private long secondBeganNanos;
@@ -86,6 +97,24 @@ public final class Monitor {
     return replicas;
   }
 
+  Set<Integer> nodesDown() {
+    return cluster.metadata().nodes().stream()
+        .map(Node::id)
+        .filter(node -> !cluster.isUp(node))
+        .collect(Collectors.toSet());
+  }
+
+  /** No replica of such a stream is left to say that it has no leader, so the controller does. */
+  long offlineStreams() {
+    Set<Integer> down = status().leadsController() ? nodesDown() : Set.of();
+    return down.isEmpty()
+        ? 0
+        : cluster.metadata().placements().stream()
+            .filter(
+                placement -> placement.holders().stream().allMatch(s -> down.contains(s.node())))
+            .count();
+  }
+
   Publishes publishes() {
     return publishes;
   }
@@ -104,6 +133,12 @@ public final class Monitor {
     syncs.endSecond();
     noteDisk();
     noteLostNeighbours();
+    if (!unlogged.isEmpty()) {
+      var line = new StringJoiner(", ");
+      unlogged.forEach((kind, count) -> line.add(Event.nameOf(kind) + "=" + count));
+      LOG.info("Streams, in the last second: {}", line);
+      unlogged.clear();
+    }
   }
 
   /** A neighbour may also just have been replaced, and its death takes a while to be believed. */
@@ -113,6 +148,7 @@ public final class Monitor {
       var neighbour = seen.next();
       long goneNanos = loop.nanos() - neighbour.getValue();
       if (goneNanos > 0 && !cluster.isUp(neighbour.getKey())) {
+        LOG.warn("Lost contact with node {}", neighbour.getKey());
         timeline.add(Event.OfNode.LOST_CONTACT, neighbour.getKey(), neighbour.getValue());
         seen.remove();
       } else if (goneNanos > BELIEF_NANOS) {
@@ -128,6 +164,7 @@ public final class Monitor {
     if (event.stream() != Cluster.CONTROLLER_STREAM || damage) {
       noteDisk();
       timeline.add(kind, event.node(), loop.nanos());
+      unlogged.merge(kind, 1, Integer::sum);
     }
   }
 

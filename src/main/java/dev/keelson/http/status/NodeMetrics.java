@@ -70,6 +70,10 @@ public final class NodeMetrics {
         "Replicas here that know of no leader.",
         () -> monitor.status().leaderless());
     metrics.gauge(
+        "streams_offline",
+        "Streams whose every replica is down. Only the controller's leader counts them.",
+        () -> (double) monitor.offlineStreams());
+    metrics.gauge(
         "streams_under_replicated",
         "Streams led here that have a voter down or missing, or damaged here.",
         () -> monitor.status().underReplicated());

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -90,6 +91,7 @@ public final class Overview {
         placements.put(stream, cluster.metadata().placement(stream));
       }
     }
+    Set<Integer> down = monitor.nodesDown();
     survey.ask(
         question.flip(),
         abandoned,
@@ -97,7 +99,9 @@ public final class Overview {
             done.accept(
                 () -> {
                   var led = LedStreams.decode(Survey.split(answers));
-                  return wanted.stream().map(each -> StreamView.of(each, placements, led)).toList();
+                  return wanted.stream()
+                      .map(each -> StreamView.of(each, placements, down, led))
+                      .toList();
                 }));
   }
 

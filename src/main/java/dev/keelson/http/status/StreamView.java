@@ -6,6 +6,7 @@ import dev.keelson.stream.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,10 @@ public record StreamView(
     int maxMessageBytes,
     List<Partition> partitions) {
 
-  /** {@code log} is null, and no replica's role is known, if no leader answered. */
+  /**
+   * {@code log} is null, and of its replicas only those that are down are known, if no leader
+   * answered.
+   */
   public record Partition(int partition, @Nullable Log log, List<Replica> replicas) {}
 
   public record Log(int leader, int epoch, long startOffset, long endOffset, long sizeBytes) {}
@@ -34,10 +38,14 @@ public record StreamView(
     UNKNOWN
   }
 
-  static StreamView of(Topic topic, Map<Long, Placement> placements, Map<Long, ReplicaStatus> led) {
+  static StreamView of(
+      Topic topic,
+      Map<Long, Placement> placements,
+      Set<Integer> down,
+      Map<Long, ReplicaStatus> led) {
     var partitions = new ArrayList<Partition>();
     for (long stream : topic.streams()) {
-      partitions.add(partition(partitions.size(), placements.get(stream), led.get(stream)));
+      partitions.add(partition(partitions.size(), placements.get(stream), down, led.get(stream)));
     }
     var settings = topic.settings();
     return new StreamView(
@@ -50,11 +58,13 @@ public record StreamView(
   }
 
   private static Partition partition(
-      int number, @Nullable Placement placement, @Nullable ReplicaStatus led) {
+      int number, @Nullable Placement placement, Set<Integer> down, @Nullable ReplicaStatus led) {
     var replicas = new TreeMap<Integer, Replica>();
     if (placement != null) {
       Role unheard = led == null ? Role.UNKNOWN : Role.JOINING;
-      placement.replicas().forEach(node -> replicas.put(node, new Replica(node, unheard, 0)));
+      for (int node : placement.replicas()) {
+        replicas.put(node, new Replica(node, down.contains(node) ? Role.DOWN : unheard, 0));
+      }
     }
     if (led == null) {
       return new Partition(number, null, List.copyOf(replicas.values()));
