@@ -2,8 +2,7 @@ package dev.keelson.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.sim.Fuzzing;
-import java.io.IOException;
+import dev.keelson.sim.PortFuzzing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,43 +10,31 @@ import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.junit.jupiter.api.Test;
 
 /**
  * Whatever a client sends, the door does not fail, allocates little, keeps nothing afterwards, and
- * stores only batches that a consumer can read. {@code bin/fuzz} searches for input that breaks
- * this; the test replays the seeds, and a fixed set of mutations of them.
+ * stores only batches that a consumer can read.
  */
-public class RequestFuzzTest {
+public class RequestFuzzTest extends PortFuzzing {
   // An input's first byte says what the rest is. Without help, few would pass a length or checksum.
   private static final byte BYTES = 0;
   private static final byte REQUEST = 1;
   private static final byte BATCH = 2;
 
+  private static final int MUTANTS_EACH = 10;
   private static final long MAX_ALLOCATED_BYTES = 32 << 20;
 
-  @Test
-  void survivesTheSeedsAndTheirMutations() {
-    Fuzzing.replay(seeds(), 10, RequestFuzzTest::fuzzerTestOneInput);
+  public RequestFuzzTest() {
+    super(MUTANTS_EACH, MAX_ALLOCATED_BYTES);
   }
 
-  /** Jazzer calls this first, with the folder that is to hold the corpus. */
-  public static void fuzzerInitialize(String[] corpus) throws IOException {
-    Fuzzing.writeCorpus(corpus[0], seeds());
-  }
-
-  public static void fuzzerTestOneInput(byte[] input) {
-    if (input.length >= 2) {
-      Fuzzing.expectAllocationBelow(MAX_ALLOCATED_BYTES, () -> bytesAllocatedFor(input));
-    }
-  }
-
-  private static long bytesAllocatedFor(byte[] input) {
+  @Override
+  protected long bytesAllocatedFor(byte[] input) {
     var node = new TestDoor();
     node.lead("scans", 2).getFirst().save(Requests.batch("a"));
     byte[] bytes = wireBytes(input[0], Arrays.copyOfRange(input, 1, input.length));
     TestDoor.Wire client = node.connect();
-    long allocatedBefore = Fuzzing.allocatedBytes();
+    long allocatedBefore = allocatedBytes();
 
     client.sendBytes(Arrays.copyOf(bytes, bytes.length / 2));
     client.sendBytes(Arrays.copyOfRange(bytes, bytes.length / 2, bytes.length));
@@ -59,7 +46,7 @@ public class RequestFuzzTest {
     node.door.dismissClients();
     client.channel.finishAndReleaseAll();
 
-    long allocatedBytes = Fuzzing.allocatedBytes() - allocatedBefore;
+    long allocatedBytes = allocatedBytes() - allocatedBefore;
     assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
     assertThat(node.buffers.metric().usedDirectMemory()).isZero();
     for (MemoryStreams.Publish publish : node.streams.publishes) {
@@ -81,7 +68,8 @@ public class RequestFuzzTest {
     return rest;
   }
 
-  private static List<byte[]> seeds() {
+  @Override
+  protected List<byte[]> seeds() {
     Codecs.load();
     var node = new TestDoor();
     node.lead("scans");

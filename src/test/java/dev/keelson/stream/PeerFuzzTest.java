@@ -11,53 +11,40 @@ import dev.keelson.peer.Peers.Service;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Message;
 import dev.keelson.raft.Raft;
-import dev.keelson.sim.Fuzzing;
+import dev.keelson.sim.PortFuzzing;
 import dev.keelson.stream.PeerRig.Node;
 import dev.keelson.stream.PeerRig.Tap;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.zip.CRC32C;
-import org.junit.jupiter.api.Test;
 
 /**
  * Whatever a stranger sends to the peer port, the node goes on serving. A peer that has been
- * admitted is trusted, and may make a node stop, but never hang or allocate without bound. {@code
- * bin/fuzz} searches for input that breaks this; the test replays the seeds, and some mutations.
+ * admitted is trusted, and may make a node stop, but never hang or allocate without bound.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here wraps a whole array.
-public class PeerFuzzTest {
+public class PeerFuzzTest extends PortFuzzing {
   // An input's first byte says which node gets it (the low bit) and how (the rest).
   private static final int FROM_STRANGER = 0;
   private static final int ON_CONTROL = 1;
   private static final int ON_DATA = 2;
   private static final int HEARTBEAT_BYTES = 50;
   private static final int FRAME_HEADER_BYTES = 20;
+  private static final int MUTANTS_EACH = 4;
   private static final long MAX_ALLOCATED_BYTES = 64 << 20;
 
-  @Test
-  void survivesTheSeedsAndTheirMutations() {
-    Fuzzing.replay(seeds(), 4, PeerFuzzTest::fuzzerTestOneInput);
+  public PeerFuzzTest() {
+    super(MUTANTS_EACH, MAX_ALLOCATED_BYTES);
   }
 
-  /** Jazzer calls this first, with the folder that is to hold the corpus. */
-  public static void fuzzerInitialize(String[] corpus) throws IOException {
-    Fuzzing.writeCorpus(corpus[0], seeds());
-  }
-
-  public static void fuzzerTestOneInput(byte[] input) {
-    if (input.length >= 2) {
-      Fuzzing.expectAllocationBelow(MAX_ALLOCATED_BYTES, () -> bytesAllocatedFor(input));
-    }
-  }
-
-  private static long bytesAllocatedFor(byte[] input) {
-    long before = Fuzzing.allocatedBytes();
+  @Override
+  protected long bytesAllocatedFor(byte[] input) {
+    long before = allocatedBytes();
     ScopedValue.where(LogDiversion.CURRENT, (_, _, _) -> {}).run(() -> play(input));
-    return Fuzzing.allocatedBytes() - before;
+    return allocatedBytes() - before;
   }
 
   private static void play(byte[] input) {
@@ -115,7 +102,8 @@ public class PeerFuzzTest {
   }
 
   /** What two honest nodes say to each other next, and the messages that they have no need of. */
-  private static List<byte[]> seeds() {
+  @Override
+  protected List<byte[]> seeds() {
     var seeds = new ArrayList<byte[]>();
     seeds.add(seed(0, FROM_STRANGER, PeerRig.bytesOf(Greetings.whoIsThere())));
     for (int side = 0; side < 2; side++) {
