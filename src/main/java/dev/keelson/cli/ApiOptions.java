@@ -5,7 +5,6 @@ import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
 import dev.keelson.security.ClientAccess;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -14,19 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 
 /** What the commands that call a node's HTTP port have in common. */
-final class ApiOptions {
+final class ApiOptions extends Output {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
   private static final Duration PATIENCE = Duration.ofSeconds(60);
-
-  @Spec(Spec.Target.MIXEE)
-  @SuppressWarnings("NullAway.Init") // Set by picocli.
-  CommandSpec command;
 
   @Option(
       names = {"-s", "--server"},
@@ -34,9 +26,6 @@ final class ApiOptions {
       split = ",",
       description = "The HTTP port of any node, or of several (default: 127.0.0.1:8080).")
   List<String> servers = List.of("127.0.0.1:8080");
-
-  @Option(names = "--json", description = "Print JSON, for programs.")
-  boolean json;
 
   @Mixin AccessOptions signIn = new AccessOptions();
 
@@ -55,24 +44,6 @@ final class ApiOptions {
         nodes,
         HttpClient.newBuilder().sslContext(access.sslContext()),
         Map.of("Authorization", access.basicAuthorization()));
-  }
-
-  PrintWriter out() {
-    return command.commandLine().getOut();
-  }
-
-  /** For progress, which is no part of the result. */
-  PrintWriter err() {
-    return command.commandLine().getErr();
-  }
-
-  /** Prints {@code result} under --json, and otherwise {@code text}. */
-  void print(JsonNode result, String text) {
-    out().println(json ? result.toString() : text);
-  }
-
-  ParameterException misuse(String message) {
-    return new ParameterException(command.commandLine(), message);
   }
 
   /**
@@ -107,7 +78,8 @@ final class ApiOptions {
   private URI address(String server) {
     try {
       String scheme = signIn.user == null ? "http://" : "https://";
-      URI uri = URI.create(server.contains("://") ? server : scheme + server);
+      String port = server.matches(".*:\\d+") ? "" : ":8080";
+      URI uri = URI.create(server.contains("://") ? server : scheme + server + port);
       if (uri.getHost() != null && uri.getScheme().matches("https?")) {
         return uri;
       }

@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.http.status.Words;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import java.nio.file.Path;
@@ -38,7 +39,7 @@ final class DevCommand implements Callable<Integer> {
     if (directory != null) {
       builder.in(directory);
     }
-    System.out.printf("Starting %d nodes...%n", nodes);
+    System.out.println("Starting " + Words.count(nodes, "node") + "...");
     try (LocalCluster cluster = builder.start()) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster)));
       welcome(cluster);
@@ -47,6 +48,9 @@ final class DevCommand implements Callable<Integer> {
         node.onExit().thenRun(() -> report(node)).thenRun(running::countDown);
       }
       running.await();
+    }
+    if (!stopping) {
+      throw new CommandFailure("every node has stopped. With --dir, their logs are kept.");
     }
     return 0;
   }

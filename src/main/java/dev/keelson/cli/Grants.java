@@ -18,7 +18,7 @@ final class Grants {
   @Option(
       names = "--write",
       paramLabel = "STREAM",
-      description = "Publish to a stream. Here and below, a name that ends in * is a prefix.")
+      description = "Publish to a stream. In any grant, a name that ends in * is a prefix.")
   List<String> written = List.of();
 
   @Option(names = "--read", paramLabel = "STREAM", description = "Read a stream.")

@@ -14,6 +14,7 @@ import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The root of the command line. It exits with 0 for success, 1 for failure and 2 for misuse. */
 @Command(
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       SecureCommand.class,
       UserCommand.class,
       VersionCommand.class,
+      CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,
     })
 public final class Keelson {
@@ -88,7 +90,12 @@ public final class Keelson {
       command.usage(command.getErr());
     } else {
       String name = command.getCommandSpec().qualifiedName();
-      command.getErr().printf("keelson: %s. See '%s --help'.%n", misuse.getMessage(), name);
+      String advice =
+          misuse instanceof UnmatchedArgumentException unknown
+                  && !unknown.getSuggestions().isEmpty()
+              ? "Did you mean '" + unknown.getSuggestions().getFirst() + "'?"
+              : "See '" + name + " --help'.";
+      command.getErr().printf("keelson: %s. %s%n", misuse.getMessage(), advice);
     }
     return ExitCode.USAGE;
   }

@@ -6,12 +6,12 @@ import dev.keelson.cluster.Node;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.status.ClusterStatus;
 import dev.keelson.http.status.ClusterStatus.NodeView;
-import dev.keelson.http.status.Member;
 import dev.keelson.http.status.NodeStatus;
 import dev.keelson.http.status.Words;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "node", description = "List, drain and remove nodes.")
 final class NodeCommand {
-  private static final Duration POLL_PAUSE = Duration.ofMillis(500);
+  private static final Duration POLL_PAUSE = Duration.ofSeconds(1);
 
   @Command(name = "list", description = "List the nodes, with their disks and streams.")
   void list(@Mixin ApiOptions api) throws IOException {
@@ -27,7 +27,8 @@ final class NodeCommand {
     var table =
         new Table(
             "NODE", "STATE", "DISK", "SYNC", "FREE", "LEADS", "FOLLOWS", "LAG", "RACK", "HTTP");
-    for (NodeView node : ApiClient.as(ClusterStatus.class, answer).nodes()) {
+    ClusterStatus status = ApiClient.as(ClusterStatus.class, answer);
+    for (NodeView node : status.nodes()) {
       NodeStatus.Disk disk = node.disk();
       table.add(
           node.id(),
@@ -43,6 +44,9 @@ final class NodeCommand {
     }
     api.print(
         JsonNodeFactory.instance.objectNode().set("nodes", answer.path("nodes")), table.toString());
+    if (status.health() == ClusterStatus.Health.UNKNOWN) {
+      throw new CommandFailure(status.reason() + ", so this may be wrong. Ask another node.");
+    }
   }
 
   @Command(
@@ -60,10 +64,10 @@ final class NodeCommand {
       report(api, node, "draining", "is being drained. 'keelson node list' shows how far.");
       return;
     }
-    int reported = -1;
-    for (int left; (left = replicasLeft(api, client, node)) > 0; Thread.sleep(POLL_PAUSE)) {
-      if (left != reported) {
-        api.err().println("Draining node " + node + ": " + Words.count(left, "replica") + " left");
+    String reported = "";
+    for (String left; (left = leftToMove(api, client, node)) != null; Thread.sleep(POLL_PAUSE)) {
+      if (!left.equals(reported)) {
+        api.err().println("Draining node " + node + ": " + left);
         reported = left;
       }
     }
@@ -86,14 +90,21 @@ final class NodeCommand {
     report(api, node, "removed", "is removed, and can be switched off.");
   }
 
-  private static int replicasLeft(ApiOptions api, ApiClient client, int node) throws Exception {
-    for (JsonNode each : api.persist(() -> client.get("/v1/nodes")).path("nodes")) {
-      Member member = ApiClient.as(Member.class, each);
-      if (member.id() == node && member.state() == Node.State.DRAINING) {
-        return member.replicas();
-      }
+  /** Null once there is nothing. */
+  private static @Nullable String leftToMove(ApiOptions api, ApiClient client, int id)
+      throws Exception {
+    var status = ApiClient.as(ClusterStatus.class, api.persist(() -> client.get("/v1/status")));
+    int replicas =
+        status.nodes().stream()
+            .filter(node -> node.id() == id && node.state() == Node.State.DRAINING)
+            .findFirst()
+            .orElseThrow(() -> new CommandFailure("node " + id + " is no longer being drained."))
+            .replicas();
+    String left = Words.count(replicas, "replica") + " left";
+    if (status.health() == ClusterStatus.Health.UNAVAILABLE) {
+      left += ". A stream with no leader cannot move: see 'keelson status'.";
     }
-    throw new CommandFailure("node " + node + " is no longer being drained.");
+    return replicas == 0 ? null : left;
   }
 
   private static String stateOf(NodeView node) {

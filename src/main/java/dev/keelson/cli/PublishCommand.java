@@ -142,8 +142,11 @@ final class PublishCommand implements Callable<Integer> {
         throw e;
       }
       throw new CommandFailure(
-          "%s The first %d are saved. To store the rest once, run this again with --producer-id %s."
-              .formatted(e.getMessage(), saved, producerId),
+          "%s %s known to be saved. To store each once, run this again with --producer-id %s."
+              .formatted(
+                  e.getMessage(),
+                  saved == 0 ? "None is" : "The first " + saved + " are",
+                  producerId),
           e);
     }
   }

@@ -11,6 +11,8 @@ import picocli.CommandLine.TypeConversionException;
 final class Quantities {
   private static final Pattern FORM = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?)([a-z]*)");
 
+  private static final String UNLIMITED = "unlimited";
+
   private Quantities() {}
 
   static final class Millis implements ITypeConverter<Long> {
@@ -20,6 +22,10 @@ final class Quantities {
     @Override
     public Long convert(String text) {
       return parse(text, UNITS, "500ms, 2s, 10m, 12h or 7d");
+    }
+
+    static String format(long millis) {
+      return millis < 0 ? UNLIMITED : Quantities.format(millis, UNITS);
     }
   }
 
@@ -31,10 +37,24 @@ final class Quantities {
     public Long convert(String text) {
       return parse(text.replaceFirst("(?i)i?b$", ""), UNITS, "4096, 64K, 1M or 20G");
     }
+
+    static String format(long bytes) {
+      return bytes < 0 ? UNLIMITED : Quantities.format(bytes, UNITS).toUpperCase(Locale.ROOT) + "B";
+    }
+  }
+
+  /** Exactly, and as an option would take it: in the largest unit that leaves no fraction. */
+  private static String format(long value, Map<String, Long> units) {
+    var unit =
+        units.entrySet().stream()
+            .filter(each -> value % each.getValue() == 0)
+            .max(Map.Entry.comparingByValue())
+            .orElseThrow();
+    return value / unit.getValue() + unit.getKey();
   }
 
   private static long parse(String text, Map<String, Long> units, String examples) {
-    if (text.equals("unlimited")) {
+    if (text.equals(UNLIMITED)) {
       return -1;
     }
     Matcher parts = FORM.matcher(text.toLowerCase(Locale.ROOT));

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,7 +54,9 @@ final class StreamCommand {
           .objectNode()
           .put("retentionMillis", retentionMillis)
           .put("retentionBytes", retentionBytes)
-          .put("maxMessageBytes", maxMessageBytes);
+          .put(
+              "maxMessageBytes",
+              maxMessageBytes == null ? null : Math.min(maxMessageBytes, Integer.MAX_VALUE));
     }
   }
 
@@ -116,12 +119,10 @@ final class StreamCommand {
     StreamView stream = ApiClient.as(StreamView.class, answer);
     var table = new Table("PARTITION", "LEADER", "EPOCH", "START", "END", "SIZE", "REPLICAS");
     stream.partitions().forEach(partition -> addDetail(table, partition));
-    long millis = stream.retentionMillis();
-    long bytes = stream.retentionBytes();
     var settings = new Table("Name", name);
-    settings.add("Retention", millis < 0 ? "unlimited" : Words.span(millis));
-    settings.add("Retention size", bytes < 0 ? "unlimited" : Words.size(bytes) + " a partition");
-    settings.add("Max message size", Words.size(stream.maxMessageBytes()));
+    settings.add("Retention", Quantities.Millis.format(stream.retentionMillis()));
+    settings.add("Retention size", Quantities.Bytes.format(stream.retentionBytes()));
+    settings.add("Max message size", Quantities.Bytes.format(stream.maxMessageBytes()));
     api.print(answer, settings + "\n\n" + table);
   }
 
@@ -186,13 +187,13 @@ final class StreamCommand {
   }
 
   private static String text(Replica replica) {
-    String behind = replica.lagEntries() + " behind";
-    return replica.node()
-        + switch (replica.role()) {
-          case LEADER, UNKNOWN -> "";
-          case FOLLOWER -> replica.lagEntries() == 0 ? "" : " (" + behind + ")";
-          case JOINING, DOWN ->
-              " (" + replica.role().name().toLowerCase(Locale.ROOT) + ", " + behind + ")";
-        };
+    var notes = new StringJoiner(", ", " (", ")").setEmptyValue("");
+    if (replica.role() == Role.JOINING || replica.role() == Role.DOWN) {
+      notes.add(replica.role().name().toLowerCase(Locale.ROOT));
+    }
+    if (replica.lagEntries() > 0) {
+      notes.add(replica.lagEntries() + " behind");
+    }
+    return replica.node() + notes.toString();
   }
 }

@@ -28,7 +28,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Reads and changes a cluster's users, through the calls that Kafka's own tools make. */
-final class UserAdmin implements AutoCloseable {
+final class UserAdmin extends Output implements AutoCloseable {
   private static final int ITERATIONS = 4_096;
   private static final int TIMEOUT_MILLIS = 20_000;
 

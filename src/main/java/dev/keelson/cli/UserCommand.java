@@ -1,9 +1,9 @@
 package dev.keelson.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.security.Keyring;
-import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +13,8 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "user",
@@ -30,20 +28,23 @@ final class UserCommand {
         description = "Holds the password to set. Otherwise one is made up, and printed once.")
     @Nullable Path file;
 
-    void set(UserAdmin admin, String user, List<ScramMechanism> mechanisms, PrintWriter out) {
-      String password = file == null ? Keyring.newPassword() : AccessOptions.readPassword(file);
-      admin.setPassword(user, mechanisms, password);
+    String choose() {
+      return file == null ? Keyring.newPassword() : AccessOptions.readPassword(file);
+    }
+
+    /** One that was made up is printed alone, for a script to take. */
+    void report(Output output, String user, String password) {
       if (file == null) {
-        out.println(password);
+        output.print(about(user).put("password", password), password);
+      } else {
+        output.print(about(user), "Set the password of " + user + ".");
       }
     }
   }
 
-  @Spec CommandSpec spec = CommandSpec.create();
-
   @Command(name = "add", description = "Add a user, who may do only what is granted.")
   void add(
-      @Parameters(paramLabel = "NAME") String user,
+      @Parameters(paramLabel = "NAME", description = "The user.") String user,
       @Option(names = "--sha-512", description = "For clients that use SCRAM-SHA-512, not -256.")
           boolean sha512,
       @Mixin NewPassword password,
@@ -55,8 +56,10 @@ final class UserCommand {
             user + " exists. Use `keelson user password` or `keelson user grant`.");
       }
       var mechanism = sha512 ? ScramMechanism.SCRAM_SHA_512 : ScramMechanism.SCRAM_SHA_256;
+      String chosen = password.choose();
       admin.grant(grants.rulesFor(user));
-      password.set(admin, user, List.of(mechanism), out());
+      admin.setPassword(user, List.of(mechanism), chosen);
+      password.report(admin, user, chosen);
     }
   }
 
@@ -64,25 +67,32 @@ final class UserCommand {
       name = "password",
       description = "Change a password, and end the sessions that used the old one.")
   void password(
-      @Parameters(paramLabel = "NAME") String user,
+      @Parameters(paramLabel = "NAME", description = "The user.") String user,
       @Mixin NewPassword password,
       @Mixin UserAdmin admin) {
     try (admin) {
-      password.set(admin, user, existing(admin, user), out());
+      String chosen = password.choose();
+      admin.setPassword(user, existing(admin, user), chosen);
+      password.report(admin, user, chosen);
     }
   }
 
   @Command(name = "grant", description = "Let a user do more. The name * stands for every user.")
   void grant(
-      @Parameters(paramLabel = "NAME") String user, @Mixin Grants grants, @Mixin UserAdmin admin) {
+      @Parameters(paramLabel = "NAME", description = "The user.") String user,
+      @Mixin Grants grants,
+      @Mixin UserAdmin admin) {
     try (admin) {
       admin.grant(chosen(grants, user));
+      admin.print(about(user), "Granted to " + user + ".");
     }
   }
 
   @Command(name = "revoke", description = "Take back what was granted.")
   void revoke(
-      @Parameters(paramLabel = "NAME") String user, @Mixin Grants grants, @Mixin UserAdmin admin) {
+      @Parameters(paramLabel = "NAME", description = "The user.") String user,
+      @Mixin Grants grants,
+      @Mixin UserAdmin admin) {
     try (admin) {
       var absent = new ArrayList<>(chosen(grants, user));
       absent.removeAll(admin.revoke(absent));
@@ -91,24 +101,26 @@ final class UserCommand {
             "%s had no rule '%s'. See `keelson user list`."
                 .formatted(user, Grants.describe(absent.getFirst())));
       }
+      admin.print(about(user), "Revoked from " + user + ".");
     }
   }
 
   @Command(
       name = "delete",
       description = "Delete a user and the user's rules, and end their sessions.")
-  void delete(@Parameters(paramLabel = "NAME") String user, @Mixin UserAdmin admin) {
+  void delete(
+      @Parameters(paramLabel = "NAME", description = "The user.") String user,
+      @Mixin UserAdmin admin) {
     try (admin) {
       var rules = admin.rules(user);
       admin.deletePassword(user, existing(admin, user));
       admin.revoke(rules);
+      admin.print(about(user), "Deleted " + user + ".");
     }
   }
 
   @Command(name = "list", description = "List the users and their rules.")
-  void list(
-      @Option(names = "--json", description = "Print JSON.") boolean json, @Mixin UserAdmin admin)
-      throws IOException {
+  void list(@Mixin UserAdmin admin) {
     var rulesByUser = new TreeMap<String, List<String>>();
     try (admin) {
       admin.users().forEach(user -> rulesByUser.put(user, new ArrayList<>()));
@@ -118,12 +130,9 @@ final class UserCommand {
       }
     }
     rulesByUser.values().forEach(rules -> rules.sort(null));
-    if (json) {
-      out().println(new ObjectMapper().writeValueAsString(rulesByUser));
-    } else {
-      rulesByUser.forEach(
-          (user, rules) -> out().printf("%-20s %s%n", user, String.join(", ", rules)));
-    }
+    var table = new Table("USER", "RULES");
+    rulesByUser.forEach((user, rules) -> table.add(user, String.join(", ", rules)));
+    admin.print(new ObjectMapper().valueToTree(rulesByUser), table.toString());
   }
 
   private static List<ScramMechanism> existing(UserAdmin admin, String user) {
@@ -142,7 +151,7 @@ final class UserCommand {
     return rules;
   }
 
-  private PrintWriter out() {
-    return spec.commandLine().getOut();
+  private static ObjectNode about(String user) {
+    return JsonNodeFactory.instance.objectNode().put("user", user);
   }
 }

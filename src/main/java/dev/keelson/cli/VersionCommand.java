@@ -3,7 +3,7 @@ package dev.keelson.cli;
 import dev.keelson.node.Version;
 import picocli.CommandLine.Command;
 
-@Command(name = "version", description = "Print the version.")
+@Command(name = "version", aliases = "--version", description = "Print the version.")
 final class VersionCommand implements Runnable {
   @Override
   public void run() {

@@ -62,7 +62,7 @@ final class Problem extends RuntimeException {
   }
 
   static Problem unidentified() {
-    return new Problem(Kind.UNIDENTIFIED, "Give a user's name and password, as Basic credentials.")
+    return new Problem(Kind.UNIDENTIFIED, "The user or the password is wrong, or missing.")
         .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Keelson\", charset=\"UTF-8\"");
   }
 

@@ -1,6 +1,7 @@
 package dev.keelson.security;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -26,6 +27,11 @@ public record NodeSecrets(Tls tls, Administrator administrator, Instant expiry) 
           new Tls(chain, Pem.privateKey(folder.resolve(KEY), chain.getFirst()), authority),
           Administrator.parse(Files.readString(folder.resolve(ADMINISTRATOR))),
           chain.getFirst().getNotAfter().toInstant());
+    } catch (AccessDeniedException e) {
+      throw new IOException(
+          "cannot read %s. Make %s the owner of %s and all in it."
+              .formatted(e.getFile(), System.getProperty("user.name"), folder),
+          e);
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       throw new IOException(
           "cannot use %s (%s). Give --security a node's folder from `keelson secure`."

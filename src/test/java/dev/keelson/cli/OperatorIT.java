@@ -4,10 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.http.Program;
 import dev.keelson.local.LocalCluster;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,7 +24,7 @@ class OperatorIT {
 
   @Test
   void streamsAreMadeFilledReadAndDeleted() {
-    assertThat(keelson("stream create scans --retention 12h --max-message-size 16K").output())
+    assertThat(keelson("stream create scans --retention 2.5h --max-message-size 16K").output())
         .isEqualTo("Created scans, with 1 partition and 3 replicas.\n");
     String lines = IntStream.range(0, 5000).mapToObj(i -> "parcel " + i + "\n").collect(joining());
 
@@ -39,14 +36,16 @@ class OperatorIT {
     assertThat(piped("tail scans -n 2", "").output()).isEqualTo("parcel 4999\none more\n");
     assertThat(piped("tail scans --from start", "").output()).isEqualTo(lines + "one more\n");
     keelson("stream set scans --retention-size 1G").output();
-    assertThat(keelson("stream describe scans").output()).contains("12 hours", "1.1 GB", "5001");
+    assertThat(keelson("stream describe scans").output())
+        .contains(" 150m\n", " 1GB\n", " 16KB\n", "5001");
     assertThat(keelson("stream list").output()).containsPattern("scans +1 +5001 ");
 
     keelson("stream delete scans").output();
     assertThat(piped("tail scans", ""))
-        .isEqualTo(
-            new Program(1, "", "keelson: There is no stream named 'scans'. Create it first.\n"));
+        .isEqualTo(new Ran(1, "", "keelson: There is no stream named 'scans'. Create it first.\n"));
     assertThat(keelson("stream create scans --retention soon").exitCode()).isEqualTo(2);
+    assertThat(keelson("stream create scans --max-message-size 20G").err()).contains("8 MiB");
+    assertThat(Ran.keelson("stauts").err()).contains("Did you mean 'status'?");
   }
 
   @Test
@@ -63,34 +62,32 @@ class OperatorIT {
 
     cluster.node(1).kill();
     assertThat(statusOnceItSays("degraded: node 1 is down").exitCode()).isEqualTo(3);
+    cluster.node(3).kill();
+    assertThat(statusOnceItSays("unknown: node 2 can reach none").exitCode()).isEqualTo(1);
+    assertThat(keelson("node list").exitCode()).as("a list that may be wrong").isEqualTo(1);
 
     cluster.close();
     assertThat(keelson("status").exitCode()).isEqualTo(1);
   }
 
-  private Program statusOnceItSays(String text) {
+  private Ran statusOnceItSays(String text) {
     while (true) {
-      Program status = keelson("status");
+      Ran status = keelson("status");
       if (status.out().contains(text)) {
         return status;
       }
     }
   }
 
-  /** In this process, which spares a JVM's start. */
-  private Program keelson(String words) {
-    var out = new StringWriter();
-    var err = new StringWriter();
-    var command = Keelson.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err));
-    int exitCode = command.execute(arguments(words));
-    return new Program(exitCode, out.toString(), err.toString());
+  private Ran keelson(String words) {
+    return Ran.keelson(arguments(words));
   }
 
   /** Through bin/keelson, for the commands that use standard input and output as bytes. */
-  private Program piped(String words, String input) {
+  private Ran piped(String words, String input) {
     var command = new ArrayList<>(List.of(LocalCluster.launcher().toString()));
     command.addAll(List.of(arguments(words)));
-    return Program.run(input.getBytes(UTF_8), command);
+    return Ran.program(input.getBytes(UTF_8), command);
   }
 
   private String[] arguments(String words) {

@@ -1,6 +1,5 @@
 package dev.keelson.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -17,8 +16,10 @@ class ReleaseIT {
 
   @Test
   void theArchiveRunsAClusterWithOnlyAJavaRuntime() throws Exception {
-    String archive = run("bin/release", folder.toString()).lines().toList().getLast();
-    run("tar", "-xzf", archive, "-C", folder.toString(), "--strip-components=1");
+    String archive =
+        Ran.program("", "bin/release", folder.toString()).output().lines().toList().getLast();
+    Ran.program("", "tar", "-xzf", archive, "-C", folder.toString(), "--strip-components=1")
+        .output();
 
     var command = new ProcessBuilder(folder.resolve("bin/keelson").toString(), "dev", "--nodes=1");
     command.directory(folder.toFile()).redirectErrorStream(true);
@@ -34,12 +35,5 @@ class ReleaseIT {
       dev.destroy();
       dev.waitFor();
     }
-  }
-
-  private static String run(String... words) throws Exception {
-    Process process = new ProcessBuilder(words).redirectErrorStream(true).start();
-    String said = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor()).as(said).isZero();
-    return said;
   }
 }

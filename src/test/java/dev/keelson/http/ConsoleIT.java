@@ -12,11 +12,14 @@ import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import com.microsoft.playwright.options.ColorScheme;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -41,14 +44,13 @@ class ConsoleIT {
                       "PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD",
                       "1",
                       "PLAYWRIGHT_NODEJS_PATH",
-                      Program.onPath("node").toString())));
+                      onPath("node").toString())));
   private static final Browser BROWSER =
       PLAYWRIGHT
           .chromium()
           .launch(
               new BrowserType.LaunchOptions()
-                  .setExecutablePath(
-                      Program.onPath("chromium", "chromium-browser", "google-chrome")));
+                  .setExecutablePath(onPath("chromium", "chromium-browser", "google-chrome")));
   private static final LocalCluster CLUSTER = LocalCluster.ofNodes(3).flags("--faults").start();
   private static final String HOME = CLUSTER.node(1).httpUri("/").toString();
 
@@ -148,6 +150,14 @@ class ConsoleIT {
 
     page.getByTitle("Node 64:").click();
     assertThat(page.locator("#chosen h3")).hasText("Node 64");
+  }
+
+  private static Path onPath(String... names) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+        .flatMap(folder -> Stream.of(names).map(name -> Path.of(folder, name)))
+        .filter(Files::isExecutable)
+        .findFirst()
+        .orElseThrow(() -> new AssertionError("install " + names[0] + ", as .ci/run does"));
   }
 
   private void photograph(String name) {

@@ -2,6 +2,7 @@ package dev.keelson.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalCluster;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -48,12 +49,12 @@ class CurlIT {
     String padded = "kcat " + "z".repeat(500);
 
     post(2, "/v1/streams/mixed/messages", 0, "curl 1");
-    Program.run(padded + "\n", "kcat", "-P", "-b", brokers, "-t", "mixed", "-z", "zstd").output();
+    Ran.program(padded + "\n", "kcat", "-P", "-b", brokers, "-t", "mixed", "-z", "zstd").output();
     post(3, "/v1/streams/mixed/messages", 1, "curl 2");
 
     assertThat(curl(1, "/v1/streams/mixed/messages").values())
         .containsExactly("curl 1", padded, "curl 2");
-    assertThat(Program.run("", "kcat", "-C", "-e", "-b", brokers, "-t", "mixed").output().lines())
+    assertThat(Ran.program("", "kcat", "-C", "-e", "-b", brokers, "-t", "mixed").output().lines())
         .containsExactly("curl 1", padded, "curl 2");
   }
 
@@ -64,7 +65,7 @@ class CurlIT {
     new Random(1).nextBytes(photo);
     String url = CLUSTER.node(2).httpUri("/v1/streams/photos/messages").toString();
 
-    Program.run(photo, List.of("curl", "-sSf", "--retry", "20", "--data-binary", "@-", url))
+    Ran.program(photo, List.of("curl", "-sSf", "--retry", "20", "--data-binary", "@-", url))
         .output();
 
     String returned = curl(3, "/v1/streams/photos/messages").text("/messages/0/valueBase64");
@@ -116,7 +117,7 @@ class CurlIT {
     command.addAll(List.of(options));
     command.add(CLUSTER.node(node).httpUri(path).toString());
     while (true) {
-      String[] parts = Program.run(new byte[0], command).output().split("\r\n\r\n", 2);
+      String[] parts = Ran.program(new byte[0], command).output().split("\r\n\r\n", 2);
       var answer = Answer.of(parts[0], parts[1]);
       if (answer.status() != 503 && answer.status() != 504) {
         return answer;

@@ -2,6 +2,7 @@ package dev.keelson.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cli.Ran;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
@@ -27,9 +28,9 @@ class MonitoringIT {
       var api = new ApiClient(cluster.node(1).httpUri("/"));
       String brokers = cluster.bootstrapServers();
       api.send("PUT", "/v1/streams/scans", null);
-      Program.run("a\nb\nc\n", "kcat", "-P", "-b", brokers, "-t", "scans").output();
+      Ran.program("a\nb\nc\n", "kcat", "-P", "-b", brokers, "-t", "scans").output();
       String fromStart = "auto.offset.reset=earliest";
-      Program.run("", "kcat", "-b", brokers, "-X", fromStart, "-e", "-G", "dispatch", "scans")
+      Ran.program("", "kcat", "-b", brokers, "-X", fromStart, "-e", "-G", "dispatch", "scans")
           .output();
       for (int node = 1; node <= 3; node++) {
         api.stallDisk(node);
@@ -38,7 +39,7 @@ class MonitoringIT {
       var all = new StringBuilder();
       for (var node : cluster.nodes()) {
         String metrics = get(node.httpUri("/metrics").toString());
-        Program.run(metrics, "promtool", "check", "metrics").output();
+        Ran.program(metrics, "promtool", "check", "metrics").output();
         assertThat(get(node.httpUri("/readyz").toString())).isEqualTo("ready\n");
         all.append(metrics);
       }
@@ -53,8 +54,8 @@ class MonitoringIT {
 
   @Test
   void promtoolAcceptsTheRulesAndTheyPassTheirTests() {
-    Program.run("", "promtool", "check", "config", "deploy/prometheus/prometheus.yml").output();
-    Program.run("", "promtool", "test", "rules", "deploy/prometheus/rules-test.yml").output();
+    Ran.program("", "promtool", "check", "config", "deploy/prometheus/prometheus.yml").output();
+    Ran.program("", "promtool", "test", "rules", "deploy/prometheus/rules-test.yml").output();
   }
 
   /** promtool has no check for a lone query, so each is dressed up as a rule. */
@@ -68,12 +69,12 @@ class MonitoringIT {
     }
     Path file = Files.write(scratch.resolve("panels.yml"), Json.write(rules));
 
-    assertThat(Program.run("", "promtool", "check", "rules", file.toString()).output())
+    assertThat(Ran.program("", "promtool", "check", "rules", file.toString()).output())
         .contains(group.size() + " rules found");
   }
 
   private static String get(String url) {
-    return Program.run("", "curl", "-sSf", url).output();
+    return Ran.program("", "curl", "-sSf", url).output();
   }
 
   private static List<String> metricsIn(String text) {

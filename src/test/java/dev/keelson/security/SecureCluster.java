@@ -3,12 +3,10 @@ package dev.keelson.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.keelson.cli.Keelson;
+import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -25,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Real nodes, secured as an operator would secure them, and ways to reach them. */
 public final class SecureCluster implements AutoCloseable {
-  /** How a command ended. */
-  public record Ran(int status, String out, String err) {}
-
   /** Hears of each node before the cluster has formed. */
   public interface Watcher {
     void listening(LocalNode node) throws IOException;
@@ -43,7 +38,7 @@ public final class SecureCluster implements AutoCloseable {
   }
 
   public SecureCluster(Path folder, int size, Watcher watcher) throws IOException {
-    assertThat(run("secure", "--out", folder.toString(), "127.0.0.1").status()).isZero();
+    Ran.keelson("secure", "--out", folder.toString(), "127.0.0.1").output();
     keyring = new Keyring(folder);
     admin = access("admin", Files.readString(keyring.passwordFile()).strip());
     http = HttpClient.newBuilder().sslContext(admin.sslContext()).build();
@@ -83,10 +78,9 @@ public final class SecureCluster implements AutoCloseable {
 
   /** Runs a command as the administrator, and waits until every node knows of what it changed. */
   public String keelson(String words) throws IOException {
-    Ran ran = attempt(words);
-    assertThat(ran.status()).as(ran.err()).isZero();
+    String out = attempt(words).output();
     settle();
-    return ran.out();
+    return out;
   }
 
   public Ran attempt(String line) {
@@ -95,7 +89,7 @@ public final class SecureCluster implements AutoCloseable {
     boolean speaksKafka = line.startsWith("user ");
     words.add(speaksKafka ? "--bootstrap" : "--server");
     words.add((speaksKafka ? nodes.node(1).kafka() : nodes.node(1).http()).toString());
-    return run(words.toArray(String[]::new));
+    return Ran.keelson(words.toArray(String[]::new));
   }
 
   /** A node answers a change only once its metadata shows that, and so everything before it. */
@@ -146,16 +140,5 @@ public final class SecureCluster implements AutoCloseable {
   public void close() {
     http.shutdownNow();
     nodes.close();
-  }
-
-  private static Ran run(String... words) {
-    var out = new StringWriter();
-    var err = new StringWriter();
-    int status =
-        Keelson.commandLine()
-            .setOut(new PrintWriter(out))
-            .setErr(new PrintWriter(err))
-            .execute(words);
-    return new Ran(status, out.toString(), err.toString());
   }
 }

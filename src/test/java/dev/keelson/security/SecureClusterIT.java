@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keelson.cli.Ran;
 import dev.keelson.group.Groups;
 import dev.keelson.local.LocalNode;
 import dev.keelson.peer.Address;
@@ -92,6 +94,32 @@ class SecureClusterIT {
   }
 
   @Test
+  void aNewUserIsReportedToPrograms() throws Exception {
+    var added = new ObjectMapper().readTree(cluster.keelson("user add robot --monitor --json"));
+
+    var robot = cluster.access(added.path("user").asText(), added.path("password").asText());
+    assertThat(cluster.http(robot, "GET /metrics").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aUserWhosePasswordCannotBeReadIsGivenNoRules() throws Exception {
+    Ran added = cluster.attempt("user add ghost --monitor --new-password-file /missing");
+
+    assertThat(added.exitCode()).isEqualTo(1);
+    assertThat(cluster.keelson("user list")).doesNotContain("ghost");
+  }
+
+  @Test
+  void aCommandThatCannotTrustTheNodeSaysSoAndDoesNotTryAgain() {
+    String node = cluster.nodes().node(1).http().toString();
+    String password = "--password-file=" + cluster.keyring().passwordFile();
+
+    assertThat(Ran.keelson("publish", "scans", "7", "--user=admin", password, "-s", node).err())
+        .isEqualTo(
+            "keelson: cannot trust the node at " + node + ". Check --ca, and the node's name.\n");
+  }
+
+  @Test
   void kcatSignsInWithTheOtherMechanism() throws Exception {
     cluster.keelson("stream create tools");
     var user = cluster.addUser("kcat", "--sha-512 --write tools");
@@ -106,22 +134,10 @@ class SecureClusterIT {
             ssl.ca.location=%s
             """
                 .formatted(user.password(), user.authorityFile()));
-    Process kcat =
-        new ProcessBuilder(
-                "kcat",
-                "-F",
-                settings.toString(),
-                "-b",
-                node.kafka().toString(),
-                "-P",
-                "-t",
-                "tools")
-            .redirectInput(Files.writeString(scratch.resolve("in"), "hello\n").toFile())
-            .redirectErrorStream(true)
-            .start();
-    String said = new String(kcat.getInputStream().readAllBytes(), UTF_8);
+    String broker = node.kafka().toString();
+    Ran.program("hello\n", "kcat", "-F", settings.toString(), "-b", broker, "-P", "-t", "tools")
+        .output();
 
-    assertThat(kcat.waitFor()).as(said).isZero();
     assertThat(cluster.read("tools")).containsExactly("hello");
     assertThat(cluster.http(user, "POST /v1/streams/tools/messages").statusCode()).isEqualTo(200);
   }

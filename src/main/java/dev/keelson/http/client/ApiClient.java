@@ -18,10 +18,12 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the first of some nodes that can be reached. For one thread at a time. */
@@ -135,14 +137,30 @@ public final class ApiClient {
       return null;
     } catch (IOException e) {
       moveOn();
-      throw new IOException(
-          "%s gave no answer (%s), so the outcome is unknown."
-              .formatted(request.uri().getAuthority(), e.getMessage()),
-          e);
+      throw explain(e, request);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted");
     }
+  }
+
+  private static IOException explain(IOException failure, HttpRequest request) {
+    String node = request.uri().getAuthority();
+    String said = String.valueOf(failure.getMessage());
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        return ApiException.beforeSending(
+            "cannot trust the node at " + node + ". Check --ca, and the node's name.");
+      }
+    }
+    if (failure instanceof SSLException && said.contains("plaintext")) {
+      return ApiException.beforeSending(node + " is not secured. Leave out --user.");
+    }
+    return new IOException(
+        "%s gave no answer (%s)%s. If it never does, check that it is an HTTP port; a secured one needs --user."
+            .formatted(
+                node, said, request.method().equals("GET") ? "" : ", so the outcome is unknown"),
+        failure);
   }
 
   private JsonNode bodyOf(HttpResponse<byte[]> response, URI node) throws IOException {

@@ -2,13 +2,17 @@ package dev.keelson.http.client;
 
 import java.io.IOException;
 
-/** A node's refusal. The message is the problem's detail, which is meant for a person. */
+/** A node's refusal, or this side's refusal of the node. The message is meant for a person. */
 public final class ApiException extends IOException {
   private final int status;
 
   ApiException(int status, String detail) {
     super(detail);
     this.status = status;
+  }
+
+  static ApiException beforeSending(String detail) {
+    return new ApiException(0, detail);
   }
 
   public boolean isTooLarge() {

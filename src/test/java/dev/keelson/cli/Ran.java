@@ -1,18 +1,18 @@
-package dev.keelson.http;
+package dev.keelson.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.File;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 
-/** A run of an installed program, with all that it printed. */
-public record Program(int exitCode, String out, String err) {
-  public static Program run(byte[] input, List<String> command) {
+/** A command that has ended, with all that it printed. */
+public record Ran(int exitCode, String out, String err) {
+  public static Ran program(byte[] input, List<String> command) {
     try {
       Path stdin = Files.write(Files.createTempFile("keelson-", ".in"), input);
       Path stderr = Files.createTempFile("keelson-", ".err");
@@ -20,7 +20,7 @@ public record Program(int exitCode, String out, String err) {
         var builder = new ProcessBuilder(command).redirectInput(stdin.toFile());
         Process process = builder.redirectError(stderr.toFile()).start();
         String out = new String(process.getInputStream().readAllBytes(), UTF_8);
-        return new Program(process.onExit().join().exitValue(), out, Files.readString(stderr));
+        return new Ran(process.onExit().join().exitValue(), out, Files.readString(stderr));
       } finally {
         Files.delete(stdin);
         Files.delete(stderr);
@@ -30,16 +30,17 @@ public record Program(int exitCode, String out, String err) {
     }
   }
 
-  static Program run(String input, String... command) {
-    return run(input.getBytes(UTF_8), List.of(command));
+  public static Ran program(String input, String... command) {
+    return program(input.getBytes(UTF_8), List.of(command));
   }
 
-  static Path onPath(String... names) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-        .flatMap(folder -> Stream.of(names).map(name -> Path.of(folder, name)))
-        .filter(Files::isExecutable)
-        .findFirst()
-        .orElseThrow(() -> new AssertionError("install " + names[0] + ", as .ci/run does"));
+  /** In this process, which spares a JVM's start. */
+  public static Ran keelson(String... words) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    var command = Keelson.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(err));
+    int exitCode = command.execute(words);
+    return new Ran(exitCode, out.toString(), err.toString());
   }
 
   /** What it printed, provided that it succeeded. */
