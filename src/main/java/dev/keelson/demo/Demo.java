@@ -15,11 +15,12 @@ import dev.keelson.bench.load.Tick;
 import dev.keelson.bench.result.Report;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Workload;
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.status.NodeStatus;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
-import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,14 +44,18 @@ public final class Demo {
   private final Script script;
   private final Workload workload;
   private final Screen screen;
-  private final List<CompletableFuture<Glance>> glances;
+
+  /** For each second, what the nodes said of themselves, in the order of their ids. */
+  private final List<CompletableFuture<List<NodeStatus>>> glances;
 
   public Demo(Script script, PrintStream out, boolean colour) {
     this.script = script;
     this.workload = script.workload();
     this.screen = new Screen(script, out, colour);
     this.glances =
-        Stream.generate(CompletableFuture<Glance>::new).limit(workload.totalSeconds()).toList();
+        Stream.generate(CompletableFuture<List<NodeStatus>>::new)
+            .limit(workload.totalSeconds())
+            .toList();
   }
 
   public Outcome play(Path dataParent) throws IOException, InterruptedException {
@@ -108,17 +113,15 @@ public final class Demo {
 
   /** Takes a glance as each second ends, which is a moment before its tick. */
   private void watch(LocalCluster cluster, Instant start) {
-    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      var scrapers = cluster.nodes().stream().map(node -> new Scraper(http, node)).toList();
+    var nodes = cluster.nodes().stream().map(node -> new ApiClient(node.httpUri("/"))).toList();
+    try {
       for (int i = 0; i < glances.size(); i++) {
         Thread.sleep(Duration.between(Instant.now(), start.plusSeconds(i + 1)));
-        var leads = new ArrayList<Integer>();
-        for (Scraper scraper : scrapers) {
-          scraper.scrape();
-          leads.add(scraper.leads());
+        var glance = new ArrayList<NodeStatus>();
+        for (ApiClient node : nodes) {
+          glance.add(node.nodeStatus());
         }
-        var fsyncMillis = scrapers.stream().map(Scraper::fsyncMillis).toList();
-        glances.get(i).complete(new Glance(fsyncMillis, leads));
+        glances.get(i).complete(glance);
       }
     } catch (IOException | InterruptedException e) {
       glances.forEach(glance -> glance.completeExceptionally(e));
@@ -127,11 +130,11 @@ public final class Demo {
 
   private void show(Tick tick, int victim) {
     if (tick.second() >= 0) {
-      screen.second(tick, glanceAt(tick.second()), victim);
+      screen.second(tick, glanceAt(tick.second()).get(victim - 1));
     }
   }
 
-  private Glance glanceAt(int second) {
+  private List<NodeStatus> glanceAt(int second) {
     try {
       return glances.get(workload.warmupSeconds() + second).join();
     } catch (CompletionException e) {

@@ -10,16 +10,17 @@ import dev.keelson.bench.plot.Plots;
 import dev.keelson.bench.result.Numbers;
 import dev.keelson.bench.result.Report;
 import dev.keelson.bench.result.Result;
+import dev.keelson.http.status.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** The demo as one picture: the cause, what clients saw of it, and what the cluster did. */
-record Poster(Script script, int victim, List<Glance> glances, Result result) {
+record Poster(Script script, int victim, List<List<NodeStatus>> glances, Result result) {
   String svg() {
-    List<Line> fsyncs = lines(Glance::fsyncMillis);
-    List<Line> leads = lines(Glance::leads);
+    List<Line> fsyncs = lines(node -> node.disk().latencyMillis());
+    List<Line> leads = lines(NodeStatus::leads);
     var p99 = new Line("", Chart.BLUE, Plots.p99BySecond(result, _ -> true));
     String title =
         "One disk takes 2 s for an fsync. Publish p99 is %s."
@@ -52,7 +53,7 @@ record Poster(Script script, int victim, List<Glance> glances, Result result) {
         .svg();
   }
 
-  private List<Line> lines(Function<Glance, List<? extends Number>> figure) {
+  private List<Line> lines(ToDoubleFunction<NodeStatus> figure) {
     var lines = new ArrayList<Line>();
     lines.add(new Line("node " + victim, Chart.ORANGE, points(figure, victim)));
     for (int node = 1; node <= Script.NODES; node++) {
@@ -64,12 +65,11 @@ record Poster(Script script, int victim, List<Glance> glances, Result result) {
     return lines;
   }
 
-  private List<Point> points(Function<Glance, List<? extends Number>> figure, int node) {
+  private List<Point> points(ToDoubleFunction<NodeStatus> figure, int node) {
     return IntStream.range(0, glances.size())
         .mapToObj(
             second ->
-                new Point(
-                    second + 0.5, figure.apply(glances.get(second)).get(node - 1).doubleValue()))
+                new Point(second + 0.5, figure.applyAsDouble(glances.get(second).get(node - 1))))
         .toList();
   }
 }

@@ -10,6 +10,7 @@ import dev.keelson.bench.result.Report;
 import dev.keelson.bench.result.Row;
 import dev.keelson.bench.result.Slice;
 import dev.keelson.bench.result.Workload;
+import dev.keelson.http.status.NodeStatus;
 import java.io.PrintStream;
 import java.net.URI;
 
@@ -53,7 +54,8 @@ final class Screen {
     out.printf("  Warming up for %d s. The console is at %s%n", load.warmupSeconds(), console);
   }
 
-  void second(Tick tick, Glance glance, int victim) {
+  void second(Tick tick, NodeStatus status) {
+    int victim = status.node();
     if (tick.second() == 0) {
       String heading =
           "         %-24s %-24s %s"
@@ -64,10 +66,10 @@ final class Screen {
     } else if (tick.second() == script.healAt()) {
       act(GREEN, "The disk is well. It catches up, and leads again once it has stayed well.");
     }
-    double fsyncMillis = glance.fsyncMillis().get(victim - 1);
+    double fsyncMillis = status.disk().latencyMillis();
     Slice all = tick.sofar().sum(_ -> true);
     double p99Millis = all.ackMillis(0.99);
-    int leads = glance.leads().get(victim - 1);
+    int leads = status.leads();
     out.printf(
         "  %s   %s %8s    %s %8s    %s %3d%n",
         paint(FAINT, "%2d s".formatted(tick.second())),

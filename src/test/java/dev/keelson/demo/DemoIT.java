@@ -1,8 +1,8 @@
 package dev.keelson.demo;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalCluster;
 import java.nio.file.Path;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -17,14 +17,11 @@ class DemoIT {
     Path plot = folder.resolve("demo.svg");
     String launcher = LocalCluster.launcher().toString();
 
-    Process demo =
-        new ProcessBuilder(launcher, "demo", "--brief", "--rate=200", "--plot=" + plot)
-            .redirectErrorStream(true)
-            .start();
-    String screen = new String(demo.getInputStream().readAllBytes(), UTF_8);
+    String screen =
+        Ran.program("", launcher, "demo", "--brief", "--rate=200", "--plot=" + plot).output();
 
-    assertThat(demo.waitFor()).as(screen).isZero();
     assertThat(screen).containsSubsequence("the busiest leader", "is well", "Nothing was lost");
+    assertThat(screen).as("the slow disk").containsPattern(" [12]\\.\\d+ s ");
     var svg = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(plot.toFile());
     assertThat(svg.getDocumentElement().getTextContent()).contains("Streams led");
   }
