@@ -16,6 +16,12 @@ final class Catalog {
   /** The newest incarnation written, which may not be in effect yet. */
   int incarnation;
 
+  /** As last written, likewise. */
+  boolean mayBeACopy;
+
+  /** That of the checkpoint which this start wrote. */
+  final long firstSeal;
+
   /**
    * Segments from before this start never grow. Their files may hold more than the checkpoint knew
    * of, and a power cut could bring those index slots back over new ones.
@@ -34,6 +40,8 @@ final class Catalog {
     this.clock = new ServiceClock(loop, start.serviceMillis());
     this.notes = new TreeMap<>(start.notes());
     this.incarnation = start.incarnation();
+    this.mayBeACopy = start.mayBeACopy();
+    this.firstSeal = start.lastSeal();
     this.firstNewSegmentSerial = start.firstNewSegmentSerial();
     this.nextSegmentSerial = start.nextSegmentSerial();
   }

@@ -13,6 +13,7 @@ import java.util.Map;
  */
 record Checkpoint(
     int incarnation,
+    boolean mayBeACopy,
     long position,
     long salt,
     long walFileBytes,

@@ -24,15 +24,17 @@ final class CheckpointCodec {
    * A checkpoint that has been read. Its logs are not in it as images, but beside it, ready for the
    * write-ahead log's changes.
    */
-  record Loaded(Checkpoint checkpoint, List<LogState> logs) {}
+  record Loaded(Checkpoint checkpoint, Seal seal, List<LogState> logs) {}
 
   private CheckpointCodec() {}
 
-  static void write(Checkpoint checkpoint, OutputStream stream) throws IOException {
+  static void write(Checkpoint checkpoint, Seal seal, OutputStream stream) throws IOException {
     CRC32C crc = new CRC32C();
     DataOutputStream out = new DataOutputStream(new CheckedOutputStream(stream, crc));
     WalFrame.Place from = checkpoint.replayFrom();
+    write(out, seal.number(), seal.stamp());
     out.writeInt(checkpoint.incarnation());
+    out.writeBoolean(checkpoint.mayBeACopy());
     write(out, checkpoint.position(), checkpoint.salt(), checkpoint.walFileBytes());
     write(out, from.position(), from.file(), from.offset(), checkpoint.nextSegmentSerial());
     write(out, checkpoint.serviceMillis());
@@ -84,9 +86,11 @@ final class CheckpointCodec {
   static Loaded read(InputStream stream) throws IOException {
     CRC32C crc = new CRC32C();
     DataInputStream in = new DataInputStream(new CheckedInputStream(stream, crc));
+    Seal seal = new Seal(in.readLong(), in.readLong());
     Checkpoint checkpoint =
         new Checkpoint(
             in.readInt(),
+            in.readBoolean(),
             in.readLong(),
             in.readLong(),
             in.readLong(),
@@ -107,7 +111,7 @@ final class CheckpointCodec {
     require(
         Checksum.arePlausible(
             checkpoint.position(), from.position(), from.offset(), checkpoint.nextSegmentSerial()));
-    return new Loaded(checkpoint, logs);
+    return new Loaded(checkpoint, seal, logs);
   }
 
   private static Map<String, byte[]> readNotes(DataInputStream in) throws IOException {

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CheckpointFiles {
   /** The version of every format in the folder. */
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFiles.class);
   private static final List<String> COPIES = List.of("a.checkpoint", "b.checkpoint");
@@ -33,7 +33,12 @@ final class CheckpointFiles {
   private final int nodeId;
   private final int bufferBytes;
 
-  CheckpointFiles(Disk disk, StoreSettings settings) {
+  /** One checkpoint is on its way at a time, and the loop orders its steps. */
+  private long lastSeal;
+
+  /** No seal in the folder has a higher number than {@code lastSeal}. */
+  CheckpointFiles(Disk disk, StoreSettings settings, long lastSeal) {
+    this.lastSeal = lastSeal;
     this.disk = disk;
     this.nodeId = settings.nodeId();
     this.bufferBytes = settings.chunkBytes() / 2;
@@ -66,25 +71,31 @@ final class CheckpointFiles {
     for (String name : DRAFTS) {
       disk.delete(name);
     }
+    Seal seal = Seal.create(disk, ++lastSeal);
     try (Disk.File first = disk.openOrCreate(DRAFTS.getFirst());
         Disk.File second = disk.openOrCreate(DRAFTS.getLast())) {
       var out = new BufferedOutputStream(new Output(List.of(first, second)), bufferBytes);
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
       header.putLong(MAGIC).putInt(VERSION).putInt(nodeId);
       out.write(header.putInt(Checksum.of(header, 0, CHECKED_BYTES)).array());
-      CheckpointCodec.write(checkpoint, out);
+      CheckpointCodec.write(checkpoint, seal, out);
       out.flush();
     }
   }
 
   /** Makes the draft count. The contents of all files that it refers to must be durable. */
   void adopt() throws IOException {
-    disk.syncTogether(DRAFTS);
+    disk.syncTogether(List.of(DRAFTS.getFirst(), DRAFTS.getLast(), Seal.name(lastSeal)));
     disk.syncFolder();
     for (int i = 0; i < COPIES.size(); i++) {
       disk.rename(DRAFTS.get(i), COPIES.get(i));
     }
     disk.syncFolder();
+    disk.delete(Seal.name(lastSeal - 1));
+  }
+
+  long lastSeal() {
+    return lastSeal;
   }
 
   /** The first sound copy among the files {@code present}, if there is one. */

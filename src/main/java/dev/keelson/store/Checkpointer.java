@@ -71,7 +71,7 @@ final class Checkpointer {
     this.workers = workers;
     this.wal = wal;
     this.catalog = catalog;
-    this.files = new CheckpointFiles(disk, settings);
+    this.files = new CheckpointFiles(disk, settings, catalog.firstSeal);
     this.segmentFiles = new SegmentFiles(disk, settings);
     this.cutPosition = wal.end();
     this.durablePosition = wal.end();
@@ -172,6 +172,7 @@ final class Checkpointer {
         new Pending(
             new Checkpoint(
                 catalog.incarnation,
+                catalog.mayBeACopy,
                 cutPosition,
                 wal.salt(),
                 settings.walFileBytes(),

@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * One flat folder of files. Every call may block for minutes, so only disk threads and start-up
- * make them. A power cut may undo any part of what has not been synced, in any order.
+ * make them. A power cut may undo any sectors of what has not been synced, and a write that is cut
+ * short may end at any byte.
  */
 public interface Disk {
   /** The most files that one call of {@link #syncTogether} takes. */
@@ -48,8 +49,17 @@ public interface Disk {
   /** Syncs several files at once, so that their waits overlap. Missing ones are skipped. */
   void syncTogether(List<String> names) throws IOException;
 
+  /**
+   * A number that the file keeps for as long as it is left alone, and that no copy of it has.
+   * Throws {@link java.nio.file.NoSuchFileException} if there is no such file.
+   */
+  long stamp(String name) throws IOException;
+
   long freeBytes() throws IOException;
 
-  /** A buffer that this disk can use without a copy. This alone never blocks. */
+  /** The unit that a power cut leaves either old or new. This never blocks. */
+  int sectorBytes();
+
+  /** A buffer that this disk can use without a copy. This never blocks. */
   ByteBuffer allocate(int bytes);
 }

@@ -21,6 +21,7 @@ public final class DiskStore implements Store {
   private final Scrubber scrubber;
   private final Reads reads;
   private int incarnation;
+  private boolean mayBeACopy;
 
   private DiskStore(
       Loop loop, Disk disk, StoreSettings settings, Workers workers, Recovery.Result start)
@@ -29,6 +30,7 @@ public final class DiskStore implements Store {
     this.settings = settings;
     this.workers = workers;
     this.incarnation = start.incarnation();
+    this.mayBeACopy = start.mayBeACopy();
     this.catalog = new Catalog(loop, start);
     this.wal = new Wal(loop, disk, settings, workers, start);
     this.space = new FreeSpace(disk, settings, workers);
@@ -86,11 +88,17 @@ public final class DiskStore implements Store {
 
   @Override
   public boolean mayBeACopy() {
-    return false;
+    return mayBeACopy;
   }
 
   @Override
-  public void vouchedFor() {}
+  public void vouchedFor() {
+    if (catalog.mayBeACopy) {
+      catalog.mayBeACopy = false;
+      wal.write(new WalRecord.Vouched());
+      wal.whenDurable(() -> mayBeACopy = false);
+    }
+  }
 
   @Override
   public Collection<StoredLog> logs() {

@@ -116,6 +116,17 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public long stamp(String name) throws IOException {
+    beforeCall();
+    return disk.stamp(name);
+  }
+
+  @Override
+  public int sectorBytes() {
+    return disk.sectorBytes();
+  }
+
+  @Override
   public long freeBytes() throws IOException {
     beforeCall();
     return disk.freeBytes();

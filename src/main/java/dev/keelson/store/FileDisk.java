@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -21,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A real folder, locked against other processes until it is closed. */
@@ -139,6 +141,22 @@ public final class FileDisk implements Disk, Closeable {
     } catch (NoSuchFileException missing) {
       return false;
     }
+  }
+
+  /**
+   * The time of the inode's last change, which no tool can set. Device and inode numbers would not
+   * do: a remount can change them, and a copy over an existing file does not.
+   */
+  @Override
+  public long stamp(String name) throws IOException {
+    var changed = (FileTime) Files.getAttribute(folder.resolve(name), "unix:ctime");
+    return changed.to(TimeUnit.NANOSECONDS);
+  }
+
+  /** The smallest of any device. It is part of the log's format, so the device is not asked. */
+  @Override
+  public int sectorBytes() {
+    return 512;
   }
 
   @Override

@@ -27,6 +27,8 @@ final class Recovery {
   /** The durable state from which the store runs. */
   record Result(
       int incarnation,
+      boolean mayBeACopy,
+      long lastSeal,
       long salt,
       Place place,
       long firstNewSegmentSerial,
@@ -49,6 +51,7 @@ final class Recovery {
   private final Map<String, byte[]> notes = new TreeMap<>();
   private final Set<String> unsynced = new TreeSet<>();
   private int incarnation;
+  private boolean mayBeACopy;
   private long position;
   private long firstNewSerial;
   private long nextSerial;
@@ -61,8 +64,9 @@ final class Recovery {
     this.disk = disk;
     this.settings = settings;
     this.segmentFiles = new SegmentFiles(disk, settings);
-    this.checkpointFiles = new CheckpointFiles(disk, settings);
     this.foundFiles = disk.list();
+    long lastSeal = Seal.numbers(foundFiles).stream().reduce(0L, Math::max);
+    this.checkpointFiles = new CheckpointFiles(disk, settings, lastSeal);
     this.quarantine = new Quarantine(disk, foundFiles, settings.chunkBytes());
     this.buffer = ByteBuffer.allocate(settings.chunkBytes());
   }
@@ -74,6 +78,7 @@ final class Recovery {
     CheckpointCodec.Loaded loaded = checkpointFiles.load(foundFiles);
     if (loaded != null) {
       restore(loaded, walFiles);
+      checkSeal(loaded.seal());
     } else {
       incarnation = loop.random().nextInt();
       if (hasBeenUsed(walFiles)) {
@@ -95,6 +100,7 @@ final class Recovery {
   private void restore(CheckpointCodec.Loaded loaded, List<Integer> walFiles) throws IOException {
     Checkpoint checkpoint = loaded.checkpoint();
     incarnation = checkpoint.incarnation();
+    mayBeACopy = checkpoint.mayBeACopy();
     position = checkpoint.position();
     firstNewSerial = checkpoint.nextSegmentSerial();
     nextSerial = firstNewSerial;
@@ -124,6 +130,17 @@ final class Recovery {
     }
     if (logs.values().stream().mapToLong(LogState::unspilledBytes).sum() > buffer.capacity()) {
       spill();
+    }
+  }
+
+  /** This follows the replay: what the log says was vouched for was the original, not this copy. */
+  private void checkSeal(Seal seal) throws IOException {
+    mayBeACopy |= seal.isBroken(disk);
+    if (mayBeACopy) {
+      LOG.warn(
+          "The files in {} have been copied, restored, or given a new owner, so they may be out of"
+              + " date. This node will not vote until its peers have vouched for them.",
+          disk);
     }
   }
 
@@ -185,6 +202,10 @@ final class Recovery {
       }
       case WalRecord.Incarnation(int number) -> {
         incarnation = number;
+        yield true;
+      }
+      case WalRecord.Vouched _ -> {
+        mayBeACopy = false;
         yield true;
       }
       case WalRecord.Probe _ -> true;
@@ -251,6 +272,7 @@ final class Recovery {
     checkpointFiles.draft(
         new Checkpoint(
             incarnation,
+            mayBeACopy,
             position,
             salt,
             settings.walFileBytes(),
@@ -261,12 +283,24 @@ final class Recovery {
             images));
     checkpointFiles.adopt();
 
+    for (long seal : Seal.numbers(foundFiles)) {
+      disk.delete(Seal.name(seal));
+    }
     discardStraySegments();
     quarantine.discard(oldWalFiles.stream().map(WalFiles::name).toList());
     quarantine.finish();
     List<LogState> states = List.copyOf(logs.values());
     return new Result(
-        incarnation, salt, start, firstNewSerial, nextSerial, serviceMillis, notes, states);
+        incarnation,
+        mayBeACopy,
+        checkpointFiles.lastSeal(),
+        salt,
+        start,
+        firstNewSerial,
+        nextSerial,
+        serviceMillis,
+        notes,
+        states);
   }
 
   private void discardStraySegments() throws IOException {

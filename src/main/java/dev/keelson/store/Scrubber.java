@@ -5,13 +5,13 @@ import dev.keelson.raft.Entry;
 import dev.keelson.store.Segment.Point;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds damage in segments before a reader does, by slowly reading them all, and keeps reporting it
@@ -24,6 +24,8 @@ final class Scrubber {
   private static final int SWEEPS_BETWEEN_ROUNDS = 15;
   private static final int SWEEPS_BETWEEN_REMINDERS = 3;
 
+  private record Stop(DiskLog log, Segment segment) {}
+
   private final Loop loop;
   private final Workers.Worker worker;
   private final SegmentFiles files;
@@ -33,10 +35,14 @@ final class Scrubber {
   private final Set<Long> awaitingReminder = new HashSet<>();
   private final Set<Long> rebuilding = new HashSet<>();
 
+  /** Where this start's rounds begin. A node that restarts often might never finish one. */
+  private final double rotation;
+
   Scrubber(
       Loop loop, StoreSettings settings, Workers workers, SegmentFiles files, Catalog catalog) {
     this.loop = loop;
     this.worker = workers.upkeep;
+    this.rotation = loop.random().nextDouble();
     this.files = files;
     this.catalog = catalog;
     this.stepBytes = (long) CHUNKS_PER_STEP * settings.chunkBytes();
@@ -55,30 +61,28 @@ final class Scrubber {
   }
 
   private void scheduleRound() {
-    loop.schedule(SWEEPS_BETWEEN_ROUNDS * sweepNanos, () -> scrubFrom(catalog.logs.firstEntry()));
+    loop.schedule(SWEEPS_BETWEEN_ROUNDS * sweepNanos, this::beginRound);
   }
 
-  private void scrubFrom(Map.@Nullable Entry<Long, DiskLog> first) {
-    Map.Entry<Long, DiskLog> next = first;
-    while (next != null && next.getValue().state().segments().isEmpty()) {
-      next = catalog.logs.higherEntry(next.getKey());
+  private void beginRound() {
+    List<Stop> stops = new ArrayList<>();
+    for (DiskLog log : catalog.logs.values()) {
+      log.state().segments().forEach(segment -> stops.add(new Stop(log, segment)));
     }
-    if (next == null) {
-      scheduleRound();
-    } else {
-      DiskLog log = next.getValue();
-      scrub(log, new ArrayDeque<>(log.state().segments()));
-    }
+    Collections.rotate(stops, (int) (rotation * stops.size()));
+    scrub(new ArrayDeque<>(stops));
   }
 
-  private void scrub(DiskLog log, Queue<Segment> left) {
-    left.removeIf(segment -> log.state().latest(segment) == null);
-    Segment segment = left.poll();
-    if (segment == null) {
-      scrubFrom(catalog.logs.higherEntry(log.id()));
-    } else {
-      check(log, segment, segment.start(), sweepNanos / STEPS_PER_SWEEP, () -> scrub(log, left));
+  private void scrub(Queue<Stop> left) {
+    for (Stop stop = left.poll(); stop != null; stop = left.poll()) {
+      Segment segment = stop.log().state().latest(stop.segment());
+      if (segment != null) {
+        check(
+            stop.log(), segment, segment.start(), sweepNanos / STEPS_PER_SWEEP, () -> scrub(left));
+        return;
+      }
     }
+    scheduleRound();
   }
 
   void rebuildIndex(DiskLog log, Segment segment) {

@@ -4,63 +4,37 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The header of a run of whole records in a write-ahead log file.
+ * The header of a run of whole records in a write-ahead log file. {@link WalSectors} lays them out.
  *
- * @param salt drawn anew at each start. With {@code position} it tells a frame from whatever a
- *     recycled file held before, and from any payload that imitates one.
- * @param durablePosition what was already synced when this was written. It proves that a bad frame
- *     before that position is damaged, not torn.
+ * @param salt drawn anew at each start. It tells a header from one of an earlier start, and from
+ *     any payload that imitates one.
+ * @param durablePosition what was already synced when this was written. It proves that a frame
+ *     before that position is damaged, even one that looks unfinished.
  * @param nextFile the file at whose start the log goes on, or {@link #SAME_FILE}
  */
-record WalFrame(
-    long salt, long position, long durablePosition, int length, int nextFile, int bodyChecksum) {
-  static final int HEADER_BYTES = 40;
-  static final int ALIGNMENT = Long.BYTES;
+record WalFrame(long salt, long durablePosition, int length, int nextFile) {
+  static final int HEADER_BYTES = 24;
   static final int SAME_FILE = -1;
-
-  private static final int CHECKED_BYTES = HEADER_BYTES - Integer.BYTES;
 
   /** Where a frame begins: in the log, and in its files. */
   record Place(long position, int file, long offset) {}
 
-  /** The space that a frame takes in its file. */
-  static int size(int length) {
-    return HEADER_BYTES + Math.ceilDiv(length, ALIGNMENT) * ALIGNMENT;
-  }
-
-  Place placeOfNext(Place place) {
+  /** This frame is at {@code place}, and takes {@code size} bytes of its file. */
+  Place placeOfNext(Place place, int size) {
     return nextFile == SAME_FILE
-        ? new Place(position + length, place.file(), place.offset() + size(length))
-        : new Place(position + length, nextFile, 0);
+        ? new Place(place.position() + length, place.file(), place.offset() + size)
+        : new Place(place.position() + length, nextFile, 0);
   }
 
-  void putAtStart(ByteBuffer into) {
-    into.putLong(0, salt)
-        .putLong(8, position)
-        .putLong(16, durablePosition)
-        .putInt(24, length)
-        .putInt(28, nextFile)
-        .putInt(32, bodyChecksum)
-        .putInt(CHECKED_BYTES, Checksum.of(into, 0, CHECKED_BYTES));
+  void put(ByteBuffer into) {
+    into.putLong(salt).putLong(durablePosition).putInt(length).putInt(nextFile);
   }
 
-  /** The header at {@code at}, if there is a sound one with this salt. */
-  static @Nullable WalFrame parse(ByteBuffer bytes, int at, long salt) {
-    if (at + HEADER_BYTES > bytes.limit()
-        || bytes.getLong(at) != salt
-        || bytes.getInt(at + CHECKED_BYTES) != Checksum.of(bytes, at, CHECKED_BYTES)) {
-      return null;
-    }
-    int length = bytes.getInt(at + 24);
-    if (length <= 0 || length > WalRecord.MAX_BYTES) {
-      return null;
-    }
-    return new WalFrame(
-        salt,
-        bytes.getLong(at + 8),
-        bytes.getLong(at + 16),
-        length,
-        bytes.getInt(at + 28),
-        bytes.getInt(at + 32));
+  /** The header with which {@code contents} begin, if there is one with this salt. */
+  static @Nullable WalFrame parse(ByteBuffer contents, long salt) {
+    int length = contents.getInt(16);
+    return contents.getLong(0) != salt || length <= 0 || length > WalRecord.MAX_BYTES
+        ? null
+        : new WalFrame(salt, contents.getLong(8), length, contents.getInt(20));
   }
 }

@@ -18,6 +18,7 @@ final class WalWriter {
   private final Disk disk;
   private final WalMemory memory;
   private final WalFiles files;
+  private final WalSectors sectors;
   private final long salt;
   private final int frameBytes;
   private final long rollOffset;
@@ -33,10 +34,11 @@ final class WalWriter {
     this.disk = disk;
     this.memory = memory;
     this.files = files;
+    this.sectors = new WalSectors(disk);
     this.salt = salt;
     this.frameBytes = settings.chunkBytes();
     this.rollOffset = settings.walFileBytes() - settings.walFileBytes() / 16;
-    this.buffer = disk.allocate(WalFrame.size(frameBytes));
+    this.buffer = disk.allocate(sectors.size(frameBytes));
     this.published = start.position();
     this.confirmed = start.position();
     this.place = start;
@@ -82,7 +84,7 @@ final class WalWriter {
       long durable = handles.size() == 1 && !handle.unsynced ? place.position() : confirmed;
       handle.unsynced = true;
       WalFrame frame = writeFrame(file, view, frameLength(view, end), durable);
-      place = frame.placeOfNext(place);
+      place = frame.placeOfNext(place, sectors.size(frame.length()));
       if (frame.nextFile() != WalFrame.SAME_FILE) {
         entered.add(place.file());
       }
@@ -109,14 +111,12 @@ final class WalWriter {
   /** The frame that fills a file names the next, so moving on costs no write or sync of its own. */
   private WalFrame writeFrame(Disk.File into, WalMemory.View view, int length, long durable)
       throws IOException {
-    int size = WalFrame.size(length);
-    ByteBuffer bytes = length <= frameBytes ? buffer.clear() : ByteBuffer.allocate(size);
-    view.copy(place.position(), length, bytes.position(WalFrame.HEADER_BYTES));
+    int size = sectors.size(length);
+    ByteBuffer bytes = length <= frameBytes ? buffer : ByteBuffer.allocate(size);
     int nextFile = place.offset() + size >= rollOffset ? files.take() : WalFrame.SAME_FILE;
-    int checksum = Checksum.of(bytes, WalFrame.HEADER_BYTES, length);
-    WalFrame frame = new WalFrame(salt, place.position(), durable, length, nextFile, checksum);
-    frame.putAtStart(bytes);
-    into.write(bytes.position(0).limit(size), place.offset());
+    WalFrame frame = new WalFrame(salt, durable, length, nextFile);
+    sectors.encode(frame, place.position(), view, bytes);
+    into.write(bytes, place.offset());
     return frame;
   }
 

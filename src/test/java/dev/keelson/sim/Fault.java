@@ -29,6 +29,8 @@ enum Fault {
   OLD_DISK,
   /** Damage to the write-ahead log or a checkpoint, which are read only at a start. */
   DAMAGED_LOG,
+  /** A power cut, of one node or all, and a flipped bit in the last write that one had synced. */
+  DAMAGED_LAST_WRITE,
   /** Damage to a segment or its index. */
   DAMAGED_SEGMENT;
 

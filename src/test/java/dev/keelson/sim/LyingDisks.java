@@ -63,14 +63,35 @@ final class LyingDisks {
     SimNode node = victim(target);
     Backup backup = backups.get(node.id());
     if (backup != null && Integer.valueOf(backup.incarnation).equals(node.incarnation())) {
-      beforeAWitness(node, disk -> disk.restore(backup.files));
+      beforeAWitness(
+          node,
+          dice.chance(0.5)
+              ? disk -> disk.restore(backup.files)
+              : disk -> disk.revertTo(backup.files));
     }
   }
 
-  /** Damage to the last write looks like a torn tail, so this too needs a witness. */
+  /** A file that is cut short within the last write can look torn, so this too needs a witness. */
   void damageLog(SimNode target) {
     beforeAWitness(
         victim(target), disk -> damage(disk, dice.chance(0.8) ? Kind.WAL : Kind.CHECKPOINT));
+  }
+
+  /**
+   * The node must see this for itself, whatever else is broken. It starts at once, so that its loss
+   * is known before another disk is picked on.
+   */
+  void damageLastWrite(SimNode target, long downNanos) {
+    SimNode node = victim(target);
+    if (canForget(node) && !nemesis.isDoomed(node)) {
+      for (SimNode any : dice.chance(0.5) ? simulation.nodes() : List.of(node)) {
+        any.cutPower();
+        nemesis.keepDown(any, dice.scaled(1, downNanos));
+      }
+      node.trace(() -> "HAS ITS LAST WRITE DAMAGED");
+      node.rot(SimDisk::flipBitOfLastWrite);
+      nemesis.heal(node);
+    }
   }
 
   void damageSegment() {

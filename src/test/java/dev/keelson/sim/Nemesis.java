@@ -223,6 +223,7 @@ final class Nemesis {
       case WIPED_DISK -> lyingDisks.wipe(node, forNanos);
       case OLD_DISK -> lyingDisks.restoreOld(node);
       case DAMAGED_LOG -> lyingDisks.damageLog(node);
+      case DAMAGED_LAST_WRITE -> lyingDisks.damageLastWrite(node, forNanos);
       case DAMAGED_SEGMENT -> lyingDisks.damageSegment();
     }
   }

@@ -207,7 +207,7 @@ public final class SimNode {
     WatchedStore store = running().store;
     var elsewhere = new SimLoop(new Scheduler(0));
     var copy = new SimDisk(elsewhere);
-    copy.restore(disk.syncedOnly());
+    copy.revertTo(disk.syncedOnly());
     try {
       var settings = simulation.setup.store.apply(id);
       requireKept(store, DiskStore.open(elsewhere, copy, copy.lanes(elsewhere), settings, _ -> {}));
@@ -240,6 +240,9 @@ public final class SimNode {
       requireKept(promised, opened);
     }
     rolledBack = false;
+    if (opened.mayBeACopy()) {
+      requireTamperedWith();
+    }
     previousProcessId = processId;
     processId = simulation.nextProcessId();
     var store = new WatchedStore(opened, this);

@@ -10,6 +10,7 @@ import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,6 +113,36 @@ class RealFilesTest {
       run.sync();
       assertThat(log.durableIndex()).isEqualTo(1);
       run.shutDown();
+    }
+  }
+
+  @Test
+  void renamedFolderIsTheSameOneButFilesCopiedBackOverItAreNot() throws Exception {
+    Path root = folder;
+    folder = root.resolve("first");
+    try (Run run = new Run()) {
+      run.shutDown();
+    }
+    folder = Files.move(folder, root.resolve("renamed"));
+    Path backup = Files.createDirectory(root.resolve("backup"));
+    try (Run run = new Run()) {
+      assertThat(run.store.mayBeACopy()).isFalse();
+      copyFiles(folder, backup);
+      run.shutDown();
+    }
+    copyFiles(backup, folder);
+    try (Run run = new Run()) {
+      assertThat(run.store.mayBeACopy()).isTrue();
+    }
+  }
+
+  /** Keeps the inodes of files that exist, and the times that can be kept, as cp -p does. */
+  private static void copyFiles(Path from, Path to) throws IOException {
+    try (var files = Files.newDirectoryStream(from)) {
+      for (Path file : files) {
+        Path copy = Files.write(to.resolve(file.getFileName()), Files.readAllBytes(file));
+        Files.setLastModifiedTime(copy, Files.getLastModifiedTime(file));
+      }
     }
   }
 

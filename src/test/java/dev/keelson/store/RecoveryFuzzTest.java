@@ -43,7 +43,7 @@ public class RecoveryFuzzTest {
 
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
     StoreRig rig = new StoreRig(1);
-    rig.disk.restore(USED);
+    rig.disk.revertTo(USED);
     ByteBuffer edits = ByteBuffer.wrap(input);
     boolean reseal = edits.hasRemaining() && (edits.get() & 3) != 0;
     List<String> names = rig.disk.list();
@@ -89,22 +89,17 @@ public class RecoveryFuzzTest {
           bytes.putInt(
               end, Checksum.of(bytes, CHECKPOINT_HEADER_BYTES, end - CHECKPOINT_HEADER_BYTES));
         } else if (disk.files(Kind.WAL).contains(name)) {
-          resealFrames(bytes);
+          resealSectors(bytes);
         }
         file.write(bytes.flip(), 0);
       }
     }
   }
 
-  private static void resealFrames(ByteBuffer bytes) {
-    for (int at = 0; at + WalFrame.HEADER_BYTES < bytes.limit(); ) {
-      int length = bytes.getInt(at + 24);
-      if (length <= 0 || length > bytes.limit() - at - WalFrame.HEADER_BYTES) {
-        return;
-      }
-      bytes.putInt(at + 32, Checksum.of(bytes, at + WalFrame.HEADER_BYTES, length));
-      bytes.putInt(at + 36, Checksum.of(bytes, at, 36));
-      at += WalFrame.size(length);
+  private static void resealSectors(ByteBuffer bytes) {
+    int checkedBytes = SimFile.SECTOR_BYTES - Integer.BYTES - Long.BYTES;
+    for (int at = 0; at + SimFile.SECTOR_BYTES <= bytes.limit(); at += SimFile.SECTOR_BYTES) {
+      bytes.putInt(at + checkedBytes, Checksum.of(bytes, at, checkedBytes));
     }
   }
 

@@ -98,7 +98,7 @@ class SetAsideTest {
     for (int calls = 0; cutShort; calls++) {
       StoreRig rig = stoppedWith(1, entries);
       damage.accept(rig);
-      rig.disk.restore(rig.disk.backup());
+      rig.disk.revertTo(rig.disk.backup());
       List<ByteBuffer> precious = new ArrayList<>();
       for (Kind kind : kinds) {
         for (String name : rig.disk.files(kind)) {

@@ -5,12 +5,13 @@ import dev.keelson.loop.Nanos;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -42,29 +43,17 @@ public final class SimDisk implements Disk {
     private static final long serialVersionUID = 1;
   }
 
-  /** A change to the folder that may not be durable yet. */
-  private static final class Change {
-    final long atNanos;
-    final Consumer<Map<String, SimFile>> action;
-    long durableAtNanos = Long.MAX_VALUE;
-
-    Change(long atNanos, Consumer<Map<String, SimFile>> action) {
-      this.atNanos = atNanos;
-      this.action = action;
-    }
-  }
-
   private static final long CALL_NANOS = Nanos.micros(10);
 
   private final RandomGenerator random;
   private final SimLanes lanes;
-  private final Map<String, SimFile> visible = new TreeMap<>();
-  private final Map<String, SimFile> durable = new TreeMap<>();
-  private final List<Change> changes = new ArrayList<>();
+  private final SimFolder folder = new SimFolder();
+  private final Map<String, SimFile> visible = folder.visible;
   private LongSupplier syncNanos = () -> Nanos.millis(2);
   private long capacityBytes = 1L << 40;
   private boolean failNextSync;
   private long callsUntilInterrupt = -1;
+  private long filesMade;
 
   /** {@code world} gives time and randomness, and goes on when a node is paused or dead. */
   public SimDisk(Loop world) {
@@ -125,7 +114,7 @@ public final class SimDisk implements Disk {
     failNextSync = true;
   }
 
-  /** Writes that would take the files beyond this size fail. */
+  /** A write that would take the files beyond this size stops there, and fails. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
   }
@@ -142,33 +131,24 @@ public final class SimDisk implements Disk {
   /** Kills the process. What it wrote stays in the page cache, readable but not durable. */
   public void crash() {
     lanes.kill();
-    long nowNanos = lanes.nowNanos();
-    changes.removeIf(change -> change.atNanos > nowNanos);
-    settleFolder();
-    visible.clear();
-    visible.putAll(durable);
-    durable.values().forEach(file -> file.crash(nowNanos));
-    for (Change change : changes) {
-      change.durableAtNanos = Long.MAX_VALUE;
-      change.action.accept(visible);
-      visible.values().forEach(file -> file.crash(nowNanos));
+    folder.crash(lanes.nowNanos());
+  }
+
+  /** As {@link #crash}, but the last write to each file may have been under way. */
+  public void crashInMidWrite() {
+    crash();
+    for (SimFile file : visible.values()) {
+      if (random.nextBoolean()) {
+        file.cutLastWriteShort(random);
+      }
     }
   }
 
   /** Kills the process, and keeps none, some, most or all of what was not synced. */
   public void cutPower() {
-    crash();
+    crashInMidWrite();
     double[] chances = {0, 0.5, 0.9, 1};
-    double keepChance = chances[random.nextInt(chances.length)];
-    for (Change change : changes) {
-      if (random.nextDouble() < keepChance) {
-        change.action.accept(durable);
-      }
-    }
-    changes.clear();
-    durable.values().forEach(file -> file.loseCache(keepChance, random));
-    visible.clear();
-    visible.putAll(durable);
+    folder.loseCache(chances[random.nextInt(chances.length)], random);
   }
 
   /** Kills the process and empties the disk. */
@@ -179,30 +159,34 @@ public final class SimDisk implements Disk {
   /** Copies the files as they are now. Take it while no process is running. */
   public Backup backup() {
     Backup backup = new Backup();
-    copy(visible, backup.files);
+    visible.forEach((name, file) -> backup.files.put(name, file.copy(file.stamp)));
     return backup;
   }
 
   /** Copies only what has been synced: the least that a power cut now could leave. */
   public Backup syncedOnly() {
-    settleFolder();
+    folder.settle(lanes.nowNanos());
     Backup backup = new Backup();
-    durable.forEach((name, file) -> backup.files.put(name, file.syncedOnly(lanes.nowNanos())));
+    folder.durable.forEach(
+        (name, file) -> backup.files.put(name, file.syncedOnly(lanes.nowNanos())));
     return backup;
   }
 
-  /** Kills the process and puts back an older copy of the files. */
+  /** Kills the process and copies older files back, as cp, tar or rsync would. */
   public void restore(Backup backup) {
-    lanes.kill();
-    changes.clear();
-    durable.clear();
-    copy(backup.files, durable);
-    visible.clear();
-    visible.putAll(durable);
+    replaceFiles(backup, file -> file.copy(- ++filesMade));
   }
 
-  private static void copy(Map<String, SimFile> from, Map<String, SimFile> to) {
-    from.forEach((name, file) -> to.put(name, new SimFile().become(file, file.size())));
+  /** Kills the process and takes the whole volume back to a snapshot, which leaves no trace. */
+  public void revertTo(Backup backup) {
+    replaceFiles(backup, file -> file.copy(file.stamp));
+  }
+
+  private void replaceFiles(Backup backup, UnaryOperator<SimFile> copy) {
+    lanes.kill();
+    Map<String, SimFile> copies = new TreeMap<>();
+    backup.files.forEach((name, file) -> copies.put(name, copy.apply(file)));
+    folder.become(copies);
   }
 
   /** The files of a kind that are not empty. */
@@ -222,6 +206,14 @@ public final class SimDisk implements Disk {
     file(name).flip(position, random.nextInt(8));
   }
 
+  /** After a crash, flips one bit of the last write to the log that was synced, if there is one. */
+  public void flipBitOfLastWrite() {
+    files(Kind.WAL).stream()
+        .map(this::file)
+        .max(Comparator.comparingLong(SimFile::lastSyncedNanos))
+        .ifPresent(file -> file.flipBitOfLastSynced(random));
+  }
+
   /** Cuts the end off one file of a kind. False if there is none. */
   public boolean truncate(Kind kind) {
     return damage(kind, name -> file(name).become(file(name), random.nextInt(file(name).size())));
@@ -234,9 +226,8 @@ public final class SimDisk implements Disk {
 
   public void remove(String name) {
     SimFile file = file(name);
-    visible.remove(name);
-    durable.values().remove(file);
-    changes.add(new Change(lanes.nowNanos(), files -> files.remove(name, file)));
+    folder.durable.values().remove(file);
+    folder.change(lanes.nowNanos(), files -> files.remove(name, file));
   }
 
   private boolean damage(Kind kind, Consumer<String> how) {
@@ -263,21 +254,6 @@ public final class SimDisk implements Disk {
     return lanes.spend(CALL_NANOS);
   }
 
-  private void change(Consumer<Map<String, SimFile>> action) {
-    changes.add(new Change(call(), action));
-    action.accept(visible);
-  }
-
-  private void settleFolder() {
-    long nowNanos = lanes.nowNanos();
-    for (Change change : changes) {
-      if (change.durableAtNanos <= nowNanos) {
-        change.action.accept(durable);
-      }
-    }
-    changes.removeIf(change -> change.durableAtNanos <= nowNanos);
-  }
-
   private void sync(List<SimFile> files) throws IOException {
     long startNanos = call();
     long endNanos = lanes.spend(syncNanos.getAsLong());
@@ -295,8 +271,8 @@ public final class SimDisk implements Disk {
   @Override
   public File openOrCreate(String name) {
     if (!visible.containsKey(name)) {
-      SimFile created = new SimFile();
-      change(files -> files.put(name, created));
+      SimFile created = new SimFile(++filesMade);
+      folder.change(call(), files -> files.put(name, created));
     }
     return new OpenFile(file(name));
   }
@@ -322,7 +298,8 @@ public final class SimDisk implements Disk {
     if (file == null) {
       throw new NoSuchFileException(from);
     }
-    change(
+    folder.change(
+        call(),
         files -> {
           files.remove(from);
           files.put(to, file);
@@ -331,24 +308,31 @@ public final class SimDisk implements Disk {
 
   @Override
   public void delete(String name) {
-    change(files -> files.remove(name));
+    folder.change(call(), files -> files.remove(name));
   }
 
   @Override
   public void syncFolder() {
     long startNanos = call();
     long endNanos = lanes.spend(syncNanos.getAsLong());
-    for (Change change : changes) {
-      if (change.atNanos <= startNanos) {
-        change.durableAtNanos = Math.min(change.durableAtNanos, endNanos);
-      }
-    }
-    settleFolder();
+    folder.sync(startNanos, endNanos);
+    folder.settle(lanes.nowNanos());
   }
 
   @Override
   public void syncTogether(List<String> names) throws IOException {
     sync(names.stream().filter(visible::containsKey).map(this::file).toList());
+  }
+
+  @Override
+  public long stamp(String name) throws IOException {
+    open(name).close();
+    return file(name).stamp;
+  }
+
+  @Override
+  public int sectorBytes() {
+    return SimFile.SECTOR_BYTES;
   }
 
   @Override
@@ -384,6 +368,10 @@ public final class SimDisk implements Disk {
     public void write(ByteBuffer from, long position) throws IOException {
       long growth = position + from.remaining() - file.size();
       if (growth > 0 && capacityBytes < 1L << 40 && usedBytes() + growth > capacityBytes) {
+        long fits = from.remaining() - growth + Math.max(0, capacityBytes - usedBytes());
+        if (fits > 0) {
+          file.write(from.slice(from.position(), (int) fits), position, call());
+        }
         throw new IOException("No space left on device");
       }
       file.write(from, position, call());

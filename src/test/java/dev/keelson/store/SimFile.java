@@ -5,11 +5,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The contents of a simulated file: what a read sees, and what the medium holds. */
 final class SimFile {
-  /** Far smaller than a real sector, so that small writes tear too. */
-  private static final int SECTOR_BYTES = 64;
+  /** Smaller than a real sector, so that small writes tear too. */
+  static final int SECTOR_BYTES = 128;
 
   /** A write in the page cache. A failed sync leaves it readable, but no later sync takes it. */
   private static final class Write {
@@ -54,6 +55,17 @@ final class SimFile {
   private Bytes medium = new Bytes();
   private Bytes visible = new Bytes();
 
+
+  /** The newest write that has been synced, other than one of zeros. */
+  private @Nullable Write lastSynced;
+
+  /** See {@link Disk#stamp}. */
+  final long stamp;
+
+  SimFile(long stamp) {
+    this.stamp = stamp;
+  }
+
   int size() {
     return visible.size;
   }
@@ -88,7 +100,11 @@ final class SimFile {
   void settle(long nowNanos) {
     int settled = 0;
     while (settled < cached.size() && cached.get(settled).durableAtNanos <= nowNanos) {
-      medium.put(cached.get(settled++));
+      Write write = cached.get(settled++);
+      medium.put(write);
+      for (int i = 0; i < write.bytes.length && lastSynced != write; i++) {
+        lastSynced = write.bytes[i] == 0 ? lastSynced : write;
+      }
     }
     cached.subList(0, settled).clear();
   }
@@ -103,6 +119,17 @@ final class SimFile {
         write.durableAtNanos = Long.MAX_VALUE;
       }
       visible.put(write);
+    }
+  }
+
+  /** After a {@link #crash}, makes it one that struck at any byte of the last unsynced write. */
+  void cutLastWriteShort(RandomGenerator random) {
+    if (!cached.isEmpty() && cached.getLast().durableAtNanos == Long.MAX_VALUE) {
+      Write whole = cached.removeLast();
+      byte[] prefix = Arrays.copyOf(whole.bytes, random.nextInt(whole.bytes.length + 1));
+      cached.add(new Write(whole.atNanos, whole.position, prefix));
+      visible = medium.copy(medium.size);
+      cached.forEach(visible::put);
     }
   }
 
@@ -124,12 +151,27 @@ final class SimFile {
     visible = medium.copy(medium.size);
   }
 
+  /** What a read sees now, all durable. */
+  SimFile copy(long newStamp) {
+    return new SimFile(newStamp).become(this, size());
+  }
+
   SimFile syncedOnly(long nowNanos) {
-    SimFile copy = new SimFile();
+    SimFile copy = new SimFile(stamp);
     copy.medium = medium.copy(medium.size);
     cached.stream().filter(write -> write.durableAtNanos <= nowNanos).forEach(copy.medium::put);
     copy.visible = copy.medium;
     return copy;
+  }
+
+  long lastSyncedNanos() {
+    return lastSynced == null ? Long.MIN_VALUE : lastSynced.atNanos;
+  }
+
+  void flipBitOfLastSynced(RandomGenerator random) {
+    if (lastSynced != null) {
+      flip(lastSynced.position + random.nextInt(lastSynced.bytes.length), random.nextInt(8));
+    }
   }
 
   void flip(int position, int bit) {
@@ -149,6 +191,7 @@ final class SimFile {
     medium = other.visible.copy(size);
     visible = medium.copy(size);
     cached.clear();
+    lastSynced = null;
     return this;
   }
 }

@@ -38,6 +38,7 @@ class StoreModelTest {
     private final StoreRig rig;
     private final RandomGenerator random;
     private final boolean damagesSegments;
+    private boolean vouched;
     private StoreModel model = new StoreModel();
     private final Deque<Long> lastDurable = new ArrayDeque<>();
 
@@ -54,6 +55,10 @@ class StoreModelTest {
         RandomWorkload workload = new RandomWorkload(rig, random, model, damagesSegments);
         if (random.nextInt(4) > 0) {
           workload.attachAll();
+        }
+        vouched = random.nextBoolean();
+        if (vouched) {
+          rig.store.vouchedFor();
         }
         work(workload);
         restart(workload.changes());
@@ -118,12 +123,20 @@ class StoreModelTest {
     private void restart(List<RandomWorkload.Change> changes) {
       int incarnation = rig.store.incarnation();
       long appended = rig.store.appendedPosition();
+      boolean wasInDoubt = rig.store.mayBeACopy();
       stop();
-      boolean damagesWal = random.nextInt(6) == 0;
-      if (damagesWal) {
-        damage(Kind.WAL);
+      boolean damagesWal = random.nextInt(4) == 0;
+      boolean cutsWal = damagesWal && random.nextInt(6) == 0;
+      if (cutsWal) {
+        rig.disk.truncate(Kind.WAL);
+      } else if (damagesWal) {
+        damageWal();
       } else if (random.nextInt(6) == 0) {
         damage(Kind.CHECKPOINT);
+      }
+      boolean copied = random.nextInt(10) == 0;
+      if (copied) {
+        rig.disk.restore(rig.disk.backup());
       }
       startDespiteInterruptions();
 
@@ -133,9 +146,14 @@ class StoreModelTest {
       if (renewed) {
         assertThat(damagesWal || damagesSegments).as("a reason for a new incarnation").isTrue();
       } else {
-        // Damage to the very last write looks like a tear. Only the peers' marks can tell.
+        // A file that a large last write had grown, cut short again, looks torn.
         assertThat(recovered)
-            .isGreaterThanOrEqualTo(damagesWal ? lastDurable.getFirst() : lastDurable.getLast());
+            .isGreaterThanOrEqualTo(cutsWal ? lastDurable.getFirst() : lastDurable.getLast());
+      }
+      boolean inDoubt = copied || (wasInDoubt && !vouched);
+      // A vouching that was under way may or may not count, and damage may undo one.
+      if (inDoubt || !(wasInDoubt || (vouched && damagesWal))) {
+        assertThat(rig.store.mayBeACopy()).isEqualTo(inDoubt);
       }
       changes.stream()
           .filter(change -> change.position() <= recovered)
@@ -143,12 +161,20 @@ class StoreModelTest {
       compare(renewed && damagesSegments);
     }
 
+    private void damageWal() {
+      switch (random.nextInt(5)) {
+        case 0 -> rig.disk.remove(Kind.WAL);
+        case 1, 2 -> rig.disk.flipBit(Kind.WAL);
+        default -> rig.disk.flipBitOfLastWrite();
+      }
+    }
+
     private void stop() {
       rig.loop.kill();
-      if (random.nextInt(3) == 0) {
-        rig.disk.crash();
-      } else {
-        rig.disk.cutPower();
+      switch (random.nextInt(4)) {
+        case 0 -> rig.disk.crash();
+        case 1 -> rig.disk.crashInMidWrite();
+        default -> rig.disk.cutPower();
       }
     }
 

@@ -197,6 +197,23 @@ class StoreTest {
   }
 
   @Test
+  void scrubReachesTheLastSegmentsOfANodeThatNeverRunsForAWholeRound() {
+    logInSegments();
+    rig.close();
+    List<String> segments = rig.disk.files(Kind.SEGMENT);
+    rig.disk.flipBit(segments.get(segments.size() - 2), 1_000);
+
+    for (int starts = 0; starts < 100 && damageReports.isEmpty(); starts++) {
+      rig.start();
+      owned(rig.log(1));
+      rig.runMillis(3_040);
+      rig.close();
+    }
+
+    assertThat(damageReports).isNotEmpty();
+  }
+
+  @Test
   void missingSegmentCostsNeitherTheTailNorTheIncarnation() {
     logInSegments();
     int incarnation = rig.store.incarnation();
@@ -229,7 +246,7 @@ class StoreTest {
     int incarnation = rig.store.incarnation();
     save(newLog(1), 10);
     rig.disk.cutPower();
-    rig.disk.flipBit("0.wal", 1_000);
+    rig.disk.flipBit("0.wal", 1_300);
     rig.start();
 
     assertThat(rig.log(1).lastIndex()).isEqualTo(3);
@@ -353,15 +370,17 @@ class StoreTest {
   }
 
   @Test
-  void folderOfAnotherFormatIsRefused() throws IOException {
+  void folderOfAnOlderFormatIsRefused() throws IOException {
     rig.disk.crash();
     try (Disk.File file = rig.disk.open("a.checkpoint")) {
       ByteBuffer header = ByteBuffer.allocate(20);
       file.read(header, 0);
-      header.putInt(8, 2).putInt(16, Checksum.of(header, 0, 16));
+      header.putInt(8, 1).putInt(16, Checksum.of(header, 0, 16));
       file.write(header.flip(), 0);
     }
 
-    assertThatThrownBy(rig::start).cause().hasMessageContaining("is in format 2");
+    assertThatThrownBy(rig::start)
+        .cause()
+        .hasMessageContaining("is in format 1, but this release reads format 2");
   }
 }

@@ -18,9 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A flipped bit in a log's last write looks like a tear, and after a power cut no peer may know
- * better. Two of the three replicas then lack a saved message, and must not elect without the
- * third.
+ * After a power cut no peer may have heard of a log's last write. If a bit of it flips, two of the
+ * three replicas lack a saved message, and must not elect without the third, however late it is.
  */
 class LastWriteDamagedTest {
   private static final String TEXT = "parcel 7 left the depot";
@@ -43,8 +42,11 @@ class LastWriteDamagedTest {
     cluster.await("the publish", publish::isSaved);
 
     cluster.nodes().forEach(SimNode::cutPower);
-    damaged.tamper(LastWriteDamagedTest::flipABitOfTheText);
+    damaged.rot(LastWriteDamagedTest::flipABitOfTheText);
     laggard.disk().thaw();
+    damaged.start();
+    laggard.start();
+    cluster.runFor(seconds(10));
     cluster.nodes().forEach(SimNode::start);
 
     assertThat(cluster.readAll("scans")).containsExactly(TEXT);
