@@ -172,7 +172,7 @@ final class Wal {
             () -> writer.takeTurn(thread),
             (synced, tookNanos) -> {
               turn.synced = synced;
-              turn.tookNanos = tookNanos;
+              turn.tookNanos = tookNanos / synced.syncs();
               if (workers.size() > 1) {
                 gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / workers.size()) - gapNanos) / 8;
               }

@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
  * published.
  */
 final class WalWriter {
-  /** What one turn made durable, and the files that it moved on to. */
-  record Synced(Place next, List<Integer> enteredFiles) {}
+  /**
+   * What one turn made durable, and the files that it moved on to.
+   *
+   * @param syncs one for each file that it wrote to
+   */
+  record Synced(Place next, List<Integer> enteredFiles, int syncs) {}
 
   private final Disk disk;
   private final WalMemory memory;
@@ -79,6 +83,7 @@ final class WalWriter {
     long end = published;
     WalMemory.View view = memory.view();
     List<Integer> entered = new ArrayList<>(0);
+    int syncs = 1;
     while (place.position() < end) {
       Disk.File file = handle.forWriting(place.file());
       long durable = handles.size() == 1 && !handle.unsynced ? place.position() : confirmed;
@@ -87,9 +92,10 @@ final class WalWriter {
       place = frame.placeOfNext(place, sectors.size(frame.length()));
       if (frame.nextFile() != WalFrame.SAME_FILE) {
         entered.add(place.file());
+        syncs += place.position() < end ? 1 : 0;
       }
     }
-    return new Synced(place, entered);
+    return new Synced(place, entered, syncs);
   }
 
   /** As many whole records as the buffer holds, and one at least. */

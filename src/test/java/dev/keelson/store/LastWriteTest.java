@@ -147,7 +147,7 @@ class LastWriteTest {
         byte[] bytes = before.clone();
         for (int at = start; at < written; at++) {
           int sector = (at - start) / SECTOR_BYTES;
- if ((keptSectors & (1 << sector)) != 0) {
+          if ((keptSectors & (1 << sector)) != 0) {
             bytes[at] = after[at];
           }
         }

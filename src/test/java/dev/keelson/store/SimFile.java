@@ -55,7 +55,6 @@ final class SimFile {
   private Bytes medium = new Bytes();
   private Bytes visible = new Bytes();
 
-
   /** The newest write that has been synced, other than one of zeros. */
   private @Nullable Write lastSynced;
 
