@@ -40,14 +40,14 @@ final class InMemoryClassLoader extends ClassLoader {
     }
   }
 
-  /** Loads the classes whose files match, and shows each, with its code, to {@code then}. */
-  void load(Predicate<String> files, BiConsumer<Class<?>, byte[]> then) {
+  /** Initializes the classes whose files match, and shows each, with its code, to {@code then}. */
+  void initialize(Predicate<String> files, BiConsumer<Class<?>, byte[]> then) {
     for (var entry : entries.entrySet()) {
       String file = entry.getKey();
       if (file.endsWith(CLASS_SUFFIX) && files.test(file)) {
         String name = file.substring(0, file.length() - CLASS_SUFFIX.length()).replace('/', '.');
         try {
-          then.accept(loadClass(name), entry.getValue().getFirst().read());
+          then.accept(Class.forName(name, true, this), entry.getValue().getFirst().read());
         } catch (ClassNotFoundException e) {
           throw new IllegalStateException(e);
         }

@@ -9,7 +9,10 @@ import java.util.regex.Pattern;
 
 /** Runs the command line from a copy of the class path that is held in memory. */
 public final class InMemoryMain {
-  /** Loading these ahead spares the loop the time that each would take. */
+  /**
+   * Initializing these ahead spares the loop the time that each would take. And compiled code that
+   * meets a class which was not initialized when it was compiled is thrown away.
+   */
   private static final Pattern RUN_ON_THE_LOOP =
       Pattern.compile("^dev/keelson/(?!bench|boot|cli|demo|local)");
 
@@ -27,7 +30,7 @@ public final class InMemoryMain {
     Thread.ofPlatform()
         .name("keelson-preload")
         .daemon()
-        .start(() -> loader.load(RUN_ON_THE_LOOP.asPredicate(), callSites));
+        .start(() -> loader.initialize(RUN_ON_THE_LOOP.asPredicate(), callSites));
     loader
         .loadClass("dev.keelson.cli.Keelson")
         .getMethod("main", String[].class)
