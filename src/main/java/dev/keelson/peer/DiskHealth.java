@@ -55,6 +55,10 @@ public final class DiskHealth {
     return SlowDiskDetector.isFarBehind(latencyNanos, peersNanos);
   }
 
+  public boolean isMemoryShort() {
+    return store.roomBytes() < store.capacityBytes() / 3;
+  }
+
   public void leave() {
     leaving = true;
   }
@@ -67,7 +71,7 @@ public final class DiskHealth {
     typicalNanos += (latencyNanos - typicalNanos) * Links.TICK_NANOS / AVERAGING_NANOS;
     long[] theirs = peers.stream().mapToLong(DiskReport::latencyNanos).sorted().toArray();
     peersNanos = theirs.length == 0 ? latencyNanos : theirs[theirs.length / 2];
-    int haste = store.roomBytes() < store.capacityBytes() / 3 ? HASTE_WHEN_MEMORY_IS_SHORT : 1;
+    int haste = isMemoryShort() ? HASTE_WHEN_MEMORY_IS_SHORT : 1;
     boolean behind = isFarBehindPeers(latencyNanos);
     detector.observe(Links.TICK_NANOS * (behind ? haste : 1), latencyNanos, peersNanos);
 

@@ -25,12 +25,14 @@ final class Succession {
   private static final long STEADY_LINK_NANOS = Nanos.seconds(5);
   private static final long STUCK_NANOS = Nanos.seconds(2);
   private static final long STUCK_WHILE_BUSY_NANOS = Nanos.seconds(15);
-  private static final int FEWEST_HAND_OFFS_PER_TICK = 3;
+  private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
+  private static final long FEWEST_TICKS_TO_HAND_OFF = 8;
 
   private final Replicas node;
   private final Links links;
   private final Map<Integer, Long> linkedAtNanos = new HashMap<>();
   private final Map<Integer, Integer> handedTo = new HashMap<>();
+  private long couldLeadAtNanos;
 
   Succession(Replicas node) {
     this.node = node;
@@ -64,10 +66,11 @@ final class Succession {
    */
   void tick(List<Replica> led) {
     Fitness own = links.health().fitness();
-    int allowance = canLead(own) ? 1 : Math.max(FEWEST_HAND_OFFS_PER_TICK, led.size() / 8);
     if (canLead(own)) {
       handedTo.clear();
+      couldLeadAtNanos = node.loop.nanos();
     }
+    long allowance = canLead(own) ? 1 : Math.ceilDiv(led.size(), ticksLeftToHandOff());
     for (Replica replica : led) {
       if (isInTheWay(replica)) {
         node.emit(Kind.LOST_QUORUM, replica.stream, -1);
@@ -78,6 +81,14 @@ final class Succession {
         allowance--;
       }
     }
+  }
+
+  /** Commits do not need this disk, so there is no hurry while there is memory to write into. */
+  private long ticksLeftToHandOff() {
+    long leftNanos = couldLeadAtNanos + HAND_OFF_WITHIN_NANOS - node.loop.nanos();
+    return Math.max(
+        FEWEST_TICKS_TO_HAND_OFF,
+        links.health().isMemoryShort() ? 0 : leftNanos / Links.TICK_NANOS);
   }
 
   /**

@@ -57,6 +57,19 @@ class SlowDiskTest {
   }
 
   @Test
+  void streamsAreHandedOffOneAtATimeWhileThereIsNoHurry() {
+    var depot = new Depot(60, 20);
+    SimNode slow = depot.cluster.node(2);
+    int led = depot.ledBy(slow).size();
+
+    slow.disk().setSyncNanos(seconds(2));
+    depot.cluster.runUntil(() -> depot.ledBy(slow).size() < led, seconds(3));
+    depot.cluster.runFor(millis(110));
+
+    assertThat(depot.ledBy(slow)).hasSizeBetween(led - 5, led - 4);
+  }
+
+  @Test
   void frozenDiskFallsFarBehindWithinItsMemoryAndCatchesUpUnnoticed() {
     var depot = new Depot(60, 20);
     SimNode frozen = depot.cluster.node(1);
