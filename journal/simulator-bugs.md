@@ -27,6 +27,7 @@ answer (9 and 12), and two could end a stream for good (2 and 17). The rest cost
 | 16 | 8628, the only one of 100,000, at df661cb | `CONVERGENCE`: a producer crawled | Producers kept publishing to six deleted streams. Each publish waited half a second for a leader, and together they filled the nodes' budgets. The real doors refuse a deleted topic earlier. | 5118f72: they are refused at once. Held by `NeighboursTest`. |
 | 17 | 11354, one of three in 100,000, at 29863a3 | `CONVERGENCE`: the controller and two other streams had no leader for good | A voter had lost its disk, and was being replaced. The learner lost its own, and was promoted 130 ms later, before the silence showed. That made two of four voters. We first read it as a second loss after the promotion. | [A newcomer shares its predecessor's vote](stream-lost-memory.md). Held by `MoveTest`. |
 | 18 | 27113, likewise | `PROGRESS`: a stream with two healthy replicas saved nothing | Entries with no majority held half of a follower's store, the cache up to a quarter, and the reserve a quarter. What was left was less than it takes to bring on a sweep, so the node granted credit only after each timed one. It was a crawl, not the deadlock that we had guessed. | The cache gives way to such entries. Held by `NeighboursTest`, where the longest wait fell from 5.1 s to under 20 ms. |
+| 19 | 14786 and 16636, of 25,000, at 49a8c21 | `CONVERGENCE`: a node kept replicas that it should have deleted | Their uncommitted entries held half of its store. They could go only once the metadata was saved, and large metadata waited for half of the store to be free. | It waits for a quarter at most. Held by `CrowdedStoreTest`. |
 
 With the first 13 fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --seeds 10000 --threads 9`):
 49 simulated hours, 452,496 faults, 325,613 elections and 12.9 million committed entries. That took

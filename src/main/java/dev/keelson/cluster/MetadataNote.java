@@ -49,13 +49,17 @@ final class MetadataNote {
     return recovered.metadata();
   }
 
-  /** Writes one note at a time, and only if there is room, so a stalled disk is not flooded. */
+  /**
+   * Writes one note at a time, and only if there is room, so a stalled disk is not flooded. It must
+   * not wait for half of the store: entries that cannot commit may hold that much until this very
+   * note lets their streams be deleted.
+   */
   void save() {
     if (saving || copy.version() == savedVersion) {
       return;
     }
     saving = true;
-    if (store.roomBytes() < Math.min(2 * copy.metadata().sizeBytes(), store.capacityBytes() / 2)) {
+    if (store.roomBytes() < Math.min(2 * copy.metadata().sizeBytes(), store.capacityBytes() / 4)) {
       loop.schedule(MIN_GAP_NANOS, this::saveAgain);
       return;
     }
