@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.http.status.Words;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -39,7 +40,12 @@ final class Quantities {
     }
 
     static String format(long bytes) {
-      return bytes < 0 ? UNLIMITED : Quantities.format(bytes, UNITS).toUpperCase(Locale.ROOT) + "B";
+      if (bytes < 0) {
+        return UNLIMITED;
+      }
+      return bytes % 1024 == 0
+          ? Quantities.format(bytes, UNITS).toUpperCase(Locale.ROOT) + "iB"
+          : Words.count(bytes, "byte");
     }
   }
 

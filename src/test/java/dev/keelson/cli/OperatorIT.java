@@ -37,7 +37,7 @@ class OperatorIT {
     assertThat(piped("tail scans --from start", "").output()).isEqualTo(lines + "one more\n");
     keelson("stream set scans --retention-size 1G").output();
     assertThat(keelson("stream describe scans").output())
-        .contains(" 150m\n", " 1GB\n", " 16KB\n", "5001");
+        .contains(" 150m\n", " 1GiB\n", " 16KiB\n", "5001");
     assertThat(keelson("stream list").output()).containsPattern("scans +1 +5001 ");
 
     keelson("stream delete scans").output();
