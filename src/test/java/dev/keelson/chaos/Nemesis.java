@@ -89,6 +89,7 @@ final class Nemesis {
   /** Waits until every client has begun and finished something, on each of its streams. */
   void awaitProgress() {
     long sinceNanos = history.nanos();
+    var last = new ArrayList<String>();
     fleet.await(
         () -> {
           List<String> stuck =
@@ -97,9 +98,15 @@ final class Nemesis {
                   .map(Map.Entry::getKey)
                   .sorted()
                   .toList();
-          return stuck.isEmpty() ? null : "these are stuck: " + stuck;
+          if (stuck.isEmpty()) {
+            return null;
+          }
+          last.clear();
+          last.addAll(stuck);
+          return "these are stuck: " + stuck;
         });
-    say("all clients got on within %d ms".formatted((history.nanos() - sinceNanos) / 1_000_000));
+    long millis = (history.nanos() - sinceNanos) / 1_000_000;
+    say("all clients got on within %d ms%s".formatted(millis, millis > 1_000 ? ", last " + last : ""));
   }
 
   void mend() {
