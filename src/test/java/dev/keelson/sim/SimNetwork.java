@@ -70,12 +70,18 @@ public final class SimNetwork {
     return latencyNanos + random.nextLong(jitterNanos + 1) + from.lagNanos + to.lagNanos;
   }
 
+  /** How long the tunnels at both ends, if there are any, hold these packets up. */
+  long queueNanos(Host from, Host to, int packets) {
+    return from.equals(to) ? 0 : Math.max(from.pass(to, packets), to.pass(from, packets));
+  }
+
   /** One machine. It outlives the processes that run on it. */
   public final class Host {
     final Set<SimSocket> sockets = new LinkedHashSet<>();
     private final Address address;
     private final Set<Host> cutFrom = new HashSet<>();
     private @Nullable Endpoint process;
+    private @Nullable Tunnel tunnel;
     private boolean isolated;
     private boolean powered = true;
     private long lagNanos;
@@ -134,6 +140,16 @@ public final class SimNetwork {
     /** Adds a delay to all that this machine sends and receives. */
     public void setLagNanos(long nanos) {
       lagNanos = nanos;
+    }
+
+    /** Makes each packet cost this machine time, and the first with each peer take a while. */
+    public Tunnel putBehindTunnel(long packetNanos, long firstContactNanos) {
+      tunnel = new Tunnel(scheduler, packetNanos, firstContactNanos);
+      return tunnel;
+    }
+
+    private long pass(Host peer, int packets) {
+      return tunnel == null ? 0 : tunnel.pass(peer, packets);
     }
 
     /** Breaks every connection, as a firewall that forgets them would. */

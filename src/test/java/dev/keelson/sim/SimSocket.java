@@ -44,8 +44,9 @@ final class SimSocket implements Network.Connection {
     var socket = new SimSocket(network, from, to);
     socket.handler = handler;
     long giveUpNanos = network.scheduler.nanos() + CONNECT_TIMEOUT_NANOS;
+    long queueNanos = network.queueNanos(from.host, to, Tunnel.PACKETS_PER_CONNECTION);
     network.scheduler.after(
-        2 * network.delayNanos(from.host, to), () -> socket.connect(giveUpNanos));
+        queueNanos + 2 * network.delayNanos(from.host, to), () -> socket.connect(giveUpNanos));
     return socket;
   }
 
@@ -149,6 +150,7 @@ final class SimSocket implements Network.Connection {
   private void enqueue(byte @Nullable [] frame, int bytes) {
     long nowNanos = network.scheduler.nanos();
     long arrivalNanos = nowNanos + network.delayNanos(process.host, remote);
+    arrivalNanos += network.queueNanos(process.host, remote, 1);
     if (!outbound.isEmpty()) {
       arrivalNanos = Math.max(arrivalNanos, outbound.getLast().arrivalNanos);
     }
