@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part in the cluster. It connects this package's pieces to the layers below. */
 public final class ClusterMember implements Cluster {
-  private static final long CHECK_NANOS = Nanos.millis(250);
   private static final long RELINK_GAP_NANOS = Nanos.millis(20);
 
   /** Ample for a controller that started at the same time to be elected. */
@@ -60,7 +59,9 @@ public final class ClusterMember implements Cluster {
     gossip = new Gossip(loop, peers, copy);
     holdings = new Holdings(peers.self(), loop, store, hosting, copy, relink::ask);
     client = new ControllerClient(loop, peers, copy, gossip.leaders);
-    registration = new Registration(peers, settings, copy, client);
+    registration = new Registration(loop, peers, settings, copy, gossip.leaders);
+    var introductions = new Introductions(loop, copy, client);
+    peers.visits().respond((_, request, reply) -> introductions.visited(request, reply));
     hosting.consult(new StreamDirectory(loop, this, client));
     streams.onTenure(this::tenureBegan);
     peers.respond(Service.CONTROLLER, (_, request, reply) -> called(request, reply));
@@ -138,7 +139,7 @@ public final class ClusterMember implements Cluster {
   private void start(Founding founding) {
     holdings.recover(firstMetadata(founding));
     loop.schedule(CONTROLLER_PATIENCE_NANOS, () -> awaitingController = false);
-    loop.every(CHECK_NANOS, this::check);
+    loop.every(Health.CHECK_NANOS, this::check);
     check();
   }
 

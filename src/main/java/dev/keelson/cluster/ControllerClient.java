@@ -78,7 +78,7 @@ final class ControllerClient {
     }
   }
 
-  /** The leader heard of, or else any node that may know better: a seed, to begin with. */
+  /** The leader heard of, or else any node that may know better. */
   private int whomToAsk(int justFailed) {
     Leader leader = leaders.announced(Cluster.CONTROLLER_STREAM);
     if (leader != null && leader.node() != justFailed) {
@@ -89,7 +89,7 @@ final class ControllerClient {
       return NOBODY;
     }
     // The seats in an old copy of the metadata may all be gone.
-    List<Integer> living = peers.up().isEmpty() ? peers.seeds() : peers.up();
+    List<Integer> living = peers.up();
     boolean askSeat = living.isEmpty() || (justFailed != NOBODY && loop.random().nextBoolean());
     List<Integer> nodes = askSeat ? controller.replicas() : living;
     return nodes.get(loop.random().nextInt(nodes.size()));

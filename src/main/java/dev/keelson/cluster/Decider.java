@@ -39,7 +39,7 @@ final class Decider {
       case Request.Submit submit -> {
         return decideOnce(submit);
       }
-      case Request.Register(Node node) -> register(node);
+      case Request.Register(var nodes) -> nodes.forEach(this::register);
       case Request.Settled(var arrivals) -> arrivals.forEach(this::settle);
     }
     return new Reply.Decided(draft.versionSoFar(), List.of(Verdict.DONE));

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** What a node asks of the controller. */
 sealed interface Request {
-  int FORMAT = 1;
+  int FORMAT = 2;
 
   /**
    * A command, which must not be carried out twice.
@@ -17,7 +17,7 @@ sealed interface Request {
    */
   record Submit(long id, long sinceVersion, boolean repeated, Command command) implements Request {}
 
-  record Register(Node node) implements Request {}
+  record Register(List<Node> nodes) implements Request {}
 
   record Settled(List<Arrival> arrivals) implements Request {}
 
@@ -49,7 +49,7 @@ sealed interface Request {
     switch (this) {
       case Submit(long id, long sinceVersion, boolean repeated, Command command) ->
           write(out.constant(Kind.SUBMIT).bits(id).number(sinceVersion).flag(repeated), command);
-      case Register(Node node) -> ChangeFormat.write(out.constant(Kind.REGISTER), node);
+      case Register(var nodes) -> out.constant(Kind.REGISTER).list(nodes, node -> ChangeFormat.write(out, node));
       case Settled(var arrivals) ->
           out.constant(Kind.SETTLED).list(arrivals, a -> out.number(a.stream).number(a.version));
     }
@@ -60,7 +60,7 @@ sealed interface Request {
     var in = new Decoder(bytes).format(FORMAT);
     return switch (in.constant(Kind.values())) {
       case SUBMIT -> new Submit(in.bits(), in.number(), in.flag(), readCommand(in));
-      case REGISTER -> new Register(ChangeFormat.readNode(in));
+      case REGISTER -> new Register(in.list(() -> ChangeFormat.readNode(in)));
       case SETTLED -> new Settled(in.list(() -> new Arrival(in.number(), in.number())));
     };
   }

@@ -1,5 +1,10 @@
 package dev.keelson.peer;
 
+import static dev.keelson.peer.Greeting.ANY_MEMBER;
+import static dev.keelson.peer.Greeting.ANY_SEED;
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.loop.Backoff;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Greeting.Hello;
@@ -9,55 +14,60 @@ import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out which cluster this node belongs to. An empty node joins the first cluster that it hears
- * of. Only the first seed founds one, and only when every seed has just said that it is empty too,
- * so a seed that has lost its disk never founds a second.
+ * Finds out which cluster this node belongs to. An empty node waits on one seed at a time, which
+ * answers once it has a cluster. A node learns that it is a seed by being asked, and then calls the
+ * roll of all the seeds. Only the first founds a cluster, and only when every seed has just said
+ * that it is empty too, so a seed that has lost its disk never founds a second.
  */
 final class Formation {
   private static final String NOTE = "founding";
-  private static final long FIRST_ROUND_NANOS = Nanos.millis(100);
-  private static final long LONGEST_ROUND_NANOS = Nanos.seconds(1);
 
   private final Loop loop;
-  private final Network network;
+  private final Visits visits;
   private final Store store;
   private final Links.Settings settings;
-  private final Supplier<Hello> ownHello;
+  private final IntFunction<Hello> helloTo;
   private final List<Consumer<Founding>> waiting = new ArrayList<>();
-  private final Map<Address, Channel> asked = new HashMap<>();
-  private final Map<Address, Hello> answers = new HashMap<>();
-  private long roundNanos = FIRST_ROUND_NANOS;
+  private final List<Address> seedsInTurn;
+  private final Backoff betweenSeeds;
+  private final Backoff betweenRollCalls;
   private @Nullable Founding founding;
   private boolean durable;
   private boolean proposing;
+  private boolean isSeed;
 
   Formation(
-      Loop loop, Network network, Store store, Links.Settings settings, Supplier<Hello> ownHello) {
+      Loop loop, Visits visits, Store store, Links.Settings settings, IntFunction<Hello> helloTo) {
     this.loop = loop;
-    this.network = network;
+    this.visits = visits;
     this.store = store;
     this.settings = settings;
-    this.ownHello = ownHello;
+    this.helloTo = helloTo;
+    seedsInTurn = new ArrayList<>(settings.seeds());
+    Collections.shuffle(seedsInTurn, loop.random());
+    betweenSeeds = new Backoff(loop, Nanos.millis(100), Nanos.seconds(4));
+    betweenRollCalls = new Backoff(loop, Nanos.millis(25), Nanos.millis(400));
     byte[] note = store.note(NOTE);
     founding = note == null ? null : Greeting.founding(ByteBuffer.wrap(note));
   }
 
-  /** A node that has a cluster still greets the seeds once, to see that it is the right one. */
+  /** A node that has a cluster still calls the roll once, to see that it is the right one. */
   void start() {
-    if (founding != null) {
+    if (founding == null) {
+      waitOnASeed();
+    } else {
       announce(founding);
+      new RollCall().begin();
     }
-    greetSeeds();
   }
 
   /** The cluster that this node has joined or is joining. */
@@ -69,15 +79,8 @@ final class Formation {
     return durable;
   }
 
-  /** Where each seed that has answered from this node's own cluster listens. */
-  SortedMap<Integer, Address> seeds() {
-    var seeds = new TreeMap<Integer, Address>();
-    for (Hello hello : answers.values()) {
-      if (founding != null && founding.equals(hello.founding())) {
-        seeds.put(hello.node(), hello.address());
-      }
-    }
-    return seeds;
+  List<Address> seeds() {
+    return List.copyOf(seedsInTurn);
   }
 
   int seedsHash() {
@@ -92,76 +95,72 @@ final class Formation {
     }
   }
 
-  /** Whether the sender and this node durably belong to one cluster. An empty node joins it. */
+  /** Whether the sender and this node durably belong to one cluster. */
   boolean admits(Hello hello) {
-    Founding theirs = hello.founding();
-    if (theirs != null && founding == null && !proposing) {
-      founding = theirs;
-      save(theirs);
-    }
-    return durable && theirs != null && theirs.equals(founding);
+    return durable && founding != null && founding.equals(hello.founding());
   }
 
-  private void greetSeeds() {
-    answers.clear();
-    for (Address seed : settings.seeds()) {
-      Channel channel = Channel.dial(network, seed);
-      Channel earlier = asked.put(seed, channel);
-      if (earlier != null) {
-        earlier.close();
-      }
-      channel.readWith(
-          frame -> {
-            channel.close();
-            answered(seed, (Hello) Greeting.decode(frame));
-          },
-          () -> {});
-      channel.send(ownHello.get().encode());
+  /**
+   * An empty node believes a caller only if it is the node that the caller wants, and they go by
+   * the same seeds. Another cluster may still have this address for a node that once lived here.
+   */
+  void calledBy(Hello hello) {
+    Founding theirs = hello.founding();
+    boolean wantsSeed = hello.to() == ANY_SEED || hello.to() == ANY_MEMBER;
+    boolean sameSeeds = hello.seedsHash() == seedsHash();
+    if (theirs != null
+        && (wantsSeed || hello.to() == settings.node())
+        && (sameSeeds || wasFoundedByASeed(theirs))) {
+      join(theirs);
+    } else if (wantsSeed && sameSeeds && !isSeed) {
+      isSeed = true;
+      callRollIfEmpty();
     }
-    roundNanos = Math.min(roundNanos * 5 / 4, LONGEST_ROUND_NANOS);
-    loop.schedule(
-        roundNanos + loop.random().nextLong(roundNanos),
-        () -> {
-          if (founding == null) {
-            greetSeeds();
+  }
+
+  private boolean wasFoundedByASeed(Founding theirs) {
+    return theirs.founders().stream().map(Founder::address).anyMatch(seedsInTurn::contains);
+  }
+
+  private void waitOnASeed() {
+    if (founding != null) {
+      return;
+    }
+    greet(
+        seedsInTurn.getFirst(),
+        ANY_MEMBER,
+        answer -> {
+          if (answer == null || answer.founding() == null) {
+            Collections.rotate(seedsInTurn, -1);
+            loop.schedule(betweenSeeds.nextNanos(), this::waitOnASeed);
           }
         });
   }
 
-  private void answered(Address seed, Hello hello) {
-    answers.put(seed, hello);
-    if (!admits(hello) && founding != null) {
-      refuseIfForeign(founding);
-    } else if (founding == null && !proposing && isFirstOfEmptySeeds()) {
-      var founders = new ArrayList<Founder>();
-      for (Address address : settings.seeds()) {
-        Hello answer = answers.getOrDefault(address, hello);
-        founders.add(new Founder(answer.node(), answer.incarnation(), address));
-      }
-      proposing = true; // Nobody may hear of it before it is durable.
-      save(new Founding(loop.random().nextLong(), List.copyOf(founders)));
+  private void callRollIfEmpty() {
+    if (founding == null && !proposing) {
+      new RollCall().begin();
     }
   }
 
-  private boolean isFirstOfEmptySeeds() {
-    Hello first = answers.get(settings.seeds().getFirst());
-    return first != null
-        && first.boot().equals(ownHello.get().boot())
-        && answers.values().stream().map(Hello::node).distinct().count() == settings.seeds().size()
-        && answers.values().stream().allMatch(hello -> hello.seedsHash() == seedsHash());
+  /** Whatever answers at a seed's address is believed: the operator has said so. */
+  private void greet(Address seed, int to, Consumer<@Nullable Hello> done) {
+    visits.<Hello>pay(
+        seed,
+        helloTo.apply(to),
+        frame -> (Hello) Greeting.decode(frame),
+        answer -> {
+          if (answer != null && answer.founding() != null) {
+            join(answer.founding());
+          }
+          done.accept(answer);
+        });
   }
 
-  private void refuseIfForeign(Founding own) {
-    long strangers =
-        answers.values().stream()
-            .filter(hello -> hello.founding() != null && !own.equals(hello.founding()))
-            .count();
-    if (strangers > settings.seeds().size() / 2) {
-      settings
-          .refusal()
-          .accept(
-              "the data folder belongs to another cluster than the seeds do."
-                  + " Use that cluster's --seeds, or give this node an empty folder.");
+  private void join(Founding theirs) {
+    if (founding == null && !proposing) {
+      founding = theirs;
+      save(theirs);
     }
   }
 
@@ -173,7 +172,63 @@ final class Formation {
   private void announce(Founding joined) {
     founding = joined;
     durable = true;
+    visits.founded(joined.clusterId(), helloTo.apply(ANY_SEED));
     List.copyOf(waiting).forEach(callback -> callback.accept(joined));
     waiting.clear();
+  }
+
+  /** One question to every seed. Answers from different calls are never put together. */
+  private final class RollCall {
+    private final Map<Address, Hello> answers = new HashMap<>();
+    private int unfinished = settings.seeds().size();
+
+    void begin() {
+      settings.seeds().forEach(seed -> greet(seed, ANY_SEED, answer -> heard(seed, answer)));
+    }
+
+    private void heard(Address seed, @Nullable Hello answer) {
+      if (answer != null) {
+        answers.put(seed, answer);
+      }
+      if (founding != null) {
+        refuseIfForeign(founding);
+      } else if (!proposing && isFirstOfEmptySeeds()) {
+        propose();
+      } else if (--unfinished == 0) {
+        loop.schedule(betweenRollCalls.nextNanos(), Formation.this::callRollIfEmpty);
+      }
+    }
+
+    private boolean isFirstOfEmptySeeds() {
+      Hello first = answers.get(settings.seeds().getFirst());
+      return first != null
+          && first.boot().equals(helloTo.apply(ANY_SEED).boot())
+          && answers.values().stream().map(Hello::node).distinct().count() == settings.seeds().size()
+          && answers.values().stream().allMatch(hello -> hello.seedsHash() == seedsHash());
+    }
+
+    private void propose() {
+      var founders = new ArrayList<Founder>();
+      for (Address address : settings.seeds()) {
+        Hello answer = requireNonNull(answers.get(address));
+        founders.add(new Founder(answer.node(), answer.incarnation(), address));
+      }
+      proposing = true; // Nobody may hear of it before it is durable.
+      save(new Founding(loop.random().nextLong(), List.copyOf(founders)));
+    }
+
+    private void refuseIfForeign(Founding own) {
+      long strangers =
+          answers.values().stream()
+              .filter(hello -> hello.founding() != null && !own.equals(hello.founding()))
+              .count();
+      if (strangers > settings.seeds().size() / 2) {
+        settings
+            .refusal()
+            .accept(
+                "the data folder belongs to another cluster than the seeds do."
+                    + " Use that cluster's --seeds, or give this node an empty folder.");
+      }
+    }
   }
 }

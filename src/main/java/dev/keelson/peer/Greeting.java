@@ -19,9 +19,16 @@ sealed interface Greeting {
   /** The session of a caller that wants only to know who is there. */
   long NO_SESSION = 0;
 
+  /** Whom such a caller wants: whichever seed this is, even if it is empty. */
+  int ANY_SEED = -1;
+
+  /** The same, but it is to answer only once it has a cluster. */
+  int ANY_MEMBER = -2;
+
   /**
    * Opens a link's control connection, and answers that.
    *
+   * @param to the node that the sender expects to find
    * @param seedsHash so that seeds found a cluster only if they agree on who the seeds are
    * @param marks what the sender remembers of the receiver's disk
    * @param unseenNanos for how long the receiver may have been running unknown to the sender
@@ -29,6 +36,7 @@ sealed interface Greeting {
   record Hello(
       long session,
       int node,
+      int to,
       int incarnation,
       Boot boot,
       Address address,
@@ -41,18 +49,23 @@ sealed interface Greeting {
   /** Opens a link's data connection, and answers that. */
   record Attach(long session, Heartbeat heartbeat) implements Greeting {}
 
+  /** Opens a visit. The answer is the next frame, and is not a greeting. */
+  record Question(long clusterId, int node, ByteBuffer request) implements Greeting {}
+
   default ByteBuffer encode() {
     var out = ByteBuffer.allocate(8192).putInt(MAGIC).putShort(VERSION);
     switch (this) {
       case Hello hello -> {
-        out.put((byte) 0).putLong(hello.session).putInt(hello.node).putInt(hello.incarnation);
-        out.putLong(hello.boot.number()).putLong(hello.boot.id());
+        out.put((byte) 0).putLong(hello.session).putInt(hello.node).putInt(hello.to);
+        out.putInt(hello.incarnation).putLong(hello.boot.number()).putLong(hello.boot.id());
         put(out, hello.address).putInt(hello.seedsHash);
         put(out, hello.founding).put((byte) hello.marks.size());
         hello.marks.forEach(mark -> mark.encode(out));
         out.putLong(hello.unseenNanos);
       }
       case Attach attach -> attach.heartbeat.encode(out.put((byte) 1).putLong(attach.session));
+      case Question(long clusterId, int node, ByteBuffer request) ->
+          out.put((byte) 2).putLong(clusterId).putInt(node).put(request.duplicate());
     }
     return out.flip();
   }
@@ -61,11 +74,18 @@ sealed interface Greeting {
     if (in.getInt() != MAGIC || in.getShort() != VERSION) {
       throw new IllegalArgumentException("not a Keelson node of protocol version " + VERSION);
     }
-    if (in.get() != 0) {
-      return new Attach(in.getLong(), Heartbeat.decode(in));
-    }
+    return switch (in.get()) {
+      case 0 -> hello(in);
+      case 1 -> new Attach(in.getLong(), Heartbeat.decode(in));
+      case 2 -> new Question(in.getLong(), in.getInt(), in.slice());
+      default -> throw new IllegalArgumentException("an unknown kind of greeting");
+    };
+  }
+
+  private static Hello hello(ByteBuffer in) {
     return new Hello(
         in.getLong(),
+        in.getInt(),
         in.getInt(),
         in.getInt(),
         new Boot(in.getLong(), in.getLong()),

@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Greeting.Attach;
 import dev.keelson.peer.Greeting.Hello;
+import dev.keelson.peer.Greeting.Question;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -94,6 +95,10 @@ final class Handshakes {
           switch (Greeting.decode(frame)) {
             case Hello hello -> onHello(handshake, hello);
             case Attach attach -> onAttach(handshake, attach);
+            case Question question -> {
+              pending.remove(handshake);
+              links.visits().answer(handshake.control, question);
+            }
           }
         },
         handshake::abandon);
@@ -102,7 +107,12 @@ final class Handshakes {
 
   /** Even a caller that is turned down gets an answer, to learn of the cluster or of its marks. */
   private void onHello(Handshake handshake, Hello hello) {
-    boolean admitted = links.admits(hello) && hello.session() != Greeting.NO_SESSION;
+    links.formation.calledBy(hello);
+    boolean admitted = links.admits(hello);
+    if (hello.session() == Greeting.NO_SESSION) {
+      onVisit(handshake, hello);
+      return;
+    }
     if (admitted && !yieldsTo(hello.node())) {
       handshake.abandon();
       return;
@@ -112,6 +122,14 @@ final class Handshakes {
     if (admitted) {
       handshake.node = hello.node();
       handshake.theirs = hello;
+    }
+  }
+
+  private void onVisit(Handshake handshake, Hello hello) {
+    pending.remove(handshake);
+    links.visits().admit(handshake.control);
+    if (hello.to() != Greeting.ANY_MEMBER || links.formation.isFounded()) {
+      handshake.control.send(links.hello(Greeting.NO_SESSION, hello.node()).encode());
     }
   }
 

@@ -45,6 +45,7 @@ public final class Links implements Peers {
 
   final Loop loop;
   final Witness witness;
+  final Formation formation;
   private final Network network;
   private final Store store;
   private final Settings settings;
@@ -52,7 +53,7 @@ public final class Links implements Peers {
   private final Post post;
   private final TermCeiling ceiling;
   private final DiskHealth health;
-  private final Formation formation;
+  private final Visits visits;
   private final Handshakes handshakes;
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final Map<Integer, Address> addresses = new HashMap<>();
@@ -75,7 +76,8 @@ public final class Links implements Peers {
     ceiling = new TermCeiling(store, this::beat);
     health = new DiskHealth(loop, store, witness.isFirstRun());
     handshakes = new Handshakes(loop, network, this);
-    formation = new Formation(loop, network, store, settings, () -> hello(Greeting.NO_SESSION, -1));
+    visits = new Visits(loop, network, settings.node());
+    formation = new Formation(loop, visits, store, settings, to -> hello(Greeting.NO_SESSION, to));
     formation.whenFounded(this::onFounded);
     ceiling.sawTerm(ceiling.bootTerm());
     witness.recordBoot(this::start);
@@ -127,10 +129,13 @@ public final class Links implements Peers {
   }
 
   @Override
-  public List<Integer> seeds() {
-    Map<Integer, Address> seeds = formation.seeds();
-    addresses.putAll(seeds);
-    return List.copyOf(seeds.keySet());
+  public List<Address> seeds() {
+    return formation.seeds();
+  }
+
+  @Override
+  public Visits visits() {
+    return visits;
   }
 
   @Override
@@ -262,6 +267,7 @@ public final class Links implements Peers {
     return new Hello(
         session,
         self(),
+        to,
         incarnation(),
         witness.boot(),
         settings.address(),

@@ -57,8 +57,11 @@ public interface Peers {
   /** Calls back once, as soon as this node durably belongs to a cluster. No link is up before. */
   void whenFounded(Consumer<Founding> callback);
 
-  /** The seeds that have answered this node, which need not be founders. They are located. */
-  List<Integer> seeds();
+  /** The seeds, which need not be founders, in this node's own order: the likeliest first. */
+  List<Address> seeds();
+
+  /** For a question that is not worth a link. */
+  Visits visits();
 
   /** Says where a node listens. Founders, and nodes that have called, are known already. */
   void locate(int node, Address address);

@@ -24,6 +24,7 @@ final class Switchboard implements AutoCloseable {
   private static final int KIND_AT = 10;
   private static final int SESSION_AT = 11;
   private static final int NODE_AT = 19;
+  private static final byte ATTACH = 1;
 
   private record Direction(int from, int to) {}
 
@@ -95,10 +96,10 @@ final class Switchboard implements AutoCloseable {
     }
   }
 
-  /** A link's first connection names its caller, and its second only their common session. */
+  /** A connection names its caller, except a link's second, which has only the session. */
   private int callerOf(ByteBuffer greeting) {
     long session = greeting.getLong(SESSION_AT);
-    if (greeting.get(KIND_AT) == 0) {
+    if (greeting.get(KIND_AT) != ATTACH) {
       callerBySession.put(session, greeting.getInt(NODE_AT));
       return greeting.getInt(NODE_AT);
     }

@@ -21,7 +21,7 @@ class CrowdTest {
   private static final int NODES = Integer.getInteger("nodes", 150);
 
   /** At any size, a link to every node would take more than all that a machine has. */
-  private static final long PACKET_NANOS = millis(50) / NODES;
+  private static final long PACKET_NANOS = millis(100) / NODES;
 
   private final Simulation cluster = Simulation.setup(NODES).startUnformed();
   private final List<Tunnel> tunnels = new ArrayList<>();

@@ -144,12 +144,26 @@ class DeciderTest {
     assertThat(desk.submit(new Command.RemoveNode(4))).containsExactly(DONE);
 
     Node old = Fleet.node(4, "");
-    desk.decide(new Request.Register(old));
+    desk.decide(new Request.Register(List.of(old)));
     assertThat(desk.metadata().node(4)).isNull();
 
     var emptied = new Node(4, "", 99, old.kafka(), old.http(), old.peer(), old.state());
-    desk.decide(new Request.Register(emptied));
+    desk.decide(new Request.Register(List.of(emptied)));
     assertThat(desk.metadata().node(4)).isEqualTo(emptied);
+  }
+
+  @Test
+  void onlyTheLatestRemovalsAreRememberedAndASnapshotKeepsTheirOrder() {
+    var metadata = new Metadata(7, 0, 0);
+    for (int id = Metadata.MAX_REMOVED_NODES + 1; id > 1; id--) {
+      metadata.apply(1, List.of(new Change.NodePut(Fleet.node(id, "").in(Node.State.REMOVED))));
+    }
+    Metadata restored = Update.Snapshot.of(metadata).toMetadata();
+
+    restored.apply(2, List.of(new Change.NodePut(Fleet.node(1, "").in(Node.State.REMOVED))));
+
+    assertThat(restored.removedNode(Metadata.MAX_REMOVED_NODES + 1)).isNull();
+    assertThat(restored.asChanges()).hasSize(Metadata.MAX_REMOVED_NODES);
   }
 
   @Test

@@ -19,7 +19,7 @@ final class Desk {
     first.apply(0, List.of(new Change.Placed(new Placement(0, 0, seats, List.of(), List.of()))));
     copy.replace(first);
     for (int id = 1; id <= registered; id++) {
-      decide(new Request.Register(Fleet.node(id, "")));
+      decide(new Request.Register(List.of(Fleet.node(id, ""))));
     }
   }
 

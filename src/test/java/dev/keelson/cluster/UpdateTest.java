@@ -59,7 +59,7 @@ class UpdateTest {
   void mangledBytesAreDecodedOrRefusedAndNothingElse() {
     desk.submit(CREATE);
     mangle(desk.firstSending(CREATE).encode(), Request::decode);
-    mangle(new Request.Register(Fleet.node(1, "a")).encode(), Request::decode);
+    mangle(new Request.Register(List.of(Fleet.node(1, "a"))).encode(), Request::decode);
     mangle(new Reply.Decided(1, List.of(Verdict.DONE)).encode(), Reply::decode);
     for (Change change : desk.metadata().asChanges()) {
       var out = new Encoder();

@@ -32,6 +32,7 @@ public final class SimNode {
 
   final Simulation simulation;
   private final int id;
+  private final int machine;
   private final SimDisk disk;
   private final SimNetwork.Host host;
   private final Requests requests = new Requests(this);
@@ -48,11 +49,12 @@ public final class SimNode {
   private boolean tamperedWith;
   private boolean rolledBack;
 
-  SimNode(Simulation simulation, int id) {
+  SimNode(Simulation simulation, int id, int machine) {
     this.simulation = simulation;
     this.id = id;
+    this.machine = machine;
     this.disk = new SimDisk(simulation.world);
-    this.host = simulation.network().host(address(id, 9093));
+    this.host = simulation.network().host(address(machine, 9093));
   }
 
   public int id() {
@@ -264,9 +266,9 @@ public final class SimNode {
     var cluster =
         new ClusterSettings(
             setup.racks == 0 ? "" : "rack" + id % setup.racks,
-            address(id, 9092),
-            address(id, 8080),
-            address(id, 9093),
+            address(machine, 9092),
+            address(machine, 8080),
+            address(machine, 9093),
             setup.rebuildAfterNanos);
     return new Core.Settings(
         id,

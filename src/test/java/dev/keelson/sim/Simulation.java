@@ -132,7 +132,12 @@ public final class Simulation {
 
   /** Starts a node with an empty disk and the next id. */
   public SimNode addNode() {
-    var node = new SimNode(this, nodes.size() + 1);
+    return addNodeOnMachine(nodes.size() + 1);
+  }
+
+  /** Each node is at first on the machine with its own number. */
+  public SimNode addNodeOnMachine(int machine) {
+    var node = new SimNode(this, nodes.size() + 1, machine);
     nodes.add(node);
     node.start();
     return node;

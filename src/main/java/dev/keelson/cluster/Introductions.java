@@ -1,0 +1,73 @@
+package dev.keelson.cluster;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/**
+ * Takes to the controller the registrations of nodes that visit this one, which is a seed or the
+ * controller's own. One request is under way at a time, however many are waiting.
+ */
+final class Introductions {
+  private static final int MAX_WAITING = 2_048;
+  private static final int MAX_PER_REQUEST = 256;
+
+  /** Every node handles every delta, so the more nodes there are, the fewer deltas are made. */
+  private static final long GAP_PER_NODE_NANOS = Nanos.millis(1);
+
+  private static final long LONGEST_GAP_NANOS = Nanos.millis(500);
+
+  private record Visitor(Node node, Consumer<ByteBuffer> reply) {}
+
+  private final Loop loop;
+  private final LocalCopy copy;
+  private final ControllerClient client;
+  private final SequencedMap<Integer, Visitor> waiting = new LinkedHashMap<>();
+  private boolean busy;
+
+  Introductions(Loop loop, LocalCopy copy, ControllerClient client) {
+    this.loop = loop;
+    this.copy = copy;
+    this.client = client;
+  }
+
+  void visited(ByteBuffer request, Consumer<ByteBuffer> reply) {
+    Node node = ChangeFormat.readNode(new Decoder(request).format(Request.FORMAT));
+    if (waiting.size() == MAX_WAITING) {
+      reply.accept(new Reply.NotNow().encode());
+      return;
+    }
+    waiting.put(node.id(), new Visitor(node, reply));
+    if (!busy) {
+      introduce();
+    }
+  }
+
+  private void introduce() {
+    var party = new ArrayList<Visitor>();
+    while (!waiting.isEmpty() && party.size() < MAX_PER_REQUEST) {
+      party.add(waiting.pollFirstEntry().getValue());
+    }
+    busy = !party.isEmpty();
+    if (busy) {
+      var request = new Request.Register(party.stream().map(Visitor::node).toList());
+      client.send(request, result -> answer(party, result));
+    }
+  }
+
+  /** By now this node's copy has reached the version in which the request was decided. */
+  private void answer(List<Visitor> party, Result result) {
+    Reply reply =
+        result instanceof Result.Decided(var verdicts)
+            ? new Reply.Decided(copy.version(), verdicts)
+            : new Reply.NotNow();
+    party.forEach(visitor -> visitor.reply().accept(reply.encode()));
+    long gapNanos = GAP_PER_NODE_NANOS * copy.metadata().nodes().size();
+    loop.schedule(Math.min(gapNanos, LONGEST_GAP_NANOS), this::introduce);
+  }
+}
