@@ -18,11 +18,19 @@ import java.util.TreeSet;
  * Which nodes are up, and how their disks are. A node suspects a neighbour whose link stays down,
  * and tells everyone. The suspect, if it hears of that, answers under a higher sequence number, as
  * in SWIM. A suspicion is believed only after time enough for an answer, so a node that was cut off
- * and suspects everybody misleads nobody.
+ * and suspects everybody misleads nobody. Only time in which this node was running counts.
  */
 final class Health {
+  static final long CHECK_NANOS = Nanos.millis(250);
+
   private static final long SUSPECT_AFTER_NANOS = Nanos.millis(500);
   private static final long BELIEVE_AFTER_NANOS = Nanos.millis(750);
+
+  /**
+   * A first link may be slow to open, and a node that is joining has no other over which to answer
+   * a suspicion. Each one that is believed makes its neighbours open yet more links.
+   */
+  private static final long FIRST_CONTACT_NANOS = Nanos.seconds(5);
 
   /** A suspect that has answered is alive, though this node cannot reach it. It may yet die. */
   private static final long SUSPECT_AGAIN_NANOS = Nanos.seconds(30);
@@ -49,6 +57,8 @@ final class Health {
   private final Map<Integer, Long> suspectedSinceNanos = new TreeMap<>();
   private final Map<Integer, Long> suspectAtNanos = new HashMap<>();
   private final Set<Integer> news = new TreeSet<>();
+  private long checkedAtNanos;
+  private long awakeAtCheckNanos;
 
   Health(Loop loop, Peers peers, Audience audience, LocalCopy copy) {
     this.loop = loop;
@@ -90,22 +100,26 @@ final class Health {
     return canTakeReplicas(node) && fitnessOf(node) != Fitness.SLOW;
   }
 
-  /** Called a few times a second. It sends nothing unless something has changed. */
+  /** Called every {@link #CHECK_NANOS}. It sends nothing unless something has changed. */
   void check(Fitness ownFitness) {
+    awakeAtCheckNanos = awakeNanos();
+    checkedAtNanos = loop.nanos();
     Status own = statusOf(peers.self());
     if (own.fitness() != ownFitness) {
       put(peers.self(), new Status(own.sequence() + 1, false, ownFitness));
     }
     suspectAtNanos.keySet().retainAll(audience.chosen());
     for (int node : audience.chosen()) {
-      if (!peers.isUp(node)) {
+      if (peers.isUp(node)) {
+        linkUp(node);
+      } else {
         missing(node);
       }
     }
   }
 
   void linkUp(int node) {
-    suspectAtNanos.remove(node);
+    suspectAtNanos.put(node, awakeNanos() + CHECK_NANOS + SUSPECT_AFTER_NANOS);
   }
 
   void received(Decoder in) {
@@ -115,8 +129,8 @@ final class Health {
   }
 
   private void missing(int node) {
-    long nowNanos = loop.nanos();
-    if (nowNanos >= suspectAtNanos.computeIfAbsent(node, _ -> nowNanos + SUSPECT_AFTER_NANOS)) {
+    long nowNanos = awakeNanos();
+    if (nowNanos >= suspectAtNanos.computeIfAbsent(node, _ -> nowNanos + FIRST_CONTACT_NANOS)) {
       suspectAtNanos.put(node, nowNanos + SUSPECT_AGAIN_NANOS);
       Status known = statusOf(node);
       learn(node, new Status(known.sequence(), true, known.fitness()));
@@ -138,7 +152,7 @@ final class Health {
   private void put(int node, Status status) {
     statuses.put(node, status);
     if (status.suspected()) {
-      suspectedSinceNanos.put(node, loop.nanos());
+      suspectedSinceNanos.put(node, awakeNanos());
     } else {
       suspectedSinceNanos.remove(node);
     }
@@ -152,7 +166,12 @@ final class Health {
 
   private boolean isSuspectedFor(int node, long nanos) {
     Long sinceNanos = suspectedSinceNanos.get(node);
-    return sinceNanos != null && loop.nanos() - sinceNanos >= nanos;
+    return sinceNanos != null && awakeNanos() - sinceNanos >= nanos;
+  }
+
+  /** A clock that stops while a check is overdue, since answers are then lying unread. */
+  private long awakeNanos() {
+    return awakeAtCheckNanos + Math.min(loop.nanos() - checkedAtNanos, CHECK_NANOS);
   }
 
   private void flood() {

@@ -56,6 +56,24 @@ class GossipTest {
   }
 
   @Test
+  void aNodeThatStoodStillDoesNotBelieveASuspicionThatWasAnsweredMeanwhile() {
+    cluster.runFor(seconds(1));
+    SimNode controller = Stories.controllerOf(cluster);
+    victim.pause();
+    cluster.runFor(millis(1250));
+    controller.pause();
+    victim.resume();
+    cluster.runFor(seconds(3));
+
+    controller.resume();
+
+    for (int step = 0; step < 1000; step++) {
+      assertThat(controller.core().cluster().isUp(victim.id())).isTrue();
+      cluster.runFor(millis(1));
+    }
+  }
+
+  @Test
   void oneBrokenLinkIsNotADeath() {
     cluster.runFor(seconds(12));
     SimNode neighbour = cluster.node(victim.core().peers().up().getLast());
