@@ -27,13 +27,16 @@ import org.jspecify.annotations.Nullable;
 public final class Metadata {
   private static final int MAX_RECEIPT_BYTES = 128 << 10;
 
+  /** One that is forgotten, and is then started with its old folder, joins as a new node would. */
+  static final int MAX_REMOVED_NODES = 4_096;
+
   private final long clusterId;
   private long version;
   private long nextStream;
   private long sizeBytes;
 
   private final TreeMap<Integer, Node> nodes = new TreeMap<>();
-  private final Map<Integer, Node> removedNodes = new TreeMap<>();
+  private final LinkedHashMap<Integer, Node> removedNodes = new LinkedHashMap<>();
   private final Map<String, Topic> topicsByName = new LinkedHashMap<>();
   private final Map<UUID, Topic> topicsById = new HashMap<>();
   private final Long2ObjectHashMap<Topic> topicsByStream = new Long2ObjectHashMap<>();
@@ -212,6 +215,9 @@ public final class Metadata {
     nodes.remove(node.id());
     removedNodes.remove(node.id());
     (node.state() == Node.State.REMOVED ? removedNodes : nodes).put(node.id(), node);
+    if (removedNodes.size() > MAX_REMOVED_NODES) {
+      removedNodes.pollFirstEntry();
+    }
   }
 
   private void put(Topic topic) {
