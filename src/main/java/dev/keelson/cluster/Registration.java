@@ -61,9 +61,7 @@ final class Registration {
     return known != null && known.state() != State.AWAY && known.equals(self(known.state()));
   }
 
-  /**
-   * An answer comes only from a confirmed leader, and counts once the metadata has its version.
-   */
+  /** An answer comes only from a confirmed leader, and counts once the metadata has its version. */
   boolean wasAnswered() {
     return copy.version() >= firstAnsweredVersion;
   }

@@ -49,7 +49,8 @@ sealed interface Request {
     switch (this) {
       case Submit(long id, long sinceVersion, boolean repeated, Command command) ->
           write(out.constant(Kind.SUBMIT).bits(id).number(sinceVersion).flag(repeated), command);
-      case Register(var nodes) -> out.constant(Kind.REGISTER).list(nodes, node -> ChangeFormat.write(out, node));
+      case Register(var nodes) ->
+          out.constant(Kind.REGISTER).list(nodes, node -> ChangeFormat.write(out, node));
       case Settled(var arrivals) ->
           out.constant(Kind.SETTLED).list(arrivals, a -> out.number(a.stream).number(a.version));
     }

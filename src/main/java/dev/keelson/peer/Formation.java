@@ -203,7 +203,8 @@ final class Formation {
       Hello first = answers.get(settings.seeds().getFirst());
       return first != null
           && first.boot().equals(helloTo.apply(ANY_SEED).boot())
-          && answers.values().stream().map(Hello::node).distinct().count() == settings.seeds().size()
+          && answers.values().stream().map(Hello::node).distinct().count()
+              == settings.seeds().size()
           && answers.values().stream().allMatch(hello -> hello.seedsHash() == seedsHash());
     }
 

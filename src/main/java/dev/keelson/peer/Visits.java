@@ -50,7 +50,9 @@ public final class Visits {
     pay(address, new Question(clusterId, self, request), decoder, done);
   }
 
-  /** A visitor's disk has not been checked against its marks, so it must be trusted with no vote. */
+  /**
+   * A visitor's disk has not been checked against its marks, so it must be trusted with no vote.
+   */
   public void respond(Responder newResponder) {
     responder = newResponder;
   }

@@ -106,7 +106,9 @@ final class Nemesis {
           return "these are stuck: " + stuck;
         });
     long millis = (history.nanos() - sinceNanos) / 1_000_000;
-    say("all clients got on within %d ms%s".formatted(millis, millis > 1_000 ? ", last " + last : ""));
+    say(
+        "all clients got on within %d ms%s"
+            .formatted(millis, millis > 1_000 ? ", last " + last : ""));
   }
 
   void mend() {

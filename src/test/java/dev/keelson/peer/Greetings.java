@@ -12,7 +12,16 @@ public final class Greetings {
   public static ByteBuffer whoIsThere() {
     var nowhere = new Address("127.0.0.1", 1);
     return new Greeting.Hello(
-            Greeting.NO_SESSION, 99, Greeting.ANY_SEED, 1, new Boot(1, 1), nowhere, 0, null, List.of(), Long.MAX_VALUE)
+            Greeting.NO_SESSION,
+            99,
+            Greeting.ANY_SEED,
+            1,
+            new Boot(1, 1),
+            nowhere,
+            0,
+            null,
+            List.of(),
+            Long.MAX_VALUE)
         .encode();
   }
 }
