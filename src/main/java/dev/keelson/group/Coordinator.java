@@ -71,7 +71,7 @@ final class Coordinator {
       case LeaveGroupRequestData leave ->
           with(leave.groupId(), group -> reply.answer(leave(group, leave)));
       case OffsetCommitRequestData commit ->
-          with(commit.groupId(), group -> commit(group, commit, envelope.via(), reply));
+          with(commit.groupId(), group -> commit(group, commit, envelope, reply));
       case OffsetFetchRequestData fetch ->
           fetchOffsets(fetch, reply, loop.nanos() + CHECK_PATIENCE_NANOS);
       case OffsetDeleteRequestData delete ->
@@ -136,13 +136,15 @@ final class Coordinator {
   }
 
   private void commit(
-      Group group, OffsetCommitRequestData request, int via, Reply<ApiMessage> reply) {
+      Group group, OffsetCommitRequestData request, Envelope envelope, Reply<ApiMessage> reply) {
+    int via = envelope.via();
+    boolean direct = via == cluster.self() && !envelope.held();
     Errors error =
         group.mayCommit(
             request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
     if (error != Errors.NONE) {
       reply.refuse(error);
-    } else if (offsets.mayHaveBeenOvertaken(request, via)) {
+    } else if (!direct && offsets.mayHaveBeenOvertaken(request, via)) {
       // A client that is still waiting looks up the coordinator, and commits there.
       reply.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
     } else {

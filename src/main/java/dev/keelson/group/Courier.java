@@ -33,12 +33,14 @@ final class Courier {
 
   private static final class Errand {
     final ByteBuffer message;
+    final long takenAtNanos;
     final long deadlineNanos;
     final Consumer<ByteBuffer> done;
 
-    Errand(ByteBuffer message, long deadlineNanos, Consumer<ByteBuffer> done) {
+    Errand(ByteBuffer message, long takenAtNanos, long timeoutNanos, Consumer<ByteBuffer> done) {
       this.message = message;
-      this.deadlineNanos = deadlineNanos;
+      this.takenAtNanos = takenAtNanos;
+      this.deadlineNanos = takenAtNanos + timeoutNanos;
       this.done = done;
     }
   }
@@ -69,7 +71,7 @@ final class Courier {
       done.accept(Envelope.refusal(error));
       return;
     }
-    var errand = new Errand(message, loop.nanos() + timeoutNanos, done);
+    var errand = new Errand(message, loop.nanos(), timeoutNanos, done);
     errands.add(errand);
     heldBytes += weightBytes(message);
     if (target != null) {
@@ -138,7 +140,13 @@ final class Courier {
   private void found(Target coordinator) {
     target = coordinator;
     searching = false;
-    errands.forEach(errand -> dispatch(errand, coordinator));
+    for (Errand errand : errands) {
+      // A coordinator that is on this node already is found within the cycle.
+      if (loop.nanos() > errand.takenAtNanos) {
+        Envelope.markHeld(errand.message);
+      }
+      dispatch(errand, coordinator);
+    }
   }
 
   private void finish(Errand errand, ByteBuffer answer) {

@@ -13,11 +13,18 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
  * behind an error code, keep Kafka's encoding at the client's version.
  *
  * @param via the node that took it from the client
+ * @param held whether it has waited on that node for a coordinator to be found
  * @param nonce random, and the same each time this request is sent
  * @param metadataVersion the coordinator waits until it knows at least as much of the topics
  */
 record Envelope(
-    Caller caller, int via, long nonce, long metadataVersion, short version, ApiMessage request) {
+    Caller caller,
+    int via,
+    boolean held,
+    long nonce,
+    long metadataVersion,
+    short version,
+    ApiMessage request) {
 
   /** The coordinator in an {@link #address} that only asks who the coordinator is. */
   static final long PROBE = 0;
@@ -33,15 +40,21 @@ record Envelope(
     return message.duplicate().putLong(0, stream).putLong(Long.BYTES, coordinator);
   }
 
+  /** Marks an encoded envelope as {@link #held}. */
+  static void markHeld(ByteBuffer message) {
+    message.put(ADDRESS_BYTES, (byte) 1);
+  }
+
   ByteBuffer encode() {
     byte[] clientId = caller.clientId().getBytes(StandardCharsets.UTF_8);
     byte[] host = caller.host().getBytes(StandardCharsets.UTF_8);
     var sizes = new ObjectSerializationCache();
-    int headerBytes = ADDRESS_BYTES + Integer.BYTES + 2 * Long.BYTES + 4 * Short.BYTES;
+    int headerBytes = ADDRESS_BYTES + 1 + Integer.BYTES + 2 * Long.BYTES + 4 * Short.BYTES;
     ByteBuffer out =
         ByteBuffer.allocate(
             headerBytes + clientId.length + host.length + request.size(sizes, version));
-    out.position(ADDRESS_BYTES).putInt(via).putLong(nonce).putLong(metadataVersion);
+    out.position(ADDRESS_BYTES).put((byte) (held ? 1 : 0));
+    out.putInt(via).putLong(nonce).putLong(metadataVersion);
     out.putShort((short) clientId.length).put(clientId).putShort((short) host.length).put(host);
     out.putShort(request.apiKey()).putShort(version);
     request.write(new ByteBufferAccessor(out), sizes, version);
@@ -51,6 +64,7 @@ record Envelope(
   /** Reads what follows the address. The result shares no bytes with {@code message}. */
   static Envelope decode(ByteBuffer message) {
     var in = new ByteBufferAccessor(message);
+    boolean held = in.readByte() != 0;
     int via = in.readInt();
     long nonce = in.readLong();
     long metadataVersion = in.readLong();
@@ -58,7 +72,7 @@ record Envelope(
     ApiMessage request = ApiMessageType.fromApiKey(in.readShort()).newRequest();
     short version = in.readShort();
     request.read(in, version);
-    return new Envelope(caller, via, nonce, metadataVersion, version, request);
+    return new Envelope(caller, via, held, nonce, metadataVersion, version, request);
   }
 
   ByteBuffer answer(ApiMessage response) {

@@ -145,7 +145,13 @@ public final class Groups {
     long metadataVersion = namesTopics ? cluster.metadata().version() : 0;
     var envelope =
         new Envelope(
-            caller, cluster.self(), loop.random().nextLong(), metadataVersion, version, request);
+            caller,
+            cluster.self(),
+            false,
+            loop.random().nextLong(),
+            metadataVersion,
+            version,
+            request);
     short apiKey = request.apiKey();
     Courier courier =
         couriers.computeIfAbsent(stream, _ -> new Courier(loop, peers, cluster, stream));

@@ -40,13 +40,10 @@ final class Offsets {
   }
 
   /**
-   * Whether a forwarded commit would take back an offset that came through another node. The node
-   * that forwards it may have been paused or cut off, while its client gave up and went elsewhere.
+   * Whether a commit would take back an offset that came through another node. If it was forwarded
+   * or held, its client may meanwhile have given up and gone elsewhere.
    */
   boolean mayHaveBeenOvertaken(OffsetCommitRequestData request, int via) {
-    if (via == cluster.self()) {
-      return false;
-    }
     for (var topic : request.topics()) {
       for (var partition : topic.partitions()) {
         Offset now =

@@ -116,6 +116,23 @@ class MovingCoordinatorTest {
   }
 
   @Test
+  void commitThatWaitedOnTheCoordinatorsOwnNodeDoesNotUndoLaterOnes() {
+    List<SimNode> others = depot.otherNodes();
+    others.forEach(SimNode::cutPower);
+    var givenUp = north.commit(1);
+    depot.cluster.runFor(seconds(2));
+    others.forEach(SimNode::start);
+    assertThat(depot.coordinator()).isEqualTo(first);
+
+    north.via = others.getFirst();
+    assertThat(depot.await(north.commit(2))).isEqualTo(Errors.NONE);
+
+    assertThat(givenUp).isNotDone();
+    depot.await(givenUp);
+    assertThat(depot.await(north.fetch(0))).isEqualTo(2);
+  }
+
+  @Test
   void offsetCanBeTakenBackThroughTheSameNodeOrAtTheCoordinator() {
     south.via = depot.otherNodes().getFirst();
     depot.await(south.commit(3));
