@@ -7,6 +7,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Links;
 import dev.keelson.peer.Network;
+import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.Peers;
 import dev.keelson.raft.Raft;
 import dev.keelson.store.Store;
@@ -47,7 +48,7 @@ public final class Core {
   /** Nothing else may have written to the store since it was opened. This may block on the disk. */
   public Core(Loop loop, Network network, Store store, Settings settings) {
     var identity =
-        new Links.Settings(
+        new PeerSettings(
             settings.node,
             settings.cluster.peer(),
             settings.seeds,

@@ -34,7 +34,7 @@ final class Formation {
   private final Loop loop;
   private final Visits visits;
   private final Store store;
-  private final Links.Settings settings;
+  private final PeerSettings settings;
   private final IntFunction<Hello> helloTo;
   private final List<Consumer<Founding>> waiting = new ArrayList<>();
   private final List<Address> seedsInTurn;
@@ -46,7 +46,7 @@ final class Formation {
   private boolean isSeed;
 
   Formation(
-      Loop loop, Visits visits, Store store, Links.Settings settings, IntFunction<Hello> helloTo) {
+      Loop loop, Visits visits, Store store, PeerSettings settings, IntFunction<Hello> helloTo) {
     this.loop = loop;
     this.visits = visits;
     this.store = store;

@@ -30,25 +30,12 @@ public final class Links implements Peers {
   private static final int MAX_WAITING_BYTES = 4 << 20;
   private static final long MAX_CREDIT_BYTES = 8 << 20;
 
-  /**
-   * Who this node is.
-   *
-   * @param witnessWaitNanos see {@link Hearing#excusesAbsentees}
-   * @param refusal told, in one line, if the node must not run
-   */
-  public record Settings(
-      int node,
-      Address address,
-      List<Address> seeds,
-      long witnessWaitNanos,
-      Consumer<String> refusal) {}
-
   final Loop loop;
   final Witness witness;
   final Formation formation;
   private final Network network;
   private final Store store;
-  private final Settings settings;
+  private final PeerSettings settings;
   private final Hearing hearing;
   private final Post post;
   private final TermCeiling ceiling;
@@ -65,7 +52,7 @@ public final class Links implements Peers {
   private long ticks;
 
   /** Must be the first thing to write to the store. Nothing happens until the loop next runs. */
-  public Links(Loop loop, Network network, Store store, Settings settings) {
+  public Links(Loop loop, Network network, Store store, PeerSettings settings) {
     this.loop = loop;
     this.network = network;
     this.store = store;

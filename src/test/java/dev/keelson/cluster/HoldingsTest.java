@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Links;
+import dev.keelson.peer.PeerSettings;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.SimNetwork;
@@ -35,7 +36,7 @@ class HoldingsTest {
 
     Run() throws IOException {
       var network = new SimNetwork(scheduler).host(SEEDS.getFirst()).start(loop);
-      var identity = new Links.Settings(1, SEEDS.getFirst(), SEEDS, 0, _ -> {});
+      var identity = new PeerSettings(1, SEEDS.getFirst(), SEEDS, 0, _ -> {});
       var links = new Links(loop, network, store, identity);
       var replicas = new Replicas(loop, store, links, 1 << 20, 100);
       new Holdings(1, loop, store, replicas, copy, () -> {}).recover(new Metadata(1, 0, 0));

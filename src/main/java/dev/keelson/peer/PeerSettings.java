@@ -1,0 +1,17 @@
+package dev.keelson.peer;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Who this node is.
+ *
+ * @param witnessWaitNanos see {@link Hearing#excusesAbsentees}
+ * @param refusal told, in one line, if the node must not run
+ */
+public record PeerSettings(
+    int node,
+    Address address,
+    List<Address> seeds,
+    long witnessWaitNanos,
+    Consumer<String> refusal) {}
