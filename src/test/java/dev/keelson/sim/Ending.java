@@ -86,10 +86,15 @@ final class Ending {
   private long witnessWaitLeftNanos(List<SimNode> healthy) {
     long waitNanos = simulation.setup.witnessWaitNanos - seconds(1);
     return healthy.stream()
-        .filter(node -> node.isRunning() && healthy.size() < simulation.nodes().size())
-        .mapToLong(node -> Math.max(0, waitNanos - node.loop().nanos()))
+        .filter(_ -> healthy.size() < simulation.nodes().size())
+        .mapToLong(node -> Math.max(0, waitNanos - upForNanos(node)))
         .max()
         .orElse(0);
+  }
+
+  /** A node whose disk has failed it, or is about to, has its last start still to come. */
+  private long upForNanos(SimNode node) {
+    return node.isRunning() && !nemesis.isDoomed(node) ? node.loop().nanos() : 0;
   }
 
   /** Any client's message will do, as one client may lose every race for an overloaded node. */
