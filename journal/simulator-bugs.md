@@ -28,6 +28,7 @@ answer (9 and 12), and two could end a stream for good (2 and 17). The rest cost
 | 17 | 11354, one of three in 100,000, at 29863a3 | `CONVERGENCE`: the controller and two other streams had no leader for good | A voter had lost its disk, and was being replaced. The learner lost its own, and was promoted 130 ms later, before the silence showed. That made two of four voters. We first read it as a second loss after the promotion. | [A newcomer shares its predecessor's vote](stream-lost-memory.md). Held by `MoveTest`. |
 | 18 | 27113, likewise | `PROGRESS`: a stream with two healthy replicas saved nothing | Entries with no majority held half of a follower's store, the cache up to a quarter, and the reserve a quarter. What was left was less than it takes to bring on a sweep, so the node granted credit only after each timed one. It was a crawl, not the deadlock that we had guessed. | The cache gives way to such entries. Held by `NeighboursTest`, where the longest wait fell from 5.1 s to under 20 ms. |
 | 19 | 14786 and 16636, of 25,000, at 49a8c21 | `CONVERGENCE`: a node kept replicas that it should have deleted | Their uncommitted entries held half of its store. They could go only once the metadata was saved, and large metadata waited for half of the store to be free. | It waits for a quarter at most. Held by `CrowdedStoreTest`. |
+| 20 | 44459, of 25,000, at b818812 | `ANSWERED_ONCE_IN_TIME`: a read was never answered | A read of a frozen disk ended only with the tenure, and a stream with one replica has nobody to hand off to. Runs had never left a disk frozen for long enough until they began to allow for the witness wait. | It is given up after 20 s, and retries do not queue behind it. Held by `SlowDiskTest`. |
 
 With the first 13 fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --seeds 10000 --threads 9`):
 49 simulated hours, 452,496 faults, 325,613 elections and 12.9 million committed entries. That took
@@ -57,6 +58,8 @@ The stories for 12, 15, 16 and 18 were each seen to fail with their fix taken ou
 - **A deleted topic was waited for** (71222, at 29863a3). A producer is excused once its topic is deleted, which the check
   believed only if the metadata's version had reached the end of the controller's log. That log also keeps the retries of a change
   whose outcome was unknown, and they raise no version. It now compares with the version at which the topic existed.
+- **A witness wait that had not begun** (38634, at b818812). The deadline for progress allows for what is left of each node's wait, and
+  left out a node whose start had just failed. It started 0.2 s later, waited its 30 s, and had 0.6 s of the usual 10 left.
 
 ## What it does not reach
 

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
@@ -19,14 +18,14 @@ final class Leadership implements Tenure {
   private final int epoch;
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(0);
-  private final TreeMap<Long, Consumer<ReadResult>> diskReads = new TreeMap<>();
-  private long diskReadsBegun;
+  private final DiskReads diskReads;
   private long confirmedRound;
   private long watchedOffset;
   private boolean over;
 
-  Leadership(Gateway gateway, Replica replica, int epoch) {
-    this.gateway = gateway;
+  Leadership(Replicas node, Replica replica, int epoch) {
+    this.gateway = node.gateway;
+    this.diskReads = new DiskReads(node.loop);
     this.replica = replica;
     this.epoch = epoch;
     watchedOffset = replica.ledger.endOffset();
@@ -78,7 +77,7 @@ final class Leadership implements Tenure {
       if (index >= 0) {
         done.accept(batches(replica.cached(index, replica.log.commitIndex(), maxBytes)));
       } else {
-        gateway.replays.read(replica.log, offset, maxBytes, awaitDisk(done));
+        fromDisk(then -> gateway.replays.read(replica.log, offset, maxBytes, then), done);
       }
     }
   }
@@ -102,21 +101,12 @@ final class Leadership implements Tenure {
     if (over) {
       done.accept(new ReadResult.Unavailable());
     } else {
-      replica.log.findByTime(timeMillis, startOffset(), awaitDisk(done));
+      fromDisk(then -> replica.log.findByTime(timeMillis, startOffset(), then), done);
     }
   }
 
-  /**
-   * A frozen disk ends the tenure but not the read, and its reader must be free to go elsewhere.
-   */
-  private Consumer<Read> awaitDisk(Consumer<ReadResult> done) {
-    long number = diskReadsBegun++;
-    diskReads.put(number, done);
-    return read -> {
-      if (diskReads.remove(number) != null) {
-        done.accept(resultOf(read));
-      }
-    };
+  private void fromDisk(Consumer<Consumer<Read>> reading, Consumer<ReadResult> done) {
+    diskReads.begin(reading, read -> done.accept(resultOf(read)));
   }
 
   private ReadResult resultOf(Read read) {
@@ -207,9 +197,7 @@ final class Leadership implements Tenure {
     while (!confirmations.isEmpty()) {
       confirmations.removeFirst().done.accept(false);
     }
-    while (!diskReads.isEmpty()) {
-      diskReads.pollFirstEntry().getValue().accept(new ReadResult.Unavailable());
-    }
+    diskReads.giveUpAll();
     watchers.forEach(Runnable::run);
     watchers.clear();
   }

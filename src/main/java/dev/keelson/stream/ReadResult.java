@@ -16,6 +16,8 @@ public sealed interface ReadResult {
   /** The offset is certainly not in the stream. */
   record OutOfRange(long startOffset, long endOffset) implements ReadResult {}
 
-  /** Not now: the leader has changed, or the data is being repaired. Try again. */
+  /**
+   * Not now: the leader has changed, its disk is frozen, or the data is being repaired. Try again.
+   */
   record Unavailable() implements ReadResult {}
 }

@@ -209,7 +209,7 @@ final class Replica implements Host, StoredLog.Owner {
       }
     }
     if (tenure == null && raft.isEstablished()) {
-      tenure = new Leadership(node.gateway, this, ledger.logEpoch().number());
+      tenure = new Leadership(node, this, ledger.logEpoch().number());
       if (!handedLeadership) {
         node.emit(StreamEvent.Kind.ELECTED, stream, -1);
       }

@@ -5,6 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.sim.Producer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.stream.StreamEvent.Kind;
@@ -30,6 +31,32 @@ class SlowDiskTest {
     cluster.runFor(seconds(10));
 
     assertThat(results).containsExactly(new ReadResult.Unavailable());
+  }
+
+  @Test
+  void readThatWaitsForAFrozenDiskEndsEvenWithNobodyToHandOffTo() {
+    var cluster = Simulation.ofNodes(3).withStream("scans", 1);
+    Producer producer = cluster.producer("scans").sendSteadily(200, 1000);
+    cluster.runFor(seconds(10));
+    producer.stop();
+    SimNode leader = cluster.leaderOf("scans");
+    var results = new ArrayList<ReadResult>();
+    Runnable read = () -> cluster.read(leader, cluster.streamOf("scans"), 0, 1024, 0, results::add);
+
+    leader.disk().freeze();
+    read.run();
+    cluster.runFor(seconds(25));
+    assertThat(results).containsExactly(new ReadResult.Unavailable());
+
+    read.run();
+    cluster.runFor(seconds(1));
+    assertThat(results).as("a retry does not queue behind it").hasSize(2);
+
+    leader.disk().thaw();
+    cluster.runFor(seconds(1));
+    read.run();
+    cluster.runFor(seconds(1));
+    assertThat(results).hasSize(3).last().isInstanceOf(ReadResult.Batches.class);
   }
 
   @Test
