@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The first frame on a connection. It starts with the version of the protocol between nodes. */
 sealed interface Greeting {
   int MAGIC = 0x4b4c534e;
-  short VERSION = 3;
+  short VERSION = 4;
 
   /** The session of a caller that wants only to know who is there. */
   long NO_SESSION = 0;

@@ -22,7 +22,8 @@ public interface Peers {
     GROUPS,
     STATUS,
     FAULT,
-    FORGET
+    FORGET,
+    RECEIPT
   }
 
   /** A seed, as it was when the cluster formed. */

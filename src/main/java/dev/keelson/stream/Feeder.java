@@ -8,33 +8,25 @@ import dev.keelson.store.StoredLog.Read;
 import dev.keelson.stream.Feed.Lane;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends entries to one other node, for all the streams that this one leads and that one follows, as
  * far as its credit allows. Entries that have yet to commit go first. Streams that have gone on
- * without the follower then take turns, at a {@link Pace}, unless a commit is waiting.
+ * without the follower then take turns, at a {@link Pace} and within a {@link Window}, unless a
+ * commit is waiting.
  */
 final class Feeder {
   private static final int CHUNK_BYTES = 128 << 10;
   private static final int MAX_READS = 2;
   private static final long WAIT_FOR_REPAIR_NANOS = Nanos.millis(200);
-  private static final long TRANSIT_NANOS = Nanos.millis(4);
-
-  private record Chunk(Feed feed, long lastIndex, long sentAtNanos) {
-    boolean isUnderWay() {
-      return feed.lane == Lane.CATCH_UP
-          && feed.follower.nextIndex() > lastIndex
-          && feed.follower.durableIndex() < lastIndex;
-    }
-  }
 
   private final Replicas node;
   private final int peer;
   private final Pace pace;
+  private final Window window = new Window();
   private final ArrayDeque<Feed> live = new ArrayDeque<>();
   private final ArrayDeque<Feed> behind = new ArrayDeque<>();
-  private @Nullable Chunk timed;
+  private long bytesSinceReceiptAsked;
   private int reads;
   private boolean peerIsFull;
 
@@ -53,7 +45,10 @@ final class Feeder {
         node.links.post().flushSoon();
       }
       case LIVE -> {}
-      case CATCH_UP -> pace.fellBehindBy(bytes);
+      case CATCH_UP -> {
+        pace.fellBehindBy(bytes);
+        window.fellBehindBy(bytes);
+      }
     }
   }
 
@@ -66,19 +61,12 @@ final class Feeder {
     peerIsFull = disk != null && disk.fitness() == DiskReport.Fitness.FULL;
     if (disk != null && !behind.isEmpty()) {
       long pendingNanos = Math.max(disk.pendingNanos(), node.store.oldestPendingWriteNanos());
-      pace.adjust(Math.max(pendingNanos, overdueNanos()), node.links.health().peersNanos());
+      pace.adjust(pendingNanos, node.links.health().peersNanos());
     }
+    window.tick(!behind.isEmpty());
     if (hasBacklog()) {
       node.links.post().flushSoon();
     }
-  }
-
-  /** A quick disk is not enough: chunks also queue for the link and for the follower's loop. */
-  private long overdueNanos() {
-    if (timed != null && !timed.isUnderWay()) {
-      timed = null;
-    }
-    return timed == null ? 0 : node.loop.nanos() - timed.sentAtNanos() - TRANSIT_NANOS;
   }
 
   void drain() {
@@ -96,6 +84,21 @@ final class Feeder {
       idle = !feed.hasEntriesToSend() || catchUp(feed) ? 0 : idle + 1;
       requeue(feed);
     }
+    if (bytesSinceReceiptAsked > 0) {
+      askForReceipt();
+    }
+  }
+
+  private void askForReceipt() {
+    long bytes = bytesSinceReceiptAsked;
+    bytesSinceReceiptAsked = 0;
+    node.receipts.ask(
+        peer,
+        leaders -> {
+          window.arrived(bytes);
+          pace.shareAmong(leaders);
+          node.links.post().flushSoon();
+        });
   }
 
   /** The stream that uses up the credit goes to the back, or a busy one would always be first. */
@@ -105,7 +108,7 @@ final class Feeder {
       Feed feed = live.removeFirst();
       boolean sent = false;
       while (feed.hasEntriesToSend() && !feed.isBehind() && mayBeSent(feed)) {
-        send(feed, cached(feed));
+        send(feed, cached(feed, chunkBytes()));
         sent = true;
       }
       if (sent && feed.hasEntriesToSend() && cutShort == null) {
@@ -145,14 +148,14 @@ final class Feeder {
     Replica replica = feed.replica;
     if (!mayBeSent(feed)
         || node.loop.nanos() < feed.busyUntilNanos
-        || !(feed.isUrgent() || pace.allows())) {
+        || !(feed.isUrgent() || (pace.allows() && window.admits(reads)))) {
       return false;
     }
     if (feed.follower.nextIndex() <= replica.log.baseIndex()) {
       replica.raft.resynchronize(feed.follower);
       return true;
     }
-    List<Entry> entries = cached(feed);
+    List<Entry> entries = cached(feed, pacedChunkBytes(feed));
     if (!entries.isEmpty()) {
       sendPaced(feed, entries);
       return true;
@@ -170,7 +173,7 @@ final class Feeder {
     feed.busyUntilNanos = Long.MAX_VALUE;
     feed.replica.log.readFromIndex(
         index,
-        chunkBytes(),
+        pacedChunkBytes(feed),
         feed.isUrgent() ? Priority.URGENT : Priority.BACKGROUND,
         read -> onRead(feed, index, read));
     return true;
@@ -190,21 +193,24 @@ final class Feeder {
     node.links.post().flushSoon();
   }
 
-  private List<Entry> cached(Feed feed) {
-    return feed.replica.cached(
-        feed.follower.nextIndex(), feed.replica.log.lastIndex(), chunkBytes());
+  private List<Entry> cached(Feed feed, int maxBytes) {
+    return feed.replica.cached(feed.follower.nextIndex(), feed.replica.log.lastIndex(), maxBytes);
   }
 
   private int chunkBytes() {
     return Math.clamp(node.links.creditBytes(peer), 1, CHUNK_BYTES);
   }
 
+  private int pacedChunkBytes(Feed feed) {
+    return feed.isUrgent() ? chunkBytes() : Math.min(chunkBytes(), window.chunkBytes());
+  }
+
   private void sendPaced(Feed feed, List<Entry> entries) {
-    pace.spend(RaftCodec.encodedBytes(entries));
+    int bytes = RaftCodec.encodedBytes(entries);
+    pace.spend(bytes);
+    window.sent(bytes);
+    bytesSinceReceiptAsked += bytes;
     send(feed, entries);
-    if (timed == null || !timed.isUnderWay()) {
-      timed = new Chunk(feed, feed.follower.nextIndex() - 1, node.loop.nanos());
-    }
   }
 
   private static void send(Feed feed, List<Entry> entries) {

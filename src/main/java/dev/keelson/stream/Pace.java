@@ -22,6 +22,7 @@ final class Pace {
 
   private final Loop loop;
   private double bytesPerNano = 4 * SLOWEST_BYTES_PER_NANO;
+  private double shareBytesPerNano = FASTEST_BYTES_PER_NANO;
   private double allowanceBytes = BURST_BYTES;
   private long refilledAtNanos;
 
@@ -32,7 +33,12 @@ final class Pace {
   /** Called each tick, with the age of the oldest unsynced write on either node. */
   void adjust(long pendingNanos, long usualNanos) {
     bytesPerNano *= pendingNanos > 2 * usualNanos + TOLERANCE_NANOS ? SLOW_DOWN : SPEED_UP;
-    bytesPerNano = Math.clamp(bytesPerNano, SLOWEST_BYTES_PER_NANO, FASTEST_BYTES_PER_NANO);
+    bytesPerNano = Math.clamp(bytesPerNano, SLOWEST_BYTES_PER_NANO, shareBytesPerNano);
+  }
+
+  /** The fastest pace is that of the node being caught up, however many leaders feed it. */
+  void shareAmong(int leaders) {
+    shareBytesPerNano = Math.max(FASTEST_BYTES_PER_NANO / leaders, SLOWEST_BYTES_PER_NANO);
   }
 
   void fellBehindBy(int bytes) {

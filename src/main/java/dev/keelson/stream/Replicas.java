@@ -38,6 +38,7 @@ public final class Replicas implements Hosting {
   final Gateway gateway;
   final Succession succession;
   final Repairs repairs;
+  final Receipts receipts;
   Directory directory = new NoDirectory();
 
   private final Forgetting forgetting;
@@ -61,6 +62,7 @@ public final class Replicas implements Hosting {
     gateway = new Gateway(this, unansweredBudgetBytes);
     succession = new Succession(this);
     repairs = new Repairs(this);
+    receipts = new Receipts(this);
     forgetting = new Forgetting(links, all, maxProducers);
     probation = new Probation(links, store);
     List.copyOf(store.logs()).forEach(this::open);

@@ -2,6 +2,7 @@ package dev.keelson.sim;
 
 import static dev.keelson.loop.Nanos.micros;
 import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
 
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
@@ -78,6 +79,7 @@ public final class SimNetwork {
   /** One machine. It outlives the processes that run on it. */
   public final class Host {
     final Set<SimSocket> sockets = new LinkedHashSet<>();
+    long nanosPerByte = 1;
     private final Address address;
     private final Set<Host> cutFrom = new HashSet<>();
     private @Nullable Endpoint process;
@@ -150,6 +152,11 @@ public final class SimNetwork {
 
     private long pass(Host peer, int packets) {
       return tunnel == null ? 0 : tunnel.pass(peer, packets);
+    }
+
+    /** Limits each of this machine's connections, in each direction. */
+    public void setBytesPerSecond(long bytesPerSecond) {
+      nanosPerByte = seconds(1) / bytesPerSecond;
     }
 
     /** Breaks every connection, as a firewall that forgets them would. */

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class SimSocket implements Network.Connection {
   private static final long CONNECT_TIMEOUT_NANOS = seconds(3);
   private static final int KERNEL_BUFFER_BYTES = 1 << 20;
-  private static final int BYTES_PER_NANO = 1;
 
   /** A frame on its way, or with no bytes the news that this end has closed. */
   private record Packet(long arrivalNanos, byte @Nullable [] frame) {}
@@ -154,7 +153,7 @@ final class SimSocket implements Network.Connection {
     if (!outbound.isEmpty()) {
       arrivalNanos = Math.max(arrivalNanos, outbound.getLast().arrivalNanos);
     }
-    arrivalNanos += bytes / BYTES_PER_NANO;
+    arrivalNanos += bytes * Math.max(process.host.nanosPerByte, remote.nanosPerByte);
     outbound.add(new Packet(arrivalNanos, frame));
     if (outbound.size() == 1 && other != null && !pumping) {
       pumpAfter(arrivalNanos - nowNanos);

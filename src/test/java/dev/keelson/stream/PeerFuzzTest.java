@@ -153,6 +153,7 @@ public class PeerFuzzTest extends PortFuzzing {
       frames.add(frame(false, Service.RAFT, out));
     }
     frames.add(frame(true, Service.REPAIR, ByteBuffer.allocate(16).putLong(stream).putLong(1)));
+    frames.add(frame(true, Service.RECEIPT, ByteBuffer.allocate(0)));
     frames.add(frame(false, Service.FORGET, ByteBuffer.allocate(4)));
     for (long group : requireNonNull(to.core.cluster().metadata().topic(Groups.TOPIC)).streams()) {
       // A batch that claims to be longer than it is. Loading it once made a coordinator spin.
