@@ -136,6 +136,11 @@ final class Follower implements Role {
   }
 
   @Override
+  public boolean isQuiet() {
+    return leader != NOBODY;
+  }
+
+  @Override
   public void tick(long nowNanos) {
     if (leader == NOBODY && nowNanos >= leaderlessFromNanos + raft.host.electionDelayNanos()) {
       raft.election.canvass();

@@ -57,6 +57,9 @@ final class Leader implements Role {
   }
 
   long append(Entry.Kind kind, int records, long timeMillis, ByteBuffer payload) {
+    if (log.commitIndex() == log.lastIndex()) {
+      movedAtNanos = host.nanos();
+    }
     long index = log.lastIndex() + 1;
     raft.append(new Entry(index, term, kind, records, timeMillis, payload));
     if (kind == Entry.Kind.MEMBERSHIP) {
@@ -250,7 +253,7 @@ final class Leader implements Role {
   }
 
   long stuckNanos() {
-    return host.nanos() - movedAtNanos;
+    return log.commitIndex() == log.lastIndex() ? 0 : host.nanos() - movedAtNanos;
   }
 
   boolean isStalled() {
@@ -285,6 +288,15 @@ final class Leader implements Role {
     }
   }
 
+  @Override
+  public boolean isQuiet() {
+    long last = log.lastIndex();
+    return commitAtSurvey == last
+        && transfer == null
+        && renewAtNanos == NEVER
+        && followers.stream().allMatch(follower -> follower.isUpToDateWith(last));
+  }
+
   /** Does what need not be prompt. Once a group is level and idle, this sends nothing. */
   private void survey(long nowNanos) {
     for (Progress follower : followers) {
@@ -295,7 +307,7 @@ final class Leader implements Role {
         announceCommit(follower);
       }
     }
-    if (log.commitIndex() == log.lastIndex() || durableOnMajority() > durableAtSurvey) {
+    if (durableOnMajority() > durableAtSurvey) {
       durableAtSurvey = durableOnMajority();
       movedAtNanos = nowNanos;
     }

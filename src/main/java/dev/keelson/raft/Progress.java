@@ -55,6 +55,11 @@ public final class Progress {
     return streaming && level;
   }
 
+  /** Whether it has fsynced the log up to {@code index}, and been told that this is committed. */
+  boolean isUpToDateWith(long index) {
+    return isLevel() && durable >= index && commitSent >= index;
+  }
+
   void measureAgainst(long earlierCommitIndex) {
     level = durable >= earlierCommitIndex;
   }

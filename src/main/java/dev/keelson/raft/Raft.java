@@ -110,6 +110,11 @@ public final class Raft {
     role.tick(host.nanos());
   }
 
+  /** Whether ticks can be left out, until this replica is next given something to do. */
+  public boolean isQuiet() {
+    return role.isQuiet();
+  }
+
   public void onDurable() {
     role.onDurable();
   }

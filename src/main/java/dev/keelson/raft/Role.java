@@ -7,6 +7,11 @@ sealed interface Role permits Follower, PreCandidate, Candidate, Leader {
 
   void tick(long nowNanos);
 
+  /** Whether ticks would do nothing, until a message, an entry or a change of link. */
+  default boolean isQuiet() {
+    return false;
+  }
+
   /** The member known to lead, or {@link Raft#NOBODY}. */
   default long leader() {
     return Raft.NOBODY;

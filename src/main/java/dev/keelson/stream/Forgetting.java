@@ -32,14 +32,14 @@ final class Forgetting {
     links.receive(Service.FORGET, (from, message) -> relieve(from, message.getInt()));
   }
 
-  /** Asks again each time, for as long as the node is over its bound. */
-  void review(long nowNanos) {
+  /** Asks again each time, for as long as the node is over its bound. Returns whether it is. */
+  boolean review(long nowNanos) {
     long total = 0;
     for (Replica replica : replicas) {
       total += replica.ledger.producerCount();
     }
     if (total <= maxProducers) {
-      return;
+      return false;
     }
     int kept = fairShare();
     if (nowNanos >= warnAfterNanos) {
@@ -54,6 +54,7 @@ final class Forgetting {
     for (int peer : links.up()) {
       links.send(peer, Service.FORGET, ByteBuffer.allocate(Integer.BYTES).putInt(0, kept));
     }
+    return true;
   }
 
   /** The most that each stream may keep, given that those with fewer keep all of theirs. */

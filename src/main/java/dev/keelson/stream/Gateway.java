@@ -21,6 +21,7 @@ final class Gateway implements Streams {
   private final Reading reading;
   private final long budgetBytes;
   private final Long2ObjectHashMap<Intake> intakes = new Long2ObjectHashMap<>();
+  private final List<Intake> awake = new ArrayList<>();
   private final List<Consumer<Tenure>> listeners = new ArrayList<>();
   private long unansweredBytes;
   private long savedAtNanos;
@@ -118,6 +119,16 @@ final class Gateway implements Streams {
     return intake;
   }
 
+  /** Gives the intake the next tick. */
+  void tickSoon(Intake intake) {
+    awake.add(intake);
+  }
+
+  /** The stream's replica here is gone, so its intake goes too once it is empty. */
+  void forget(long stream) {
+    intake(stream).wake();
+  }
+
   void drain(long stream) {
     Intake intake = intakes.get(stream);
     if (intake != null) {
@@ -125,14 +136,19 @@ final class Gateway implements Streams {
     }
   }
 
-  void tick(long nowNanos, boolean leadsAny) {
+  void tick(long nowNanos, boolean isCutOff) {
     long syncNanos = Math.min(node.disk().latencyNanos(), node.links.health().peersNanos());
     patienceNanos = STUCK_AFTER_NANOS + STUCK_AFTER_SYNCS * syncNanos;
-    cutOff = !leadsAny && node.links.isInMinority();
+    cutOff = isCutOff;
     laggards.tick();
-    for (Intake intake : List.copyOf(intakes.values())) {
-      if (!intake.tick(nowNanos) && node.replica(intake.stream) == null) {
-        intakes.remove(intake.stream);
+    List<Intake> due = List.copyOf(awake);
+    awake.clear();
+    for (Intake intake : due) {
+      intake.awake = false;
+      if (intake.tick(nowNanos)) {
+        intake.wake();
+      } else if (!intake.awake && node.replica(intake.stream) == null) {
+        intakes.remove(intake.stream, intake);
       }
     }
   }

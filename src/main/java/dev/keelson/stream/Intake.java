@@ -24,6 +24,10 @@ final class Intake {
   private static final int PROMPT_ATTEMPTS = 3;
 
   final long stream;
+
+  /** Whether it is due the next tick. */
+  boolean awake;
+
   private final Replicas node;
   private final Gateway gateway;
 
@@ -49,6 +53,7 @@ final class Intake {
 
   /** Charges a publish to the node's budget, or refuses it. */
   @Nullable Publish admit(Entry.Kind kind, ByteBuffer payload, Consumer<Outcome> done) {
+    wake();
     long nowNanos = node.loop.nanos();
     if (unanswered.isEmpty()) {
       progressAtNanos = nowNanos;
@@ -61,6 +66,13 @@ final class Intake {
     unanswered.addLast(publish);
     charge(publish.sizeBytes);
     return publish;
+  }
+
+  void wake() {
+    if (!awake) {
+      awake = true;
+      gateway.tickSoon(this);
+    }
   }
 
   private void charge(long bytes) {
@@ -120,6 +132,7 @@ final class Intake {
 
   /** Takes back a publish that was not appended. It keeps its place in the order. */
   void reroute(Publish publish, int leader) {
+    wake();
     sentBack.add(publish);
     hint = leader;
     resting |= publish.attempts >= PROMPT_ATTEMPTS;
@@ -194,7 +207,7 @@ final class Intake {
     }
     if (unanswered.isEmpty() && queue.isEmpty() && sentBack.isEmpty()) {
       hint = -1;
-      return forwarded > 0;
+      return forwarded > 0 || lagging;
     }
     while (!unanswered.isEmpty()
         && nowNanos - unanswered.getFirst().arrivedNanos > ANSWER_WITHIN_NANOS) {

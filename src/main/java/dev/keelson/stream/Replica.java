@@ -43,6 +43,9 @@ final class Replica implements Host, StoredLog.Owner {
   /** Whether {@link #notifyWaiting()} is already due in this cycle. */
   boolean notifying;
 
+  /** Whether it is on the {@link Rota}. */
+  boolean awake;
+
   private final Replicas node;
   private final Links links;
   private final List<Feed> feeds = new ArrayList<>(2);
@@ -99,7 +102,23 @@ final class Replica implements Host, StoredLog.Owner {
     return Math.max(ledger.startOffset(), log.base().offset());
   }
 
+  /** Whatever may make {@link #isQuiet} false must call this. */
+  void wake() {
+    if (!awake) {
+      awake = true;
+      writer.onWake();
+      node.rota.add(this);
+    }
+  }
+
+  boolean isQuiet() {
+    return raft.isQuiet()
+        && writer.isQuiet()
+        && (!raft.isLeader() || Reseating.isSettled(this, links));
+  }
+
   void assign(Assignment next) {
+    wake();
     assignment = next;
     raft.found(next.founders());
     retain();
@@ -115,6 +134,7 @@ final class Replica implements Host, StoredLog.Owner {
   void receive(int fromNode, ByteBuffer in) {
     long from = (long) fromNode << 32 | Integer.toUnsignedLong(in.getInt());
     if (in.getInt() == (int) raft.self()) {
+      wake();
       Message message = RaftCodec.decode(in);
       handedLeadership |= message instanceof Message.TakeOver;
       raft.receive(from, message);
@@ -122,6 +142,7 @@ final class Replica implements Host, StoredLog.Owner {
   }
 
   void onLinkChanged(int peer) {
+    wake();
     for (long member : raft.membership().members()) {
       if (nodeOf(member) == peer && member != raft.leader()) {
         raft.onLinkChanged(member);
@@ -185,6 +206,7 @@ final class Replica implements Host, StoredLog.Owner {
   /** Acts on a change only once Raft has finished making it. */
   @Override
   public void changed() {
+    wake();
     if (!unsettled) {
       unsettled = true;
       node.loop.atCycleEnd(settle);
@@ -310,6 +332,7 @@ final class Replica implements Host, StoredLog.Owner {
 
   @Override
   public void appended(Entry entry) {
+    wake();
     lastEntryBytes = RaftCodec.encodedBytes(entry);
     ledger.appended(entry);
   }

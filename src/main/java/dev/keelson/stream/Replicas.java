@@ -32,6 +32,8 @@ public final class Replicas implements Hosting {
   private static final int TICKS_PER_SETTLED = 40;
   private static final long LEAVE_WITHIN_NANOS = Nanos.seconds(3);
 
+  private final List<Replica> all = new ArrayList<>();
+  final Rota rota = new Rota(all);
   final Loop loop;
   final Store store;
   final Links links;
@@ -44,13 +46,13 @@ public final class Replicas implements Hosting {
   private final Forgetting forgetting;
   private final Probation probation;
   private final Long2ObjectHashMap<Replica> byStream = new Long2ObjectHashMap<>();
-  private final List<Replica> all = new ArrayList<>();
   private final Int2ObjectHashMap<Feeder> feedersByNode = new Int2ObjectHashMap<>();
   private final List<Feeder> feeders = new ArrayList<>();
   private final List<Consumer<StreamEvent>> listeners = new ArrayList<>();
   private final ArrayDeque<Replica> toNotify = new ArrayDeque<>();
   private final Runnable notifyWaiting = this::notifyWaiting;
   private boolean linksNeedReview;
+  private boolean producersMayBeTooMany;
   private long ticks;
 
   /** Brings back the replicas that the store has recovered. They need no controller to work. */
@@ -106,6 +108,7 @@ public final class Replicas implements Hosting {
     byStream.put(log.id(), replica);
     all.add(replica);
     probation.admit(replica);
+    replica.wake();
     return replica;
   }
 
@@ -143,6 +146,7 @@ public final class Replicas implements Hosting {
         byStream.remove(replica.stream);
         all.remove(replica);
         replica.delete();
+        gateway.forget(replica.stream);
         reviewLinks();
         deleted.add(replica.stream);
       }
@@ -254,9 +258,16 @@ public final class Replicas implements Hosting {
   private void tick() {
     long nowNanos = loop.nanos();
     probation.review(nowNanos);
+    boolean anyFull = isFull(links.self()) || links.up().stream().anyMatch(this::isFull);
+    if (anyFull || !Succession.canLead(links.health().fitness())) {
+      all.forEach(Replica::wake);
+    }
     var led = new ArrayList<Replica>();
-    for (int i = 0; i < all.size(); i++) {
-      Replica replica = all.get(i);
+    for (int i = 0; i < rota.awake().size(); i++) {
+      Replica replica = rota.awake().get(i);
+      if (replica.isDeleted()) {
+        continue;
+      }
       replica.raft.tick();
       replica.writer.tick(nowNanos);
       if (replica.raft.isLeader()) {
@@ -264,19 +275,20 @@ public final class Replicas implements Hosting {
       }
     }
     ticks++;
-    boolean anyFull = isFull(links.self()) || links.up().stream().anyMatch(this::isFull);
     for (Replica replica : led) {
       replica.writer.setOutOfSpace(anyFull && isOutOfSpace(replica));
       if ((ticks + replica.stream) % TICKS_PER_REVIEW == 0) {
         reseat(replica);
       }
     }
-    if (ticks % TICKS_PER_REVIEW == 0) {
-      forgetting.review(nowNanos);
+    producersMayBeTooMany |= !rota.awake().isEmpty();
+    if (ticks % TICKS_PER_REVIEW == 0 && producersMayBeTooMany) {
+      producersMayBeTooMany = forgetting.review(nowNanos);
     }
     succession.tick(led);
     feeders.forEach(Feeder::tick);
-    gateway.tick(nowNanos, !led.isEmpty());
+    gateway.tick(nowNanos, links.isInMinority() && all.stream().noneMatch(r -> r.raft.isLeader()));
+    rota.review();
   }
 
   private void reseat(Replica replica) {

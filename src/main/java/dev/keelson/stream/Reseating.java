@@ -54,6 +54,19 @@ final class Reseating {
         && (now.swapping() ? now.predecessor() == self : reseating.allSeatsVote());
   }
 
+  /** Whether the voters are just the seats, with the leader in the first and nobody leaving. */
+  static boolean isSettled(Replica replica, Links links) {
+    Assignment assignment = replica.assignment;
+    Membership now = replica.raft.membership();
+    return assignment != null
+        && assignment.leaving().isEmpty()
+        && assignment.seats().getFirst().node() == links.self()
+        && now.learners().isEmpty()
+        && now.voters().size() == assignment.seats().size()
+        && !now.swapping()
+        && new Reseating(replica, assignment, links).allSeatsVote();
+  }
+
   private boolean advance() {
     Membership next = nextStep();
     boolean arrived =

@@ -206,7 +206,7 @@ final class Succession {
         : replica.raft.membership().voters().stream().map(Seat::nodeOf).toList();
   }
 
-  private static boolean canLead(Fitness fitness) {
+  static boolean canLead(Fitness fitness) {
     return fitness == Fitness.FIT || fitness == Fitness.RECOVERING;
   }
 }

@@ -54,6 +54,7 @@ final class Writer {
 
   /** Takes a publish that cannot wait in this node's {@link Intake}, as soon as possible. */
   void offer(Publish publish) {
+    replica.wake();
     inbox.addLast(publish);
     drainInbox();
   }
@@ -136,6 +137,7 @@ final class Writer {
   }
 
   private void await(long index, Publish publish, Outcome outcome) {
+    replica.wake();
     publish.releasePayload();
     waiting.addLast(new Waiting(index, publish, outcome));
     ledAtNanos = node.loop.nanos();
@@ -146,6 +148,7 @@ final class Writer {
 
   private void park(long key, Publish publish) {
     if (parked.size() < MAX_PARKED) {
+      replica.wake();
       parked.add(new Parked(key, publish, node.loop.nanos() + PARK_NANOS));
     } else {
       publish.refuse(Reason.OVERLOADED);
@@ -216,6 +219,15 @@ final class Writer {
 
   void setOutOfSpace(boolean value) {
     outOfSpace = value;
+  }
+
+  boolean isQuiet() {
+    return waiting.isEmpty() && parked.isEmpty() && inbox.isEmpty() && !outOfSpace;
+  }
+
+  /** A replica sleeps only while it has a leader. */
+  void onWake() {
+    leaderKnownAtNanos = node.loop.nanos();
   }
 
   void tick(long nowNanos) {

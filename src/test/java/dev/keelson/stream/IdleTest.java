@@ -1,0 +1,50 @@
+package dev.keelson.stream;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class IdleTest {
+  private final Simulation cluster = Simulation.ofNodes(4).withStreams("s", 40);
+
+  @Test
+  void onlyAStreamThatHasWorkGetsTicks() {
+    cluster.runFor(seconds(60));
+    assertThat(ticked()).isEmpty();
+
+    var publish = cluster.publish("s7", "parcel 7 left the depot");
+    cluster.runFor(millis(10));
+    assertThat(publish.isSaved()).isTrue();
+    assertThat(ticked()).containsOnly(cluster.streamOf("s7"));
+
+    cluster.runFor(millis(300));
+    assertThat(ticked()).isEmpty();
+  }
+
+  @Test
+  void sleepingStreamsLeaveASlowDiskReturnToItAndSleepAgain() {
+    SimNode slow = cluster.leaderOf("s7");
+    cluster.runFor(seconds(10));
+
+    slow.disk().setSyncNanos(seconds(2));
+    cluster.runFor(seconds(10));
+    assertThat(cluster.leaderOf("s7")).isNotEqualTo(slow);
+
+    slow.disk().setSyncNanos(millis(1));
+    cluster.runFor(seconds(60));
+    assertThat(cluster.leaderOf("s7")).isEqualTo(slow);
+    assertThat(ticked()).isEmpty();
+  }
+
+  private List<Long> ticked() {
+    return cluster.nodes().stream()
+        .flatMap(node -> ((Replicas) node.core().hosting()).rota.awake().stream())
+        .map(replica -> replica.stream)
+        .toList();
+  }
+}
