@@ -25,10 +25,14 @@ public final class Server {
   private static final long READY_POLL_NANOS = Nanos.millis(10);
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
 
+  /** A little more, and peers take the node for dead. The log then tells a stall from a network. */
+  private static final long NOTABLE_STALL_NANOS = Nanos.millis(200);
+
   private final NodeSettings settings;
   private final EventLoop loop;
   private final Core core;
   private final Departure departure;
+  private long tickedAtNanos;
 
   private Server(NodeSettings settings) throws IOException {
     this.settings = settings;
@@ -67,7 +71,7 @@ public final class Server {
             settings.witnessWaitNanos(),
             Server::quit);
     core = new Core(loop, network, store, coreSettings);
-    loop.every(Links.TICK_NANOS, () -> loop.paceFor(core.hosting().disk().typicalSyncNanos()));
+    loop.every(Links.TICK_NANOS, this::tick);
     var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
     var doors = new Doors(loop, store, core, settings.memory(), accounts, faults);
     var ports = new ClientPorts(loop, wire, settings.memory());
@@ -98,6 +102,15 @@ public final class Server {
         settings.listen().http());
     announceWhenReady();
     loop.run();
+  }
+
+  private void tick() {
+    loop.paceFor(core.hosting().disk().typicalSyncNanos());
+    long lateNanos = loop.nanos() - Links.TICK_NANOS - tickedAtNanos;
+    if (tickedAtNanos > 0 && lateNanos > NOTABLE_STALL_NANOS) {
+      LOG.info("This node stood still for {} ms", Nanos.toMillis(lateNanos));
+    }
+    tickedAtNanos = loop.nanos();
   }
 
   private void announceWhenReady() {
