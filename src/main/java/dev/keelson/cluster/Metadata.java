@@ -111,6 +111,11 @@ public final class Metadata {
     return all;
   }
 
+  /** Without the controller's. */
+  public int streamCount() {
+    return topicsByStream.size();
+  }
+
   /** How many streams have a replica on the node, counting the controller's and those leaving. */
   public int streamsOn(int node) {
     return replicasByNode.get(node);

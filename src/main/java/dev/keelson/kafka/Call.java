@@ -85,6 +85,16 @@ public final class Call {
     }
   }
 
+  /** May be called on any thread. The frame must be passed to {@link #reply(ByteBuf)}. */
+  ByteBuf encode(ApiMessage response) {
+    return Frames.encode(connection.allocator(), correlationId(), response, version());
+  }
+
+  void reply(ByteBuf frame) {
+    answered = true;
+    connection.answer(this, frame);
+  }
+
   /** Ends a call to which the client expects no answer. */
   void finishSilently() {
     answered = true;

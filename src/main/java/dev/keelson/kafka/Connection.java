@@ -3,6 +3,7 @@ package dev.keelson.kafka;
 import dev.keelson.kafka.Dispatcher.BadRequestException;
 import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -78,6 +79,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   Client client() {
     return client;
+  }
+
+  ByteBufAllocator allocator() {
+    return channel.alloc();
   }
 
   Guard guard() {
@@ -229,6 +234,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (call.closesConnection) {
       closeAfterAnswers();
+    }
+    finish(call);
+  }
+
+  void answer(Call call, ByteBuf frame) {
+    if (state == State.OPEN || state == State.CLOSING) {
+      call.answer = frame;
+      chargeUnsent(frame.readableBytes());
+    } else {
+      frame.release();
     }
     finish(call);
   }

@@ -30,7 +30,7 @@ public final class KafkaDoor {
   /**
    * Makes a door that serves topics. {@link Codecs#load} must have been called.
    *
-   * @param background where large batches are unpacked. It gets at most one task a connection.
+   * @param background for large batches and answers. It gets at most one task a connection.
    * @param onLoop runs a task on the loop, from any thread
    */
   public KafkaDoor(
@@ -57,7 +57,7 @@ public final class KafkaDoor {
     register(new ListOffsetsApi(loop, routing, unpacker));
     register(new OffsetForLeaderEpochApi(routing));
     register(new DeleteRecordsApi(routing));
-    register(new MetadataApi(cluster, routing, news));
+    register(new MetadataApi(cluster, routing, news, new LongAnswers(loop, background, onLoop)));
     register(new DescribeClusterApi(cluster, routing));
     register(new CreateTopicsApi(cluster));
     register(new DeleteTopicsApi(cluster, routing, news));

@@ -5,10 +5,13 @@ import dev.keelson.cluster.Leader;
 import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Placement;
 import dev.keelson.cluster.Topic;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -30,11 +33,13 @@ final class MetadataApi implements Api<MetadataRequestData> {
   private final Cluster cluster;
   private final Routing routing;
   private final News news;
+  private final LongAnswers answers;
 
-  MetadataApi(Cluster cluster, Routing routing, News news) {
+  MetadataApi(Cluster cluster, Routing routing, News news, LongAnswers answers) {
     this.cluster = cluster;
     this.routing = routing;
     this.news = news;
+    this.answers = answers;
   }
 
   static @Nullable String rackOf(Node node) {
@@ -53,13 +58,10 @@ final class MetadataApi implements Api<MetadataRequestData> {
   @Override
   public void handle(Call call, MetadataRequestData request) {
     if (request.topics() == null || (call.version() == 0 && request.topics().isEmpty())) {
-      MetadataResponseData response = describeNodes();
-      for (Topic topic : cluster.metadata().topics()) {
-        if (call.may(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())) {
-          response.topics().add(describe(topic));
-        }
-      }
-      call.reply(response);
+      answers.answer(
+          call,
+          cluster.metadata().streamCount(),
+          () -> plan(List.copyOf(cluster.metadata().topics()), topic -> listed(call, topic)));
       return;
     }
     Set<Wanted> wanted = new LinkedHashSet<>();
@@ -70,11 +72,42 @@ final class MetadataApi implements Api<MetadataRequestData> {
     news.awaitTopics(
         call,
         () -> wanted.stream().allMatch(topic -> routing.topic(topic.name(), topic.id()) != null),
-        () -> {
-          MetadataResponseData response = describeNodes();
-          wanted.forEach(topic -> response.topics().add(describe(call, topic)));
-          call.reply(response);
-        });
+        () ->
+            answers.answer(
+                call, sizeOf(wanted), () -> plan(wanted, topic -> describe(call, topic))));
+  }
+
+  /** Counts partitions only as far as it matters. */
+  private long sizeOf(Set<Wanted> wanted) {
+    return wanted.stream()
+        .limit(LongAnswers.ITEMS_PER_CYCLE + 1)
+        .map(topic -> routing.topic(topic.name(), topic.id()))
+        .mapToLong(topic -> topic == null ? 1 : topic.partitions())
+        .sum();
+  }
+
+  private <T> LongAnswers.Work plan(
+      Collection<T> topics, Function<T, @Nullable MetadataResponseTopic> describer) {
+    MetadataResponseData response = describeNodes();
+    Function<T, IntSupplier> step =
+        topic ->
+            () -> {
+              MetadataResponseTopic described = describer.apply(topic);
+              if (described == null) {
+                return 1;
+              }
+              response.topics().add(described);
+              return Math.max(1, described.partitions().size());
+            };
+    return new LongAnswers.Work(response, topics.stream().map(step).iterator());
+  }
+
+  /** The topic may have changed or gone since the answer was begun. */
+  private @Nullable MetadataResponseTopic listed(Call call, Topic earlier) {
+    Topic topic = cluster.metadata().topic(earlier.id());
+    return topic != null && call.may(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())
+        ? describe(topic)
+        : null;
   }
 
   /** Any node can pass a command to the controller, so each names itself as that. */

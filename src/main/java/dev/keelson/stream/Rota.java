@@ -42,7 +42,9 @@ final class Rota {
     }
   }
 
-  /** A missed wake-up would stop a stream for good. This makes it a delay, and fails a simulation. */
+  /**
+   * A missed wake-up would stop a stream for good. This makes it a delay, and fails a simulation.
+   */
   private static void inspect(Replica replica) {
     if (!replica.awake && !replica.isQuiet()) {
       LOG.error(
