@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.DoubleStream;
 
 /** One event loop, the clients that run on it, and what they share. */
@@ -15,8 +16,8 @@ final class Lane {
   private static final int CONNECTING_AT_ONCE = 32;
   private static final int BATCH_OVERHEAD_BYTES = 256;
 
-  /** Messages closer together than this share a wake-up. It shows as lateness. */
-  private static final long MIN_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+  /** Messages and answers closer together than this share a wake-up. It adds to their waits. */
+  private static final long ROUND_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
   /** A lane that is behind still reads its sockets this often. */
   private static final int MAX_OFFERS_IN_A_ROW = 128;
@@ -90,8 +91,11 @@ final class Lane {
     }
     offering = arrivals.hasNext();
     if (offering) {
-      long wakeNanos = Math.max(arrivals.dueNanos(), nowNanos + MIN_SLEEP_NANOS);
-      after(Math.max(1, wakeNanos - tally.nowNanos()), () -> offerWhatIsDue(arrivals));
+      if (offers < MAX_OFFERS_IN_A_ROW && arrivals.dueNanos() < nowNanos + ROUND_NANOS) {
+        // Deaf to its sockets: waking this thread for each answer costs more than the answer does.
+        LockSupport.parkNanos(nowNanos + ROUND_NANOS - tally.nowNanos());
+      }
+      after(Math.max(1, arrivals.dueNanos() - tally.nowNanos()), () -> offerWhatIsDue(arrivals));
     }
   }
 
