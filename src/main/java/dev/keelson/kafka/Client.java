@@ -10,6 +10,7 @@ public final class Client {
   /** The user of a client that has not signed in. */
   static final String ANONYMOUS = "";
 
+  final Producer producer = new Producer(this);
   private final Channel channel;
   private String user = ANONYMOUS;
   private boolean java;

@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class ProduceApi implements Api<ProduceRequestData> {
   private static final int FIRST_VERSION_WITH_HINTS = 10;
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
-  private static final AttributeKey<Producer> PRODUCER = AttributeKey.valueOf("producer");
 
   private final Loop loop;
   private final Streams streams;
@@ -94,8 +93,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
     Publication(Call call, ProduceRequestData request) {
       this.call = call;
       this.request = request;
-      Client client = call.client();
-      this.producer = client.state(PRODUCER, () -> new Producer(client));
+      this.producer = call.client().producer;
     }
 
     void start() {

@@ -82,7 +82,7 @@ final class Tail {
 
   /** The last entry whose records start at {@code offset} or before, or -1. */
   long indexOf(long offset) {
-    int found = Search.last(count, i -> offset(firstIndex + i) <= offset);
+    int found = Search.lastNearEnd(count, i -> offset(firstIndex + i) <= offset);
     return found < 0 ? -1 : firstIndex + found;
   }
 

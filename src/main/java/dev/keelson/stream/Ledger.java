@@ -1,10 +1,13 @@
 package dev.keelson.stream;
 
+import static dev.keelson.stream.Producers.SEQUENCE_MASK;
+
 import dev.keelson.raft.Entry;
 import dev.keelson.stream.Epochs.Epoch;
 import dev.keelson.stream.Producers.Producer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * leader can judge a retry against entries that have not committed yet.
  */
 final class Ledger {
-  private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
   private static final long OLDEST_RECOGNIZED = 1 << 30;
 
   /** Where a batch stands in its producer's sequence. */
@@ -45,17 +47,32 @@ final class Ledger {
 
   private record Forgot(long index, int kept) implements Summary {}
 
+  /** The sequence number is as on the wire, where it wraps, until the batch is {@link #widened}. */
   private record Published(
       long index, long offset, int records, int bytes, long key, short epoch, long sequence)
       implements Summary {
     long nextSequence() {
       return sequence + records;
     }
+
+    /** {@code next} is where its producer had got to before it. */
+    Published widened(long next) {
+      return next == sequence || next < 0 || (next & SEQUENCE_MASK) != sequence
+          ? this
+          : new Published(index, offset, records, bytes, key, epoch, next);
+    }
   }
 
   final Epochs epochs = new Epochs();
   private final Producers producers = new Producers();
-  private final ArrayDeque<Summary> uncommitted = new ArrayDeque<>();
+
+  /**
+   * The uncommitted entries, the older of them indexed by producer. They are indexed only when a
+   * batch is to be judged, so a follower never does it, and a quiet stream's leader seldom.
+   */
+  private final ArrayDeque<Summary> indexed = new ArrayDeque<>(0);
+
+  private final ArrayDeque<Summary> unindexed = new ArrayDeque<>();
   private final Long2ObjectHashMap<Published> newestByProducer = new Long2ObjectHashMap<>();
   private long appliedIndex;
   private long startOffset;
@@ -117,29 +134,22 @@ final class Ledger {
 
   private Published summarize(Entry entry) {
     ByteBuffer payload = entry.payload();
-    long key = Payload.producerKey(payload);
-    short epoch = Payload.producerEpoch(payload);
-    long next = nextSequence(key, epoch);
-    int sequence = Payload.sequence(payload);
     return new Published(
         entry.index(),
         logEndOffset,
         entry.records(),
         payload.remaining(),
-        key,
-        epoch,
-        (next & SEQUENCE_MASK) == sequence ? next : sequence);
+        Payload.producerKey(payload),
+        Payload.producerEpoch(payload),
+        Payload.sequence(payload));
   }
 
   private void add(Summary summary) {
-    uncommitted.addLast(summary);
+    unindexed.addLast(summary);
     switch (summary) {
       case Published batch -> {
         logEndOffset += batch.records;
         uncommittedBytes += batch.bytes;
-        if (batch.key != Streams.NO_PRODUCER) {
-          newestByProducer.put(batch.key, batch);
-        }
       }
       case Opened opened -> logEpoch = opened.epoch;
       case Forgot forgot -> forgettingIndex = forgot.index;
@@ -149,8 +159,9 @@ final class Ledger {
 
   /** Truncation is rare, so what was derived from the summaries is simply derived again. */
   void truncateAfter(long index) {
-    var kept = uncommitted.stream().filter(summary -> summary.index() <= index).toList();
-    uncommitted.clear();
+    var kept = Stream.concat(indexed.stream(), unindexed.stream()).filter(summary -> summary.index() <= index).toList();
+    indexed.clear();
+    unindexed.clear();
     newestByProducer.clear();
     logEndOffset = endOffset;
     uncommittedBytes = 0;
@@ -160,6 +171,12 @@ final class Ledger {
   }
 
   void commit(long index) {
+    commit(indexed, index);
+    commit(unindexed, index);
+    appliedIndex = Math.max(appliedIndex, index);
+  }
+
+  private void commit(ArrayDeque<Summary> uncommitted, long index) {
     while (!uncommitted.isEmpty() && uncommitted.getFirst().index() <= index) {
       switch (uncommitted.removeFirst()) {
         case Published batch -> apply(batch);
@@ -168,15 +185,15 @@ final class Ledger {
         case Trimmed trim -> startOffset = Math.clamp(trim.offset, startOffset, endOffset);
       }
     }
-    appliedIndex = Math.max(appliedIndex, index);
   }
 
   private void apply(Published batch) {
     endOffset += batch.records;
     uncommittedBytes -= batch.bytes;
     if (batch.key != Streams.NO_PRODUCER) {
-      producers.record(batch.key, batch.epoch, batch.sequence, batch.records, batch.offset);
-      Published newest = newestByProducer.get(batch.key);
+      int sequence = (int) (batch.sequence & SEQUENCE_MASK);
+      producers.record(batch.key, batch.epoch, sequence, batch.records, batch.offset);
+      Published newest = newestUncommitted(batch.key);
       if (newest != null && newest.index == batch.index) {
         newestByProducer.remove(batch.key);
       }
@@ -192,6 +209,7 @@ final class Ledger {
     if (key == Streams.NO_PRODUCER) {
       return Standing.NEXT;
     }
+    indexUncommitted();
     short epoch = Payload.producerEpoch(payload);
     long next = nextSequence(key, epoch);
     if (next < 0) {
@@ -209,9 +227,25 @@ final class Ledger {
     return repeat(key, epoch, next - behind, Payload.records(payload));
   }
 
+  private void indexUncommitted() {
+    while (!unindexed.isEmpty()) {
+      Summary summary = unindexed.removeFirst();
+      if (summary instanceof Published batch && batch.key != Streams.NO_PRODUCER) {
+        Published widened = batch.widened(nextSequence(batch.key, batch.epoch));
+        newestByProducer.put(batch.key, widened);
+        summary = widened;
+      }
+      indexed.addLast(summary);
+    }
+  }
+
+  private @Nullable Published newestUncommitted(long key) {
+    return newestByProducer.isEmpty() ? null : newestByProducer.get(key);
+  }
+
   /** Where the producer has got to in that epoch, or -1 if it has gone on to a later one. */
   private long nextSequence(long key, short epoch) {
-    Published newest = newestByProducer.get(key);
+    Published newest = newestUncommitted(key);
     if (newest != null) {
       return epoch == newest.epoch ? newest.nextSequence() : epoch > newest.epoch ? 0 : -1;
     }
@@ -234,7 +268,7 @@ final class Ledger {
   }
 
   private @Nullable Published uncommittedHolding(long key, short epoch, long sequence) {
-    for (Summary summary : uncommitted.reversed()) {
+    for (Summary summary : indexed.reversed()) {
       if (summary instanceof Published batch
           && batch.key == key
           && batch.epoch == epoch

@@ -16,6 +16,8 @@ final class Producers {
    */
   static final int REMEMBERED = 50_000;
 
+  static final int SEQUENCE_MASK = Integer.MAX_VALUE;
+
   private static final int FORGOTTEN_AT_ONCE = REMEMBERED / 16;
 
   /**
@@ -64,15 +66,16 @@ final class Producers {
   }
 
   /** For a known producer this stores no reference, which would be work for the collector. */
-  void record(long key, short epoch, long sequence, int records, long offset) {
+  void record(long key, short epoch, int sequence, int records, long offset) {
     Producer producer = byKey.get(key);
-    if (producer == null || producer.epoch != epoch || producer.nextSequence != sequence) {
+    if (producer == null || producer.epoch != epoch || (producer.nextSequence & SEQUENCE_MASK) != sequence) {
       producer = new Producer();
       producer.epoch = epoch;
+      producer.nextSequence = sequence;
       byKey.put(key, producer);
     }
-    producer.nextSequence = sequence + records;
-    producer.add(sequence, offset);
+    producer.add(producer.nextSequence, offset);
+    producer.nextSequence += records;
     if (count() > REMEMBERED + FORGOTTEN_AT_ONCE) {
       keepNewest(REMEMBERED);
     }
