@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
 
 /** The options that any generated load has: how much, for how long, and this machine's part. */
 final class BenchRun {
-  private static final int MESSAGES_PER_THREAD = 12_500;
+  private static final int MESSAGES_PER_THREAD = 20_000;
 
   @Spec(Spec.Target.MIXEE)
   @SuppressWarnings("NullAway.Init")
@@ -50,7 +50,7 @@ final class BenchRun {
       description = "The Unix time, in seconds, at which the warm-up begins.")
   @Nullable Long startEpochSeconds;
 
-  @Option(names = "--threads", description = "Default: one for each 12,500 messages a second.")
+  @Option(names = "--threads", description = "Default: one for each 20,000 messages a second.")
   @Nullable Integer threads;
 
   @Option(
