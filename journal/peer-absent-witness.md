@@ -32,5 +32,19 @@ doubt, and what they do then.
 a voter, as having promised nothing; but the disk may be from before its promotion. It also held back only the replicas
 that were recovered; but the disk may be from before the stream existed, and would be given the same seat again.
 
+**Four more, found by an audit** of that first version (716ac0a), each of which lost a message, one of them on real processes too.
+
+| the flaw | now |
+|---|---|
+| When a link was made a second time, the peer had had *this* run in sight, and that passed for the last. | Its mark must name the run before. |
+| After a second restart it had watched the run before, but that was the restored one. | That run must itself have been cleared, and this is kept on disk. |
+| A paused peer read old heartbeats as it woke, and took them for sight of the node. | After a gap, frames count only once they have kept coming for a second. |
+| A backup with no replicas ended the wait at once, and was then given its old seats. | The wait is not over until the metadata is known to be current. |
+
+Three of the four were in the shortcut for a watched restart, so a copied folder no longer gets it. The random runs had
+missed them because they always arrange a witness for a rollback. `AbsentWitnessTest` arranges that there is none, and then
+does random harm to the other two nodes. The first version fails 144 of its 151 cases; the present one passed 2,000.
+
 **The simulator's deadline changed with the promise.** Half of its runs set the wait to 1 s, and keep the old deadline
-for progress. The rest use the default, and add what is left of a restarted node's wait, if some node is kept down.
+for progress. The rest use the default, and add 29 s for a stream that is seen to wait while some node is kept down.
+At first they added it for every stream, which the audit found to be over three times as often as needed.

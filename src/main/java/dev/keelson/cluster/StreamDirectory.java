@@ -25,6 +25,11 @@ final class StreamDirectory implements Hosting.Directory {
   }
 
   @Override
+  public boolean isChecked() {
+    return cluster.isChecked();
+  }
+
+  @Override
   public int leaderOf(long stream) {
     Placement placement = cluster.metadata().placement(stream);
     Leader leader = cluster.leaderOf(stream);

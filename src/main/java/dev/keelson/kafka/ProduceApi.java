@@ -6,7 +6,6 @@ import dev.keelson.cluster.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.stream.Outcome;
 import dev.keelson.stream.Streams;
-import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

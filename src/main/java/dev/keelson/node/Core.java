@@ -79,4 +79,8 @@ public final class Core {
   public @Nullable Raft raftOf(long stream) {
     return replicas.raftOf(stream);
   }
+
+  public boolean awaitsWitness(long stream) {
+    return replicas.awaitsWitness(stream);
+  }
 }

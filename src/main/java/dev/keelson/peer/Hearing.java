@@ -19,15 +19,18 @@ public final class Hearing {
 
   private final Loop loop;
   private final Store store;
+  private final Witness witness;
   private final long waitNanos;
   private final IntHashSet heard = new IntHashSet();
   private long beganNanos = Long.MAX_VALUE;
+  private long waitedNanos;
   private boolean rollCalled;
   private boolean watched;
 
-  Hearing(Loop loop, Store store, long waitNanos) {
+  Hearing(Loop loop, Store store, Witness witness, long waitNanos) {
     this.loop = loop;
     this.store = store;
+    this.witness = witness;
     this.waitNanos = waitNanos;
   }
 
@@ -38,12 +41,12 @@ public final class Hearing {
 
   /**
    * Whether to do without the word of those that are away: a peer has had this node in sight since
-   * its last run, or the wait is over. A copied folder is too likely to be old for any time limit.
+   * its last run, or the wait is over. A copied folder is too likely to be old for either to do.
    */
   public boolean excusesAbsentees() {
-    return watched
+    return witness.isFirstRun()
         || waitNanos == 0
-        || (!store.mayBeACopy() && loop.nanos() - waitNanos > beganNanos);
+        || (!store.mayBeACopy() && (watched || waitedNanos >= waitNanos));
   }
 
   /** Until this is true the node votes in no stream. */
@@ -51,20 +54,35 @@ public final class Hearing {
     return rollCalled;
   }
 
-  /** Called once links can be made. */
-  void begin(boolean firstRun) {
-    beganNanos = loop.nanos();
-    rollCalled = firstRun;
-    watched |= firstRun;
+  /** No more evidence is needed. Until that is on record, a restart inherits the doubt. */
+  public void clearDisk() {
+    witness.recordCleared();
+    store.vouchedFor();
   }
 
-  void review(boolean allPeersLinked) {
-    rollCalled |= allPeersLinked || loop.nanos() - ROLL_CALL_NANOS > beganNanos;
+  /** Called once links can be made. */
+  void begin() {
+    beganNanos = loop.nanos();
+    rollCalled = witness.isFirstRun();
+  }
+
+  /**
+   * Time in which this node is paused or cut off gives the absent no chance, and is not counted.
+   */
+  void tick(int linkedPeers, int wantedPeers) {
+    if (linkedPeers > 0) {
+      waitedNanos += Links.TICK_NANOS;
+      rollCalled |= linkedPeers == wantedPeers;
+    }
+    rollCalled |= loop.nanos() - ROLL_CALL_NANOS > beganNanos;
   }
 
   /** While this process has been running, no other can have used its folder unseen. */
   void passed(Hello hello) {
     heard.add(hello.node());
-    watched |= hello.unseenNanos() - Witness.BLINK_NANOS <= loop.nanos();
+    watched |=
+        !hello.marks().isEmpty()
+            && witness.isOfLastRunAndThatWasCleared(hello.marks().getLast())
+            && hello.unseenNanos() - Witness.BLINK_NANOS <= loop.nanos();
   }
 }

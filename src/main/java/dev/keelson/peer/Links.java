@@ -58,7 +58,7 @@ public final class Links implements Peers {
     this.store = store;
     this.settings = settings;
     witness = new Witness(settings.node(), loop, store);
-    hearing = new Hearing(loop, store, settings.witnessWaitNanos());
+    hearing = new Hearing(loop, store, witness, settings.witnessWaitNanos());
     post = new Post(loop, store);
     ceiling = new TermCeiling(store, this::beat);
     health = new DiskHealth(loop, store, witness.isFirstRun());
@@ -78,7 +78,7 @@ public final class Links implements Peers {
   }
 
   private void onFounded(Founding founding) {
-    hearing.begin(witness.isFirstRun());
+    hearing.begin();
     founding
         .founders()
         .forEach(founder -> addresses.putIfAbsent(founder.node(), founder.address()));
@@ -349,7 +349,7 @@ public final class Links implements Peers {
     if (ticks % TICKS_PER_SAVE == 0) {
       witness.save();
     }
-    hearing.review(!up.isEmpty() && up.size() == peers.size());
+    hearing.tick(up.size(), peers.size());
   }
 
   private void watch(Peer peer, long nowNanos, long lateNanos) {

@@ -21,6 +21,7 @@ final class Witness {
   private static final long NEVER = -1;
   private static final String RUNS_NOTE = "runs";
   private static final String MARKS_NOTE = "marks";
+  private static final String CLEARED_NOTE = "cleared";
   private static final int RUNS_KEPT = 64;
   private static final int MARKS_KEPT_PER_NODE = 4;
 
@@ -40,6 +41,9 @@ final class Witness {
 
     /** Until when the run was heard, or its port was known to be closed. Not saved. */
     private long inSightUntilNanos = NEVER;
+
+    private long heardAtNanos = NEVER;
+    private long freshFromNanos;
 
     private Mark(int node, int incarnation, Boot boot, long position) {
       this.node = node;
@@ -102,6 +106,19 @@ final class Witness {
     store.putNote(RUNS_NOTE, out.array(), whenDurable);
   }
 
+  /** This run's disk has been found not to be an old one. */
+  void recordCleared() {
+    store.putNote(CLEARED_NOTE, ByteBuffer.allocate(8).putLong(boot().id).array(), () -> {});
+  }
+
+  boolean isOfLastRunAndThatWasCleared(Mark mark) {
+    ByteBuffer cleared = note(CLEARED_NOTE);
+    return mark.incarnation == store.incarnation()
+        && mark.boot.number == boot().number - 1
+        && cleared.remaining() == 8
+        && mark.boot.id == cleared.getLong();
+  }
+
   /** Whether a peer has heard this disk claim something that it no longer has. */
   boolean provesLoss(Mark mark) {
     if (mark.node != self
@@ -147,8 +164,15 @@ final class Witness {
     }
   }
 
+  /** What is read just after a pause may have been sent long ago, and is no sight of the peer. */
   void heard(Mark mark, long position) {
-    mark.inSightUntilNanos = loop.nanos();
+    long nowNanos = loop.nanos();
+    if (mark.heardAtNanos == NEVER || nowNanos - mark.heardAtNanos > BLINK_NANOS) {
+      mark.freshFromNanos = nowNanos + BLINK_NANOS;
+    } else if (nowNanos >= mark.freshFromNanos) {
+      mark.inSightUntilNanos = nowNanos;
+    }
+    mark.heardAtNanos = nowNanos;
     if (position > mark.position) {
       mark.position = position;
       unsaved = true;

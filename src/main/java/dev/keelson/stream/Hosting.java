@@ -15,6 +15,9 @@ public interface Hosting {
     /** The node last known to lead the stream, or else any that has a replica; -1 if none. */
     int leaderOf(long stream);
 
+    /** Whether all that the controller had decided when this process started has been assigned. */
+    boolean isChecked();
+
     /**
      * Said by a stream's leader, about once a second while its assignment has leaving seats, when
      * the voters are committed to be exactly the seats of {@code version}.

@@ -159,7 +159,10 @@ final class Ledger {
 
   /** Truncation is rare, so what was derived from the summaries is simply derived again. */
   void truncateAfter(long index) {
-    var kept = Stream.concat(indexed.stream(), unindexed.stream()).filter(summary -> summary.index() <= index).toList();
+    var kept =
+        Stream.concat(indexed.stream(), unindexed.stream())
+            .filter(summary -> summary.index() <= index)
+            .toList();
     indexed.clear();
     unindexed.clear();
     newestByProducer.clear();

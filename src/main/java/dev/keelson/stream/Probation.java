@@ -3,7 +3,6 @@ package dev.keelson.stream;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Hearing;
 import dev.keelson.peer.Links;
-import dev.keelson.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,15 +18,17 @@ final class Probation {
   private static final Logger LOG = LoggerFactory.getLogger(Probation.class);
   private static final long WARNING_GAP_NANOS = Nanos.seconds(20);
 
+  private final Replicas node;
   private final Links links;
-  private final Store store;
+  private final List<Replica> all;
   private final List<Replica> waiting = new ArrayList<>();
   private boolean over;
   private long warnAtNanos;
 
-  Probation(Links links, Store store) {
-    this.links = links;
-    this.store = store;
+  Probation(Replicas node, List<Replica> all) {
+    this.node = node;
+    this.links = node.links;
+    this.all = all;
   }
 
   /** A new replica waits too: the disk may be from before it was first given the stream. */
@@ -50,8 +51,10 @@ final class Probation {
     }
     waiting.removeIf(replica -> !replica.onProbation);
     if (waiting.isEmpty()) {
-      over = true;
-      store.vouchedFor();
+      over = links.hearing().excusesAbsentees() || holdsEverySeat();
+      if (over) {
+        links.hearing().clearDisk();
+      }
     } else if (nowNanos >= warnAtNanos) {
       warnAtNanos = nowNanos + WARNING_GAP_NANOS;
       LOG.warn(
@@ -59,11 +62,16 @@ final class Probation {
               + " If those are gone for good, and it is not, start again with --witness-wait 0.",
           waiting.size(),
           waiting.stream().flatMap(this::absentees).distinct().sorted().toList(),
-          store.mayBeACopy() ? " (its files are copies)" : ", or --witness-wait is over");
+          node.store.mayBeACopy() ? " (its files are copies)" : ", or --witness-wait is over");
     }
   }
 
+  /** Whether every seat that the node had when it started has a replica, which has been here. */
+  private boolean holdsEverySeat() {
+    return node.directory.isChecked() && all.stream().allMatch(held -> held.assignment != null);
+  }
+
   private Stream<Integer> absentees(Replica replica) {
-    return replica.nodes().filter(node -> node != links.self() && !links.hearing().hasHeard(node));
+    return replica.nodes().filter(peer -> peer != links.self() && !links.hearing().hasHeard(peer));
   }
 }

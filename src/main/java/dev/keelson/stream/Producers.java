@@ -68,7 +68,9 @@ final class Producers {
   /** For a known producer this stores no reference, which would be work for the collector. */
   void record(long key, short epoch, int sequence, int records, long offset) {
     Producer producer = byKey.get(key);
-    if (producer == null || producer.epoch != epoch || (producer.nextSequence & SEQUENCE_MASK) != sequence) {
+    if (producer == null
+        || producer.epoch != epoch
+        || (producer.nextSequence & SEQUENCE_MASK) != sequence) {
       producer = new Producer();
       producer.epoch = epoch;
       producer.nextSequence = sequence;

@@ -66,7 +66,7 @@ public final class Replicas implements Hosting {
     repairs = new Repairs(this);
     receipts = new Receipts(this);
     forgetting = new Forgetting(links, all, maxProducers);
-    probation = new Probation(links, store);
+    probation = new Probation(this, all);
     List.copyOf(store.logs()).forEach(this::open);
     reviewLinks();
     links.receive(Service.RAFT, this::receive);
@@ -97,6 +97,12 @@ public final class Replicas implements Hosting {
   public @Nullable Raft raftOf(long stream) {
     Replica replica = replica(stream);
     return replica == null ? null : replica.raft;
+  }
+
+  /** Whether the replica withholds its vote for want of an absent peer's word. */
+  public boolean awaitsWitness(long stream) {
+    Replica replica = replica(stream);
+    return replica != null && replica.onProbation && links.hearing().isRollCalled();
   }
 
   @Nullable Replica replica(long stream) {
@@ -318,6 +324,11 @@ public final class Replicas implements Hosting {
     @Override
     public int leaderOf(long stream) {
       return -1;
+    }
+
+    @Override
+    public boolean isChecked() {
+      return false;
     }
 
     @Override

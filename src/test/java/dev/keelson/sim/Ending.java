@@ -75,26 +75,24 @@ final class Ending {
         owed.add(stream);
       }
     }
-    long withinNanos = PROGRESS_WITHIN_NANOS + witnessWaitLeftNanos(healthy);
-    demand(PROGRESS, withinNanos, () -> stuck(owed, healthy, sinceNanos));
+    var prompt = new ArrayList<>(owed);
+    demand(
+        PROGRESS,
+        PROGRESS_WITHIN_NANOS,
+        () -> {
+          prompt.removeIf(stream -> awaitsWitness(healthy, stream));
+          return stuck(prompt, healthy, sinceNanos);
+        });
+    // One second of the wait is part of the usual limit, and half of all runs set no more.
+    long limitNanos = PROGRESS_WITHIN_NANOS + simulation.setup.witnessWaitNanos - seconds(1);
+    long leftNanos = sinceNanos + limitNanos - simulation.nanos();
+    demand(PROGRESS, leftNanos, () -> stuck(owed, healthy, sinceNanos));
   }
 
-  /**
-   * A node that has just restarted may withhold its vote while a peer is away, for as long as it is
-   * set to. One second of that is part of the usual limit, and half of all runs set no more.
-   */
-  private long witnessWaitLeftNanos(List<SimNode> healthy) {
-    long waitNanos = simulation.setup.witnessWaitNanos - seconds(1);
-    return healthy.stream()
-        .filter(_ -> healthy.size() < simulation.nodes().size())
-        .mapToLong(node -> Math.max(0, waitNanos - upForNanos(node)))
-        .max()
-        .orElse(0);
-  }
-
-  /** A node whose disk has failed it, or is about to, has its last start still to come. */
-  private long upForNanos(SimNode node) {
-    return node.isRunning() && !nemesis.isDoomed(node) ? node.loop().nanos() : 0;
+  /** After a restart, a replica may withhold its vote while a peer is away. */
+  private boolean awaitsWitness(List<SimNode> healthy, long stream) {
+    return healthy.size() < simulation.nodes().size()
+        && healthy.stream().anyMatch(node -> node.isRunning() && node.core().awaitsWitness(stream));
   }
 
   /** Any client's message will do, as one client may lose every race for an overloaded node. */

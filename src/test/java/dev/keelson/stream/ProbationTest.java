@@ -39,13 +39,22 @@ class ProbationTest {
   @Test
   void peerThatSawThePortClosedAllAlongIsWitnessEnough() {
     leader.cutPower();
-    cluster.runFor(seconds(1));
+    cluster.runFor(seconds(2));
     restarted.crash();
     cluster.runFor(seconds(60));
 
     restarted.start();
 
     assertServesWithin(seconds(2));
+  }
+
+  @Test
+  void timeSpentCutOffIsNoPartOfTheWait() {
+    rollBackBehindTheStaleNodesBack();
+    restarted.host().isolate();
+    cluster.runFor(2 * Hearing.DEFAULT_WAIT_NANOS);
+    restarted.host().rejoin();
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
   }
 
   @Test
@@ -93,7 +102,7 @@ class ProbationTest {
 
     leader.pause();
     restarted.crash();
-    restarted.tamper(disk -> disk.restore(backup));
+    restarted.tamper(disk -> disk.revertTo(backup));
     restarted.start();
     stale.host().rejoin();
   }

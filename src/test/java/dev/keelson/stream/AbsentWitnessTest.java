@@ -1,0 +1,140 @@
+package dev.keelson.stream;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.sim.Publish;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.store.SimDisk;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A disk is put back, and only the leader knows. With an endless wait, nothing that befalls the
+ * other nodes may let them elect before it returns.
+ */
+class AbsentWitnessTest {
+  private static final String PARCEL = "parcel 7 left the depot";
+  private static final long FOR_EVER_NANOS = seconds(1L << 30);
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("seeds", 150));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noHarmToTheOthersPassesForAWitness(int seed) {
+    var random = new SplittableRandom(seed);
+    var cluster =
+        Simulation.setup(3).seed(seed).witnessWaitNanos(FOR_EVER_NANOS).start().withStream("scans");
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode stale = cluster.followersOf("scans").getFirst();
+    SimNode restored = cluster.followersOf("scans").getLast();
+    cluster.runFor(seconds(2));
+
+    Runnable staleReturns = takeAway(stale, random);
+    cluster.runFor(random.nextLong(millis(1), seconds(3)));
+    SimDisk.Backup backup = restored.disk().syncedOnly();
+    if (random.nextBoolean()) {
+      restored.restart();
+      cluster.runFor(seconds(3));
+    }
+    Publish publish = cluster.publish(leader, "scans", PARCEL);
+    cluster.await("the publish", publish::isSaved);
+    cluster.runFor(random.nextLong(millis(2_100), seconds(5)));
+
+    Runnable leaderReturns = takeAway(leader, random);
+    restored.crash();
+    restored.tamper(
+        random.nextBoolean() ? disk -> disk.restore(backup) : disk -> disk.revertTo(backup));
+    if (random.nextBoolean()) {
+      staleReturns.run();
+      cluster.runFor(random.nextLong(seconds(2)));
+      restored.start();
+    } else {
+      restored.start();
+      cluster.runFor(random.nextLong(seconds(2)));
+      staleReturns.run();
+    }
+    for (int blows = 0; blows < 4; blows++) {
+      cluster.runFor(random.nextLong(seconds(4)));
+      Runnable returns = takeAway(random.nextBoolean() ? stale : restored, random);
+      cluster.runFor(random.nextLong(seconds(2)));
+      returns.run();
+    }
+    cluster.runFor(seconds(5));
+    leaderReturns.run();
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  /** Returns what brings the node back. */
+  private static Runnable takeAway(SimNode node, SplittableRandom random) {
+    switch (random.nextInt(4)) {
+      case 0 -> node.pause();
+      case 1 -> node.crash();
+      case 2 -> node.cutPower();
+      default -> node.host().isolate();
+    }
+    return () -> {
+      node.host().rejoin();
+      node.start();
+      node.resume();
+    };
+  }
+
+  @Test
+  void backupFromBeforeTheNodeHadAnyReplicaWaitsToo() {
+    var cluster = Simulation.setup(6).witnessWaitNanos(FOR_EVER_NANOS).start();
+    SimNode leader = cluster.node(4);
+    SimNode restored = cluster.node(6);
+    restored.host().isolate();
+    cluster.runFor(seconds(1));
+    SimDisk.Backup backup = restored.disk().backup();
+    restored.host().rejoin();
+    List.of(1, 2, 3, 5).forEach(other -> cut(cluster.node(other), restored));
+    var topics = IntStream.range(0, 40).mapToObj(i -> NewTopic.named("s" + i)).toList();
+    cluster.submit(new Command.CreateTopics(topics));
+    cluster.runFor(seconds(5));
+    String name =
+        topics.stream()
+            .map(NewTopic::name)
+            .filter(n -> cluster.replicasOf(n).contains(restored))
+            .filter(n -> cluster.replicasOf(n).getFirst().equals(leader))
+            .findFirst()
+            .orElseThrow();
+    cluster.followersOf(name).stream()
+        .filter(n -> !n.equals(restored))
+        .forEach(n -> cut(n, leader));
+    cluster.runFor(seconds(1));
+    Publish publish = cluster.publish(leader, name, PARCEL);
+    cluster.await("the publish", publish::isSaved);
+    cluster.runFor(seconds(3));
+
+    leader.pause();
+    restored.crash();
+    restored.tamper(disk -> disk.revertTo(backup));
+    restored.start();
+    cluster.runFor(seconds(3));
+    cluster.network().heal();
+    cluster.runFor(seconds(10));
+    leader.resume();
+    cluster.runFor(seconds(10));
+
+    assertThat(cluster.readAll(name)).containsExactly(PARCEL);
+  }
+
+  private static void cut(SimNode one, SimNode other) {
+    one.host().cutTo(other.host());
+    other.host().cutTo(one.host());
+  }
+}
