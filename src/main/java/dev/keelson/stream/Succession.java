@@ -9,6 +9,7 @@ import dev.keelson.peer.Links;
 import dev.keelson.raft.Progress;
 import dev.keelson.stream.Assignment.Seat;
 import dev.keelson.stream.StreamEvent.Kind;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,10 +29,15 @@ final class Succession {
   private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
   private static final long FEWEST_TICKS_TO_HAND_OFF = 8;
 
+  /** The first hand-off runs code for the first time on both nodes, so few should wait for it. */
+  private static final Comparator<Replica> QUIETEST_FIRST =
+      Comparator.comparingLong(replica -> replica.log.lastIndex());
+
   private final Replicas node;
   private final Links links;
   private final Map<Integer, Long> linkedAtNanos = new HashMap<>();
   private final Map<Integer, Integer> handedTo = new HashMap<>();
+  private final Map<Integer, Ramp> handBacks = new HashMap<>();
   private long couldLeadAtNanos;
 
   Succession(Replicas node) {
@@ -41,6 +47,7 @@ final class Succession {
 
   void onLinkUp(int peer) {
     linkedAtNanos.put(peer, node.loop.nanos());
+    handBacks.remove(peer);
   }
 
   /** Replicas stand in the order of their seats, so that a dead node's votes do not split. */
@@ -70,17 +77,31 @@ final class Succession {
       handedTo.clear();
       couldLeadAtNanos = node.loop.nanos();
     }
-    long allowance = canLead(own) ? 1 : Math.ceilDiv(led.size(), ticksLeftToHandOff());
+    var movable = new ArrayList<Replica>(0);
     for (Replica replica : led) {
       if (isInTheWay(replica)) {
         node.emit(Kind.LOST_QUORUM, replica.stream, -1);
         replica.raft.abdicate();
-      } else if (allowance > 0
-          && node.loop.nanos() >= replica.handOffAfterNanos
-          && giveWay(replica, own)) {
-        allowance--;
+      } else if (node.loop.nanos() >= replica.handOffAfterNanos
+          && (!canLead(own) || belongsElsewhere(replica))) {
+        movable.add(replica);
       }
     }
+    movable.sort(QUIETEST_FIRST);
+    long allowance = canLead(own) ? 1 : Math.ceilDiv(led.size(), ticksLeftToHandOff());
+    for (int i = 0; i < movable.size() && allowance > 0; i++) {
+      allowance -= giveWay(movable.get(i), own) ? 1 : 0;
+    }
+  }
+
+  private boolean belongsElsewhere(Replica replica) {
+    return replica.raft.isEstablished()
+        && !seatsOf(replica).isEmpty()
+        && seatsOf(replica).getFirst().node() != links.self();
+  }
+
+  private static List<Seat> seatsOf(Replica replica) {
+    return replica.assignment == null ? List.of() : replica.assignment.seats();
   }
 
   /** Commits do not need this disk, so there is no hurry while there is memory to write into. */
@@ -137,19 +158,18 @@ final class Succession {
   }
 
   private boolean giveWay(Replica replica, Fitness own) {
-    List<Seat> seats = replica.assignment == null ? List.of() : replica.assignment.seats();
     if (!canLead(own)) {
       Kind why = own == Fitness.LEAVING ? Kind.HANDED_OVER : Kind.HANDED_OFF;
       return handOff(replica, bestSuccessor(replica, own), why, RETRY_HAND_OFF_NANOS);
-    } else if (!replica.raft.isEstablished()
-        || seats.isEmpty()
-        || seats.getFirst().node() == links.self()) {
-      return false;
     }
-    return handOff(replica, preferred(replica, seats), Kind.HANDED_BACK, RETRY_HAND_BACK_NANOS)
-        || (Reseating.awaitsOnlyLeader(replica, links)
-            && handOff(
-                replica, bestSuccessor(replica, own), Kind.HANDED_OVER, RETRY_HAND_OFF_NANOS));
+    Progress preferred = preferred(replica, seatsOf(replica));
+    if (preferred != null) {
+      Ramp ramp = handBacks.computeIfAbsent(nodeOf(preferred.member()), _ -> new Ramp());
+      return ramp.tryStep(node.loop.nanos())
+          && handOff(replica, preferred, Kind.HANDED_BACK, RETRY_HAND_BACK_NANOS);
+    }
+    return Reseating.awaitsOnlyLeader(replica, links)
+        && handOff(replica, bestSuccessor(replica, own), Kind.HANDED_OVER, RETRY_HAND_OFF_NANOS);
   }
 
   private boolean handOff(Replica replica, @Nullable Progress to, Kind why, long retryNanos) {

@@ -1,0 +1,21 @@
+package dev.keelson.stream;
+
+import dev.keelson.loop.Nanos;
+
+/**
+ * Spaces the streams that go back to one node, widely at first. A node that has just started leads
+ * slowly until its JVM has linked and compiled that code, and only the streams it leads notice.
+ */
+final class Ramp {
+  private long gapNanos = Nanos.millis(500);
+  private long nextAtNanos;
+
+  boolean tryStep(long nowNanos) {
+    if (nowNanos < nextAtNanos) {
+      return false;
+    }
+    nextAtNanos = nowNanos + gapNanos;
+    gapNanos -= gapNanos / 4;
+    return true;
+  }
+}
