@@ -44,6 +44,7 @@ final class ClientPorts {
         Math.min(
             memory.maxClients(wire instanceof Wire.Encrypted),
             Math.max(files / 2, files - RESERVED_FILES));
+    FileTable.makeRoomFor(Math.toIntExact(Math.min(files, maxClients + RESERVED_FILES)));
   }
 
   void open(Address address, String flag, Door door) {

@@ -7,11 +7,14 @@ import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** How a node's process starts and ends. */
@@ -38,6 +41,16 @@ class ServerIT {
       assertThat(node.log().replace("keelson: building...\n", "").lines())
           .as("no JVM warnings")
           .allMatch(line -> line.contains(" INFO "));
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theKernelHasRoomForAThousandClientsBeforeTheFirstConnects() throws IOException {
+    try (var cluster = LocalCluster.ofNodes(1).start()) {
+      String status = Files.readString(Path.of("/proc/" + cluster.node(1).pid() + "/status"));
+
+      assertThat(status).containsPattern("FDSize:\\s+[0-9]{4}");
     }
   }
 
