@@ -40,6 +40,10 @@ final class Follower implements Role {
     return leader;
   }
 
+  long verifiedIndex() {
+    return verified;
+  }
+
   @Override
   public void on(long from, Message message) {
     if (message instanceof FromLeader order) {

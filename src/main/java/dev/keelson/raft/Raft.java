@@ -221,6 +221,11 @@ public final class Raft {
     return role instanceof Candidate;
   }
 
+  /** Whether this replica follows a leader that is known to hold its entries up to the index. */
+  public boolean sharesWithLeader(long index) {
+    return role instanceof Follower follower && follower.verifiedIndex() >= index;
+  }
+
   /** Whether this replica leads and has committed an entry of its own term. */
   public boolean isEstablished() {
     return isLeader() && log.termAt(log.commitIndex()) == term;

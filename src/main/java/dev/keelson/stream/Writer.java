@@ -231,7 +231,9 @@ final class Writer {
   }
 
   void tick(long nowNanos) {
-    if (replica.raft.isLeader()) {
+    // A successor that holds the entries will say when they commit, however slow the disks.
+    if (replica.raft.isLeader()
+        || (isWaiting() && replica.raft.sharesWithLeader(waiting.getLast().index))) {
       ledAtNanos = nowNanos;
     } else if (nowNanos - ledAtNanos > WAIT_FOR_SUCCESSOR_NANOS && isWaiting()) {
       giveUpAfter(0);

@@ -97,6 +97,23 @@ class SlowDiskTest {
   }
 
   @Test
+  void publishThatIsHandedOffWithTwoSlowDisksWaitsForItsAnswer() {
+    var cluster = new Depot(12, 20).cluster;
+    SimNode leader = cluster.leaderOf("s0");
+    SimNode other =
+        cluster.replicasOf("s0").stream().filter(n -> !n.equals(leader)).findFirst().orElseThrow();
+    leader.disk().setSyncNanos(seconds(4));
+    other.disk().setSyncNanos(seconds(4));
+
+    var publish = cluster.publish(leader, "s0", "parcel 7 left the depot");
+    cluster.runFor(seconds(3));
+    assertThat(leader.tenure(cluster.streamOf("s0"))).isNull();
+    cluster.runFor(seconds(15));
+
+    assertThat(publish.outcome()).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
   void frozenDiskFallsFarBehindWithinItsMemoryAndCatchesUpUnnoticed() {
     var depot = new Depot(60, 20);
     SimNode frozen = depot.cluster.node(1);
