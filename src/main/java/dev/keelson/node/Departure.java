@@ -26,8 +26,11 @@ record Departure(
   private static final long CHECKPOINT_NANOS = Nanos.seconds(3);
   static final long MAX_NANOS = HAND_OFF_NANOS + DRAIN_NANOS + CHECKPOINT_NANOS;
 
-  /** Publishes are forwarded until their clients have found the new leaders, and so fall silent. */
-  private static final long SILENCE_NANOS = Nanos.millis(250);
+  /**
+   * Publishes are forwarded until their clients have found the new leaders, and so fall silent. A
+   * client finds out only when it next publishes, and backs off if this node has gone by then.
+   */
+  private static final long SILENCE_NANOS = Nanos.seconds(1);
 
   private static final long POLL_NANOS = Nanos.millis(1);
 
