@@ -2,6 +2,7 @@ package dev.keelson.node;
 
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
+import dev.keelson.peer.DiskReport;
 import dev.keelson.peer.Links;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.NodeSecrets;
@@ -105,7 +106,9 @@ public final class Server {
   }
 
   private void tick() {
-    loop.paceFor(core.hosting().disk().typicalSyncNanos());
+    // A slow node forwards its publishes. They wait for no disk here, so a gap would only add time.
+    DiskReport disk = core.hosting().disk();
+    loop.paceFor(disk.fitness() == DiskReport.Fitness.SLOW ? 0 : disk.typicalSyncNanos());
     long lateNanos = loop.nanos() - Links.TICK_NANOS - tickedAtNanos;
     if (tickedAtNanos > 0 && lateNanos > NOTABLE_STALL_NANOS) {
       LOG.info("This node stood still for {} ms", Nanos.toMillis(lateNanos));
