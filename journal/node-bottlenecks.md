@@ -48,7 +48,8 @@ so they were left out.
 
 ## 2. The first hand-off
 
-The worst second of every run was the one in which the slow node handed off. See `node-first-hand-off.md`.
+The worst second of every run was the one in which the slow node handed off, because every node then discarded its
+compiled code. See [the first hand-off](node-first-hand-off.md), and [a rolling restart](node-rolling-restart.md).
 
 ## 3. Young collections
 
@@ -65,7 +66,7 @@ with the floor and mostly 3 to 8 ms without, and G1 grew the young generation by
 A consumer reading everything from the start lifted that second's p99 from about 10 ms to 35 and 39 ms
 (rough, two runs). The disk is read on another thread, but nothing limited how many megabyte answers the
 loop then copied and sent. `Replays` now makes such reads 128 KB and paces them while there are publishes.
-The effect was not measured on a quiet machine.
+On the quiet machine that second's p99 is now 12 ms, and 15 if a slow disk is handing off too (one run each).
 
 ## 5. At 20,000 publishes a second a node
 

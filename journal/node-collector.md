@@ -24,7 +24,8 @@ One earlier pair, with 22 s measured, agrees on the worst second. G1: p99.9 of 9
 
 **Choice: G1.** While all is well the two cannot be told apart. ZGC loses in the second of the hand-off, which
 is the one that matters here. Why was not profiled; a guess is that code which has not been compiled yet pays
-more for its barriers.
+more for its barriers. (Every node then [discarded its compiled code](node-first-hand-off.md) in that second. It no
+longer does, and the two have not been compared since.)
 
 **A doubt.** These runs came before the young generation was given a floor (19cde4f). In full `steady` runs
 of 1051643, which has it, p99.9 was 14.0 to 15.2 ms, against 9.3 here and 8.2 for the baseline. Longer

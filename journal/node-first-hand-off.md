@@ -59,3 +59,42 @@ fewest entries goes first, as it meets what linking is left: cycles of 3 to 6 ms
 **Only reasoned about.** Rehearsing a hand-off at start would link that code, but needs a disk, a network and a clock
 in memory, and would have to run thousands of times to show in the compiler's profiles. The JDK's ahead-of-time cache
 links call sites only for the built-in class loaders, which [read from the disk](node-no-file-on-the-loop.md).
+
+## What was left: forwarding
+
+Affected streams still stayed 3 ms above the healthy p99 whenever the slow node had led a busy stream. Clients stay
+with that node, which forwards, and a publish and its answer each waited there for [the gap between
+cycles](node-bottlenecks.md). To get that case every time, the fault was aimed at the leader of the busiest stream,
+which has 16% of the load (`warmup=22 seconds=10 "faults=3 slow 2 2000"`, seeds 1, 2 and 3).
+
+| | forwarded, with the gap | **no gap on a slow node** | sent on with a leader hint |
+|---|---|---|---|
+| p99 before the fault | 7.2; 7.3; 7.4 | 7.1; 7.0; 7.1 | 7.5; 6.9 |
+| p99, affected streams | 11.1; 11.1; 10.9 | 9.9; 10.4; 9.7 | 10.4; 9.5 |
+| p99 of the worst second | 11.7; 12.1; 12.9 | 11.6; 12.3; 10.5 | 11.6; 10.5 |
+| longest wait | 18.5; 26.7; 20.3 | 27.4; 22.6; 17.1 | 25.7; 27.7 |
+| messages a CPU-second | 5,261; 5,013; 5,177 | 5,433; 5,235; 5,130 | 5,293; 6,111 |
+
+**Choice: no gap (68e3ccb).** It takes the ratio from about 1.5 to between 1.37 and 1.49. The hint is about as quick,
+and saves a hop's CPU, but it is an error that every producer logs, once on the way out and again on the way back.
+The rest is the price of needing both other disks, and both other nodes' collections, of 3 to 6 ms every few seconds.
+
+## Other faults and other traffic
+
+One run each, with `warmup=22 seconds=10`, before the gap was removed. "Slow" is 2 s fsyncs on node 2 from second 2.
+
+| | p99 before | p99, affected | worst second | longest wait |
+|---|---|---|---|---|
+| a consumer replays everything, no fault | 7 to 8 | | 12.1 | 20.7 |
+| the same, starting during the hand-off | 7.3 | 12.8 | 15.1 | 20.5 |
+| one fsync in 100 takes 300 ms | 7.6 | 9.2 | 10.0 | 16.8 |
+| every fsync takes 40 ms | 7.3 | 10.5 | 11.1 | 17.6 |
+| slow, and three times the rate for 1 s in 3 | 7.3 | 12.4 | 12.4 | 18.7 |
+| slow, 3,000 messages a second of 16 KB, up to 900 KB | 7.5 | 10.2 | 11.6 | 18.2 |
+| slow, and node 5 too from second 4 | 7.1 | **49.7** | **57.7** | 74.0 |
+| the same, after 6cf213a | 6.8 | 9.5 | 11.0 | 23.3 |
+
+Streams with both slow disks must wait, and are not counted. But the others suffered for three seconds, in which the
+machine used some 110 more CPU-seconds. A former leader had been answering "perhaps saved" 300 ms after handing off,
+though its successor held the entries and was only waiting for a disk. Presumably the Java producers, which shared
+the machine, then spun while they waited to retry; they were not profiled. Now it waits for the commit.
