@@ -29,6 +29,7 @@ answer (9 and 12), and two could end a stream for good (2 and 17). The rest cost
 | 18 | 27113, likewise | `PROGRESS`: a stream with two healthy replicas saved nothing | Entries with no majority held half of a follower's store, the cache up to a quarter, and the reserve a quarter. What was left was less than it takes to bring on a sweep, so the node granted credit only after each timed one. It was a crawl, not the deadlock that we had guessed. | The cache gives way to such entries. Held by `NeighboursTest`, where the longest wait fell from 5.1 s to under 20 ms. |
 | 19 | 14786 and 16636, of 25,000, at 49a8c21 | `CONVERGENCE`: a node kept replicas that it should have deleted | Their uncommitted entries held half of its store. They could go only once the metadata was saved, and large metadata waited for half of the store to be free. | It waits for a quarter at most. Held by `CrowdedStoreTest`. |
 | 20 | 44459, of 25,000, at b818812 | `ANSWERED_ONCE_IN_TIME`: a read was never answered | A read of a frozen disk ended only with the tenure, and a stream with one replica has nobody to hand off to. Runs had never left a disk frozen for long enough until they began to allow for the witness wait. | It is given up after 20 s, and retries do not queue behind it. Held by `SlowDiskTest`. |
+| 21 | 122653, at 980b81b | `CONVERGENCE`: a node never joined | It had been given up for lost, and had no metadata. It registered, but was still suspected, so the controller gave it up again at once, before any neighbour could call it. It tried every 25 s, always at the same point in the controller's round. A replaced disk could meet the same. | Its time starts anew when it registers. Held by `MovingTest`. |
 
 With the first 13 fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --seeds 10000 --threads 9`):
 49 simulated hours, 452,496 faults, 325,613 elections and 12.9 million committed entries. That took

@@ -8,7 +8,9 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.agrona.collections.Int2IntCounterMap;
@@ -32,6 +34,7 @@ final class Mover {
   private final long rebuildAfterNanos;
   private final List<Move> planned = new ArrayList<>();
   private final Set<Long> moving = new TreeSet<>();
+  private final Map<Integer, Long> excusedUntilNanos = new HashMap<>();
   private List<Integer> unfit = List.of();
   private long planAtNanos;
   private long lookAtNanos;
@@ -81,9 +84,24 @@ final class Mover {
       reconsider();
     }
     unfit = unfitNow;
-    for (int id : health.downFor(rebuildAfterNanos)) {
+    giveUpOnAbsentees(draft);
+  }
+
+  /**
+   * A node that has registered again is still suspected until a neighbour calls it, and none calls
+   * one that is away. So its time starts anew.
+   */
+  private void giveUpOnAbsentees(Draft draft) {
+    List<Integer> absent = health.downFor(rebuildAfterNanos);
+    excusedUntilNanos.keySet().retainAll(absent);
+    for (int id : absent) {
+      Node before = draft.committed().node(id);
       Node node = draft.node(id);
-      if (node != null && node.state() == State.ACTIVE) {
+      if (before != null && before.state() == State.AWAY) {
+        excusedUntilNanos.put(id, loop.nanos() + rebuildAfterNanos);
+      } else if (node != null
+          && node.state() == State.ACTIVE
+          && loop.nanos() >= excusedUntilNanos.getOrDefault(id, 0L)) {
         draft.add(new Change.NodePut(node.in(State.AWAY)));
       }
     }

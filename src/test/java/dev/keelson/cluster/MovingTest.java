@@ -5,6 +5,7 @@ import static dev.keelson.cluster.Stories.awaitCalm;
 import static dev.keelson.cluster.Stories.ledBy;
 import static dev.keelson.cluster.Stories.load;
 import static dev.keelson.cluster.Stories.stopAndExpectAllSaved;
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,8 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MovingTest {
   @Test
@@ -62,6 +65,22 @@ class MovingTest {
     assertThat(cluster.metadata().nodes()).hasSize(5);
     stopAndExpectAllSaved(cluster, producers);
     assertThat(producers).allMatch(producer -> producer.errors() == 0);
+  }
+
+  /** It knows no neighbour, so it cannot answer the old suspicion until one of them has called. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 90, 120, 150, 180, 210, 240})
+  void aNodeThatWasGivenUpReturnsWithAnEmptyDiskAtAnyMoment(int delayMillis) {
+    var cluster = Simulation.setup(4).rebuildAfterNanos(seconds(3)).start();
+    SimNode absentee = cluster.node(4);
+    absentee.wipe();
+    cluster.runFor(seconds(10) + millis(delayMillis));
+    assertThat(requireNonNull(cluster.metadata().node(4)).state()).isEqualTo(Node.State.AWAY);
+
+    absentee.start();
+    cluster.runFor(seconds(2));
+
+    assertThat(absentee.core().cluster().isReady()).isTrue();
   }
 
   @Test
