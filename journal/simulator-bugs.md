@@ -61,6 +61,9 @@ The stories for 12, 15, 16 and 18 were each seen to fail with their fix taken ou
   whose outcome was unknown, and they raise no version. It now compares with the version at which the topic existed.
 - **A witness wait that had not begun** (38634, at b818812). The deadline for progress allows for what is left of each node's wait, and
   left out a node whose start had just failed. It started 0.2 s later, waited its 30 s, and had 0.6 s of the usual 10 left.
+- **Two founders wiped** (127498, at 980b81b). A disk is wiped only if every stream, and any about to be made, keeps a majority. The
+  nemesis overlooked a wiped node whose registration was in the controller's log but not yet committed, and wiped a second. A stream
+  was then founded on both lost disks. That is the loss of a majority, which is not promised, so the nemesis now waits for such a node too.
 
 ## What it does not reach
 

@@ -189,6 +189,12 @@ final class LyingDisks {
         return false;
       }
     }
+    // A lost disk's registration may still be on its way, and a stream be founded on it.
+    for (SimNode other : simulation.nodes()) {
+      if (!other.equals(node) && other.wasTamperedWith() && metadata.node(other.id()) == null) {
+        return false;
+      }
+    }
     return metadata.placements().stream().allMatch(placement -> survives(placement, node));
   }
 

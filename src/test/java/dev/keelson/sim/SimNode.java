@@ -288,6 +288,10 @@ public final class SimNode {
     }
   }
 
+  boolean wasTamperedWith() {
+    return tamperedWith;
+  }
+
   void requireTamperedWith() {
     if (!tamperedWith) {
       throw NO_FALSE_AMNESIA.broken(this + " gives up its incarnation, but its disk is sound");
