@@ -22,6 +22,12 @@ final class WalFiles {
   /** A new file is synced in pieces, so that the log's own syncs never queue behind all of it. */
   private static final int CHUNKS_PER_SYNC = 4;
 
+  /**
+   * Linux caches a file in pieces as large as the writes that filled it. Each small write to the
+   * log then walks a whole piece, and counts as having dirtied all of it.
+   */
+  private static final int MAX_FILL_BYTES = 64 << 10;
+
   private final Disk disk;
   private final StoreSettings settings;
   private final Workers.Worker upkeep;
@@ -59,9 +65,9 @@ final class WalFiles {
 
   /** Blocks while it writes zeros. The caller syncs them. */
   static void fill(Disk disk, int number, long from, long to, int chunkBytes) throws IOException {
-    ByteBuffer zeros = ByteBuffer.allocate(chunkBytes);
+    ByteBuffer zeros = ByteBuffer.allocate(Math.min(chunkBytes, MAX_FILL_BYTES));
     try (Disk.File file = disk.openOrCreate(name(number))) {
-      for (long at = from; at < to; at += chunkBytes) {
+      for (long at = from; at < to; at += zeros.capacity()) {
         file.write(zeros.clear(), at);
       }
     }
