@@ -95,11 +95,6 @@ final class Checkpointer {
 
   /** The lane keeps its order, so an early sync is over before any later checkpoint counts. */
   void written(Segment segment, long bytes) {
-    if (SortedLog.CHOSEN) {
-      // Syncing any one segment syncs them all, and the shared file sees to its own early syncs.
-      unsyncedBytes.put("all.segment", bytes);
-      return;
-    }
     String name = segment.fileName();
     long waitingBytes = unsyncedBytes.merge(name, bytes, Long::sum);
     long limit =

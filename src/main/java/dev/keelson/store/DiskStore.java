@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -49,33 +48,15 @@ public final class DiskStore implements Store {
    * @throws UnusableFolderException if the folder is another node's, or in an unknown format
    */
   public static DiskStore open(
-      Loop loop,
-      Disk folder,
-      Lane.Source lanes,
-      StoreSettings settings,
-      Consumer<Throwable> onFatal)
+      Loop loop, Disk disk, Lane.Source lanes, StoreSettings settings, Consumer<Throwable> onFatal)
       throws IOException {
-    Disk disk = SortedLog.CHOSEN ? new SortedLog(folder, settings) : folder;
     Recovery.Result start = new Recovery(loop, disk, settings).run();
     DiskStore store =
         new DiskStore(loop, disk, settings, new Workers(lanes, settings, onFatal), start);
     start.logs().forEach(store::add);
     store.sweeper.start();
     store.scrubber.start();
-    if (disk instanceof SortedLog sorted) {
-      store.tend(sorted::needsSync, sorted::syncEarly, settings.sweepNanos() / 1000);
-      store.tend(sorted::mayReclaim, sorted::reclaim, settings.sweepNanos() / 50);
-    }
     return store;
-  }
-
-  private void tend(BooleanSupplier needed, Workers.Chore chore, long pauseNanos) {
-    Runnable later = () -> loop.schedule(pauseNanos, () -> tend(needed, chore, pauseNanos));
-    if (needed.getAsBoolean()) {
-      workers.upkeep.run(chore, later);
-    } else {
-      later.run();
-    }
   }
 
   /** Writes a last checkpoint, so that the next start has little to replay, and then stops. */

@@ -23,16 +23,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A real folder, locked against other processes until it is closed. */
 public final class FileDisk implements Disk, Closeable {
-  private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
-
-  private final AtomicLong otherSyncs = new AtomicLong();
   private final Path folder;
   private final FileChannel lock;
   private final FileStore fileSystem;
@@ -118,7 +112,6 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void syncFolder() throws IOException {
     syncNames(folder);
-    LOG.info("{} syncs beside the log's", otherSyncs.incrementAndGet());
   }
 
   @Override
@@ -144,7 +137,6 @@ public final class FileDisk implements Disk, Closeable {
   private boolean syncIfPresent(String name) throws IOException {
     try (File file = open(name)) {
       file.sync();
-      otherSyncs.incrementAndGet();
       return true;
     } catch (NoSuchFileException missing) {
       return false;
