@@ -31,6 +31,7 @@ writes in the middle at each power cut and when it is full. The simulator flips 
 with no witness and with other faults in force. With the new verdict switched off, 20 of the first 221
 seeds broke a promise (`DURABLE_SURVIVES_POWER_CUT` in those read), as did all 50 of `LastWriteDamagedTest` and seed 0 of `StoreModelTest`. With
 it, 1,500 and 6,000 seeds passed. Simulated sectors have 128 bytes, so that small writes tear.
+`bin/fuzz store.RecoveryFuzzTest 300` found nothing in the new format.
 
 **Left open.** While one thread's sync sends a page to the device, the other may be copying the next frame into it. If
 the two passed each other twice within one sector, and the power failed before the next sync, the sector would have new
