@@ -8,6 +8,8 @@ import dev.keelson.peer.Hearing;
 import dev.keelson.sim.Publish;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.store.SimDisk;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 /** A node restarts while the only peer that could know its disk to be old is away. */
@@ -21,7 +23,7 @@ class ProbationTest {
 
   @Test
   void oldDiskThatOnlyAnAbsentPeerHasSeenDoesNotHelpAStaleNodeToWin() {
-    rollBackBehindTheStaleNodesBack();
+    rollBackBehindTheStaleNodesBack(SimDisk::revertTo);
     assertNothingIsLostIfTheLeaderReturnsAfter(Hearing.DEFAULT_WAIT_NANOS - seconds(1));
   }
 
@@ -32,14 +34,20 @@ class ProbationTest {
     stale = cluster.followersOf("scans").getFirst();
     restarted = cluster.followersOf("scans").getLast();
 
-    rollBackBehindTheStaleNodesBack();
+    rollBackBehindTheStaleNodesBack(SimDisk::revertTo);
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(300));
+  }
+
+  @Test
+  void copiedFolderWaitsBeyondTheLimit() {
+    rollBackBehindTheStaleNodesBack(SimDisk::restore);
+    assertNothingIsLostIfTheLeaderReturnsAfter(3 * Hearing.DEFAULT_WAIT_NANOS);
   }
 
   @Test
   void peerThatSawThePortClosedAllAlongIsWitnessEnough() {
     leader.cutPower();
-    cluster.runFor(seconds(2));
+    cluster.runFor(seconds(1));
     restarted.crash();
     cluster.runFor(seconds(60));
 
@@ -50,7 +58,7 @@ class ProbationTest {
 
   @Test
   void timeSpentCutOffIsNoPartOfTheWait() {
-    rollBackBehindTheStaleNodesBack();
+    rollBackBehindTheStaleNodesBack(SimDisk::revertTo);
     restarted.host().isolate();
     cluster.runFor(2 * Hearing.DEFAULT_WAIT_NANOS);
     restarted.host().rejoin();
@@ -92,7 +100,7 @@ class ProbationTest {
   }
 
   /** Leaves the parcel on the paused leader alone, with the other two able to elect. */
-  private void rollBackBehindTheStaleNodesBack() {
+  private void rollBackBehindTheStaleNodesBack(BiConsumer<SimDisk, SimDisk.Backup> putBack) {
     stale.host().isolate();
     cluster.runFor(millis(500));
     var backup = restarted.disk().backup();
@@ -102,7 +110,7 @@ class ProbationTest {
 
     leader.pause();
     restarted.crash();
-    restarted.tamper(disk -> disk.revertTo(backup));
+    restarted.tamper(disk -> putBack.accept(disk, backup));
     restarted.start();
     stale.host().rejoin();
   }
