@@ -97,3 +97,34 @@ outcomes, 240,063 end offsets and 454,260 committed offsets. No node held more t
 - The second auditor found the simulator's changed check (fe4dff4) justified, but a little looser than it says: a new
   link that is half open also counts as the old one. The simulator's bugs 12, 15 and 16 have no test of their own.
   After four of that run's pauses, the slowest client needed 11 to 14 s.
+
+Since then, the first point has been [narrowed again](store-damage-or-tear.md), the scrub begins at a random segment, and bugs 12, 15
+and 16 have tests. The half-open link is told apart (adc79cd). The rest stand: single HTTP clients still took up to 20 s after a fault, and why is not known.
+
+## The rule for votes after a restart
+
+Two more auditors went at what changed after 29863a3. The first found [four losses](peer-absent-witness.md) and stopped there.
+The second checked their fix, bea8287, on a machine with a load average of up to 250, so nothing here is a timing.
+
+| what was run | result |
+|---|---|
+| `bin/chaos --minutes 15`, seed 157440 | passed: 115 faults, 789,458 saved, 3,425,684 reads |
+| `bin/simulate --seeds 1500` | passed |
+| The referee: the first auditor's three schedules, and six new ones with power cuts, wiped seeds and stalled disks | Eight passed. In one, nodes were killed faster than they could start, and eight publishes timed out; it passed with longer gaps. |
+| A folder put back with `cp -a`, and with `rsync -a`, its witness away for over 40 s | It waited, and nothing was lost. |
+| 40 power cuts on ext4 and 15 kills, 19 of them during a start | None was taken for damage or a copy; all 2,561 messages stayed. |
+| Stories with five replicas (400 seeds), stalls after restarts (300), and one of three seeds wiped (300) | passed |
+| `Ledger` against a model: 1.1 million verdicts, with wrapping sequence numbers | agreed |
+
+| | what went wrong | shown |
+|---|---|---|
+| 6 | **Two messages were saved at one offset.** A leader's machine stands still, and the others save a message. One dies; the other is put back from a copy whose term ceiling is below the old leader's term. That leader wakes and commits with it, with no vote. | 20 of 20 seeds, and real processes |
+| 7 | **The same, with an endless wait.** A partition that rejects connections passes for a closed port, so the stale peer vouches for a snapshot. | real processes |
+| 8 | **A wiped peer passes for a witness.** With one disk wiped and one restored, the stream goes on without its saved messages, where it should stop. | 20 of 20 seeds |
+| 9 | **An only seed that is wiped founds a second cluster**, and acknowledges publishes there. | 20 of 20 seeds; real processes if the others are a second late |
+| 10 | **"Healthy" with a stream stuck**: two of its three disks frozen, in a cluster of five. | real processes |
+
+**The changed tests.** The simulator's deadline is now fair: in 400 seeds it excused 42 of the 510 streams that had the long wait.
+It takes the node's word for who is waiting, so only `ProbationTest` would notice a needless wait. The simulated disk's larger sectors
+tear less finely, but its writes now stop at any byte, and the checks on it are stricter. One story of `ProbationTest` had been given a second more
+than it needs, and has its old timing again. No story held that a copied folder outwaits the limit; one now does.
