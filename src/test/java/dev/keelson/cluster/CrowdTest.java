@@ -29,6 +29,23 @@ class CrowdTest {
 
   @Test
   void smallMachinesThatAllStartAtOnceFormAClusterAndCostTheSeedsLittle() {
+    startAllAtOnce();
+
+    assertThat(tunnels.subList(0, 3)).allMatch(seed -> seed.connections() < 2L * NODES);
+    assertThat(requireNonNull(cluster.node(1).core().cluster().leaderOf(0)).epoch()).isOne();
+  }
+
+  @Test
+  void theyAlsoComeBackTogether() {
+    cluster.awaitReady().runFor(seconds(1));
+
+    startAllAtOnce();
+
+    assertThat(tunnels.subList(0, 3)).allMatch(seed -> seed.connections() < 4L * NODES);
+  }
+
+  private void startAllAtOnce() {
+    long startNanos = cluster.nanos();
     var random = new SplittableRandom(1);
     for (SimNode node : cluster.nodes()) {
       node.crash();
@@ -36,17 +53,15 @@ class CrowdTest {
       cluster.after(random.nextLong(seconds(5)), node::start);
     }
 
-    while (joined() < NODES && cluster.nanos() < seconds(120)) {
+    while (joined() < NODES && cluster.nanos() - startNanos < seconds(120)) {
       cluster.runFor(millis(250));
       noteWhomTheSeedsTakeForDead();
     }
 
-    report();
+    report(cluster.nanos() - startNanos);
     assertThat(joined()).isEqualTo(NODES);
-    assertThat(cluster.nanos()).isLessThan(seconds(30));
+    assertThat(cluster.nanos() - startNanos).isLessThan(seconds(30));
     assertThat(takenForDead).isEmpty();
-    assertThat(tunnels.subList(0, 3)).allMatch(seed -> seed.connections() < 2L * NODES);
-    assertThat(requireNonNull(cluster.node(1).core().cluster().leaderOf(0)).epoch()).isOne();
   }
 
   private long joined() {
@@ -63,10 +78,10 @@ class CrowdTest {
     }
   }
 
-  private void report() {
+  private void report(long tookNanos) {
     System.out.printf(
         "%d of %d nodes ready after %d ms, %d taken for dead%n",
-        joined(), NODES, Nanos.toMillis(cluster.nanos()), takenForDead.size());
+        joined(), NODES, Nanos.toMillis(tookNanos), takenForDead.size());
     for (Tunnel seed : tunnels.subList(0, 3)) {
       System.out.printf(
           "a seed: %d peers, %d connections, %d packets%n",
