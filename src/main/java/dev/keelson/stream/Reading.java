@@ -57,7 +57,8 @@ final class Reading {
     Replica replica = node.replica(request.stream);
     int leader = replica == null ? -1 : replica.leaderNode();
     leader = leader >= 0 ? leader : node.directory.leaderOf(request.stream);
-    if (leader < 0 || leader == node.links.self()) {
+    boolean outOfReach = gateway.isCutOff() && !node.links.isUp(leader);
+    if (leader < 0 || leader == node.links.self() || outOfReach) {
       here(request, done);
       return;
     }

@@ -11,10 +11,25 @@ import dev.keelson.sim.Simulation;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that die, are cut off, forget and return. All limits are in simulated time. */
 class FailoverTest {
+  @Test
+  void nodeThatIsCutOffSendsAReaderElsewhereAtOnce() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode lonely = cluster.followersOf("scans").getFirst();
+    lonely.host().isolate();
+    cluster.runFor(seconds(1));
+
+    var results = new ArrayList<ReadResult>();
+    cluster.read(lonely, cluster.streamOf("scans"), 0, 1000, seconds(1), results::add);
+    cluster.runFor(millis(10));
+
+    assertThat(results).containsExactly(new ReadResult.Unavailable());
+  }
+
   @Test
   void streamsAreServedAgainWithinHalfASecondOfAPowerCut() {
     assertFailsOverWithin(millis(500), SimNode::cutPower);
