@@ -23,6 +23,9 @@ final class Inspector extends Client {
   private final Question question;
   private final KafkaConsumer<byte[], byte[]> consumer;
 
+  /** After a timeout the consumer keeps its request, and gives that one's answer to the next call. */
+  private long unansweredSinceNanos = Long.MAX_VALUE;
+
   Inspector(String name, Question question, Fleet fleet, History history) {
     super(name, fleet, history);
     this.question = question;
@@ -61,13 +64,15 @@ final class Inspector extends Client {
   }
 
   private void askCommitted(long askedNanos) {
+    unansweredSinceNanos = Math.min(unansweredSinceNanos, askedNanos);
     var answers = consumer.committed(Set.copyOf(PARTITIONS), TIMEOUT.multipliedBy(2));
     for (TopicPartition partition : PARTITIONS) {
       OffsetAndMetadata answer = answers.get(partition);
       long offset = answer == null ? 0 : answer.offset();
       history.committedOffsets.add(
-          new History.Query(partition.partition(), askedNanos, history.nanos(), offset));
+          new History.Query(partition.partition(), unansweredSinceNanos, history.nanos(), offset));
     }
+    unansweredSinceNanos = Long.MAX_VALUE;
     rest(20);
   }
 
