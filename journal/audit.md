@@ -48,7 +48,7 @@ were also planted in the server. Followers that acknowledge before their fsync b
 
 ## Found and fixed
 
-Each fix came with a test in the simulator that failed first. No check had to be loosened or corrected.
+Each fix came with a test in the simulator that failed first. One check was wrong: see "A false alarm".
 
 | | what went wrong | found by | fix |
 |---|---|---|---|
@@ -57,6 +57,7 @@ Each fix came with a test in the simulator that failed first. No check had to be
 | 3 | **A false duplicate.** A device's first attempt was answered `"duplicate":true`, because its node had forwarded it twice. | seeds 2 and 3, within 13 s | 0e32e9e: that is an unknown outcome |
 | 4 | **A consumer hung for as long as a disk was frozen**, if it was reading old messages from it, though the stream had moved. | seeds 2 and 3 | 67f6c3f: reads end with the tenure |
 | 5 | **"Healthy" was said too soon**: of a node that had started without some segments, until the scrub got there, and of a controller that lacked a voter. | reading | b44d388: lost segments are found at start, and the status waits. Only the segments have a test. |
+| 11 | **A group's offsets could still go back.** The fix of finding 2 trusted a commit from the coordinator's own node. But that node may have held it while it lost its majority and won it back, and the client may have moved on through another. | reading, after the false alarm below | a06cf1d: a commit that has waited is treated as a forwarded one |
 
 ## Runs
 
@@ -75,10 +76,29 @@ compound one.
 | ed1e4e6 | 130684 | **30** | 429 | 1,920,002 | 7,935,903 | passed |
 | df661cb, by a second auditor | 769418 | 15 | 214 | 996,645 | 4,088,389 | passed |
 
-The last four have all five fixes. The first 30-minute run had 31 kills of all nodes, 12 frozen majorities, 12
+The last four have the first five fixes. The first 30-minute run had 31 kills of all nodes, 12 frozen majorities, 12
 wipes, 13 old disks, 51 damaged folders and 12 drains. It checked 14,523 refusals, 11,435 unknown
 outcomes, 240,063 end offsets and 454,260 committed offsets. No node held more than 416 MiB.
 `ChaosIT` deals a fixed hand of seven faults, and took 111 s on two busy cores.
+
+## A false alarm
+
+Seed 769418, begun with eight pauses, broke `COMMIT_STAYS` at 29863a3. We blamed finding 11, whose commit still says so.
+But with that fixed a run broke it again. Both stale answers had come within 0.22 ms, too soon for a server that asks a
+majority first. Kafka's consumer keeps an offset fetch whose call has timed out, and gives its answer to the next call; the
+first run's client log has such a call ending 100 ms before. The record now dates that answer from the call that timed
+out. All other answers are dated as before.
+
+## Clients that took 11 to 14 s
+
+The second auditor saw that after four pauses. Thirty pauses in a row gave up to 11.8 s, always while the node was
+*still* paused, and at most 1.1 s once it ran again. The slowest was nearly always a device. These pick a node at random,
+again after every failure, and wait 3 s for it. In a second run each device's request of over 0.7 s was logged: in lone
+pauses all 276 had gone to the paused node. So the wait is three or four unlucky draws, and not the server's doing. A run
+now names its slowest clients.
+
+The HTTP reader also took up to 6 s while a node was isolated. Part of that was the server's: a cut-off node held a read
+for two seconds, hoping for a link. It now refuses at once.
 
 ## Open
 
@@ -96,10 +116,9 @@ outcomes, 240,063 end offsets and 454,260 committed offsets. No node held more t
   cut of all nodes. No run here showed it after a kill of all nodes. It was [found and fixed](kafka-stuck-consumer.md) apart.
 - The second auditor found the simulator's changed check (fe4dff4) justified, but a little looser than it says: a new
   link that is half open also counts as the old one. The simulator's bugs 12, 15 and 16 have no test of their own.
-  After four of that run's pauses, the slowest client needed 11 to 14 s.
 
 Since then, the first point has been [narrowed again](store-damage-or-tear.md), the scrub begins at a random segment, and bugs 12, 15
-and 16 have tests. The half-open link is told apart (adc79cd). The rest stand: single HTTP clients still took up to 20 s after a fault, and why is not known.
+and 16 have tests. The half-open link is told apart (adc79cd). The rest stand: single HTTP clients still took up to 20 s after a fault, which the random draws above may explain; that run was not examined.
 
 ## The rule for votes after a restart
 

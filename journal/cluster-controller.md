@@ -17,6 +17,9 @@ The alternatives here were only reasoned about.
   one decided without it is ignored, by every reader alike.
 - **A node that stays down is marked away in the metadata.** Were that soft state, a restarted controller would
   count the node in again for ten minutes, and redraw the copysets twice.
+- **The last 4,096 removed nodes are remembered**, so that one which is still running does not register again. With no
+  bound, a fleet that gives each new machine a new id would outgrow a snapshot. One that is forgotten and then started
+  joins as a new node: it has no seats, so its old replicas are deleted.
 
 ## Pacing moves
 

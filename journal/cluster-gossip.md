@@ -21,7 +21,8 @@ That is cheap for a few bytes, so a delta over 8 KB is only announced, and fetch
 
 For health, counting accusers was considered and dropped, since it needs each accusation's withdrawal to arrive.
 Instead the accused answers, as in SWIM, and a suspicion is believed only after 750 ms without an answer. The price
-is that a death takes over a second to be believed. Failover does not wait for that.
+is that a death takes over a second to be believed. Failover does not wait for that. A neighbour that has never been
+linked gets five seconds more: see [forming a thousand nodes](fleet-formation.md).
 
 ## Measured
 

@@ -81,8 +81,26 @@ collector's threads 9%, decoding and checking produce requests 8%, followers' ap
 What is left is mostly one read and one write system call for each request, which a client that sends one
 message at a time makes unavoidable.
 
-## 6. Left: an idle node with many replicas
+## 6. An idle node with many replicas
 
-With 500 replicas, an idle node's loop used 3.4% of a core, and its compiler as much again, 22 s after the streams were
-made (rough). A third of the loop's time is the 25 ms tick visiting every replica, a few cache misses each; heartbeats
-are a tenth. Visiting quiet replicas less often would bring it under 3%. That has not been done.
+With 500 replicas, an idle node's loop used 3.4% of a core (rough), and a third of that was the 25 ms tick visiting every
+replica, a few cache misses each. Now a replica with nothing pending sleeps until a message, an entry, an assignment or a
+change of link wakes it (`stream.Rota`, 367d809). A full or unfit disk wakes them all.
+
+A missed wake-up would stop a stream, so each tick also inspects one replica, and wakes it and logs an error if it
+should not be asleep. In the simulator that fails the seed. With the wake-up for assignments taken out, 21 of 89 seeds
+failed, and with that for links 20 of 36. Taking out the one for entries went unnoticed in 100: others nearly always cover it.
+
+    bin/keelson dev --nodes 12; bin/keelson bench create --streams 2000
+
+Percent of a core, the mean of 12 nodes, in three runs. Both builds ran side by side on a busy machine, so it is rough.
+
+| | before | after |
+|---|---|---|
+| 20 to 50 s after the streams were made | 6.1, 5.0, 5.3 | 4.9, 4.5, 4.3 |
+| 80 to 110 s | 4.2, 2.5, 2.8 | 2.8, 1.9, 2.0 |
+| the loop alone, then | 3.8, 2.1, 2.4 | 2.3, 1.3, 1.5 |
+| the busiest node, then | 4.5, 3.0, 3.2 | 3.3, 2.6, 3.1 |
+
+In the first minute the compiler takes 2%. What is left of the loop is mostly waking up, heartbeats and watching links,
+none of which grows with the streams.
