@@ -23,7 +23,9 @@ final class Inspector extends Client {
   private final Question question;
   private final KafkaConsumer<byte[], byte[]> consumer;
 
-  /** After a timeout the consumer keeps its request, and gives that one's answer to the next call. */
+  /**
+   * After a timeout the consumer keeps its request, and gives that one's answer to the next call.
+   */
   private long unansweredSinceNanos = Long.MAX_VALUE;
 
   Inspector(String name, Question question, Fleet fleet, History history) {

@@ -8,10 +8,10 @@ import dev.keelson.sim.Publish;
 import dev.keelson.sim.Publish.Sequence;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that die, are cut off, forget and return. All limits are in simulated time. */
