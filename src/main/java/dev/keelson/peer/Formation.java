@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Finds out which cluster this node belongs to. An empty node waits on one seed at a time, which
  * answers once it has a cluster. A node learns that it is a seed by being asked, and then calls the
  * roll of all the seeds. Only the first founds a cluster, and only when every seed has just said
- * that it is empty too, so a seed that has lost its disk never founds a second.
+ * that it is empty too, so a seed that has lost its disk founds no second, unless it is the only
+ * one.
  */
 final class Formation {
   private static final String NOTE = "founding";
