@@ -205,6 +205,9 @@ final class ReadRoutes {
     }
 
     private void retry(Runnable step) {
+      if (streams.isCutOff()) {
+        throw Problem.unavailable("This node can reach none of its peers. Try another.");
+      }
       failingSinceNanos = Math.min(failingSinceNanos, loop.nanos());
       if (loop.nanos() - failingSinceNanos > PATIENCE_NANOS) {
         throw Problem.unavailable("The stream's leader cannot be reached, or is too busy.");

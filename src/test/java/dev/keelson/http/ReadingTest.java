@@ -85,6 +85,16 @@ class ReadingTest {
   }
 
   @Test
+  void aNodeThatIsCutOffSendsItsReadersElsewhereAtOnce() {
+    follower.host().isolate();
+    cluster.runFor(seconds(5));
+    long beganNanos = cluster.nanos();
+
+    assertThat(reader.get(MESSAGES).status()).isEqualTo(503);
+    assertThat(cluster.nanos() - beganNanos).isLessThan(millis(100));
+  }
+
+  @Test
   void aClientThatReconnectsResumesAfterItsLastEventEvenIfItHadNoMessage() {
     save("a");
     reader.send(SimClient.request("GET " + MESSAGES + "?from=end", "", EVENTS));
