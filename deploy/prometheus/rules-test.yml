@@ -14,6 +14,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelsonDiskIsSlow", severity="ticket"}', value: 1}
 
+  - name: a stream with two stalled disks pages
+    interval: 1m
+    input_series:
+      - {series: 'keelson_streams_stuck{job="keelson", instance="n1"}', values: 0 1x10}
+      - {series: 'keelson_streams_slowed{job="keelson", instance="n1"}', values: 0 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="KeelsonStreamsSaveNothing", severity="page"}', value: 1}
+          - {labels: '{alertname="KeelsonStreamsDependOnASlowDisk", severity="page"}', value: 1}
+
   - name: lag joins the coordinator's half to the leaders'
     interval: 1m
     input_series:

@@ -28,6 +28,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Every replica of {{ $value }} streams is down. Bring their nodes back."
+      - alert: KeelsonStreamsSaveNothing
+        expr: sum by (job) (keelson_streams_stuck) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} streams are saving nothing. `keelson status` names the disks that they wait for."
+      - alert: KeelsonStreamsDependOnASlowDisk
+        expr: sum by (job) (keelson_streams_slowed) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} streams have no majority without a slow disk. `keelson status` names the nodes."
       - alert: KeelsonPublishesFail
         expr: sum by (job, instance) (rate(keelson_publishes_total{outcome=~"refused|unknown"}[1m])) > 0
         for: 2m

@@ -57,7 +57,7 @@ final class StatusCommand implements Callable<Integer> {
     %s
 
       nodes      %d of %d up; the controller is led by %s
-      streams    %d in all, %d with no leader, %d with too few replicas
+      streams    %d in all, %d with no leader, %d with too few replicas, %d saving nothing
       publishes  %s\
     """
         .formatted(
@@ -68,6 +68,7 @@ final class StatusCommand implements Callable<Integer> {
             status.streams().total(),
             status.streams().leaderless(),
             status.streams().underReplicated(),
+            status.streams().stuck(),
             publishes);
   }
 }

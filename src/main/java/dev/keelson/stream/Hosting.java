@@ -53,6 +53,8 @@ public interface Hosting {
   /** How many of them are known to be damaged on this disk, and are not yet repaired. */
   int damagedReplicas();
 
+  Holdups holdups();
+
   /** Bytes of publishes that this node has taken and not yet answered. */
   long unansweredBytes();
 

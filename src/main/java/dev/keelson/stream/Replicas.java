@@ -191,6 +191,11 @@ public final class Replicas implements Hosting {
   }
 
   @Override
+  public Holdups holdups() {
+    return Holdups.among(all, links);
+  }
+
+  @Override
   public long unansweredBytes() {
     return gateway.unansweredBytes();
   }

@@ -14,9 +14,10 @@ import java.util.List;
  * committed. The answer may come after this node has handed off, as long as the entry survives.
  */
 final class Writer {
+  static final long TAKE_WHILE_STUCK_NANOS = Nanos.seconds(5);
+
   private static final long PARK_NANOS = Nanos.millis(200);
   private static final long WAIT_FOR_SUCCESSOR_NANOS = Nanos.millis(300);
-  private static final long TAKE_WHILE_STUCK_NANOS = Nanos.seconds(5);
   private static final int MAX_PARKED = 1024;
 
   /** An outcome that is true once the entry now at {@code index} has committed. */

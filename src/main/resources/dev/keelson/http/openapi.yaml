@@ -528,6 +528,13 @@ components:
         follows: {type: integer}
         leaderless: {type: integer}
         underReplicated: {type: integer}
+        holdups:
+          type: object
+          description: Of the streams that it leads, those that keep publishers waiting.
+          properties:
+            slowed: &slowed {type: integer, description: Streams that have no majority without a slow disk.}
+            stuck: &stuck {type: integer, description: Streams that have saved nothing for five seconds of trying.}
+            slowNodes: {type: array, items: {type: integer}}
         leadsController: {type: boolean}
         lagByFollower: {type: object, additionalProperties: {type: integer}}
         traffic: {$ref: "#/components/schemas/Traffic"}
@@ -546,6 +553,8 @@ components:
             total: {type: integer}
             leaderless: {type: integer}
             underReplicated: {type: integer}
+            slowed: *slowed
+            stuck: *stuck
         traffic: {$ref: "#/components/schemas/Traffic"}
         nodes:
           type: array

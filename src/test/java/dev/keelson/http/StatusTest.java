@@ -124,7 +124,10 @@ class StatusTest {
       assertThat(operator.get(path).status()).as(path).isEqualTo(200);
     }
     assertThat(doors.metric(cluster.node(1), "disk_pending_seconds")).isGreaterThan(4);
-    assertThat(verdict()).startsWith("degraded: nodes 1, 2 and 3 have slow disks");
+    cluster.runFor(seconds(1));
+    assertThat(verdict())
+        .startsWith(
+            "unavailable: 1 stream is saving nothing; 6 streams depend on the slow disks of nodes 1, 2 and 3; nodes 1, 2 and 3 have slow disks");
   }
 
   @Test

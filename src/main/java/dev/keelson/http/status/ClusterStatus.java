@@ -1,6 +1,7 @@
 package dev.keelson.http.status;
 
 import dev.keelson.cluster.Node;
+import dev.keelson.stream.Holdups;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,9 +33,9 @@ public record ClusterStatus(
 
   /** What clients can expect. */
   public enum Health {
-    /** Every stream has all its replicas. A slow disk does not change that. */
+    /** Every stream has all its replicas. A slow disk that none waits for does not change that. */
     HEALTHY,
-    /** Every stream works, but some would not outlive another failure. */
+    /** Every stream works, but some are slow, or would not outlive another failure. */
     DEGRADED,
     /** Some streams cannot take messages. */
     UNAVAILABLE,
@@ -42,8 +43,9 @@ public record ClusterStatus(
     UNKNOWN
   }
 
-  /** Each partition counts as a stream. */
-  public record StreamCounts(int total, int leaderless, int underReplicated) {}
+  /** Each partition counts as a stream. See {@link Holdups} for the last two. */
+  public record StreamCounts(
+      int total, int leaderless, int underReplicated, int slowed, int stuck) {}
 
   /**
    * One node.
@@ -92,13 +94,21 @@ public record ClusterStatus(
         new StreamCounts(
             streams,
             leaderless(streams, nodes, heard),
-            (int) Math.min(streams, sum(heard, NodeStatus::underReplicated)));
+            (int) Math.min(streams, sum(heard, NodeStatus::underReplicated)),
+            (int) sum(heard, status -> status.holdups().slowed()),
+            (int) sum(heard, status -> status.holdups().stuck()));
+    List<Integer> awaitedDisks =
+        heard.values().stream()
+            .flatMap(status -> status.holdups().slowNodes().stream())
+            .distinct()
+            .sorted()
+            .toList();
     List<Event> events =
         heard.values().stream()
             .flatMap(status -> status.events().stream())
             .sorted(Comparator.comparingLong(Event::ageMillis))
             .toList();
-    var diagnosis = new Diagnosis(asker, nodes, counts, controller != null, events);
+    var diagnosis = new Diagnosis(asker, nodes, counts, awaitedDisks, controller != null, events);
     return new ClusterStatus(
         diagnosis.health(),
         diagnosis.reason(),

@@ -26,6 +26,7 @@ final class Diagnosis {
       ClusterStatus.Asker asker,
       List<NodeView> nodes,
       StreamCounts streams,
+      List<Integer> awaitedDisks,
       boolean hasController,
       List<Event> events) {
     this.nodes = nodes;
@@ -37,6 +38,10 @@ final class Diagnosis {
     }
     if (streams.leaderless() > 0) {
       find(Health.UNAVAILABLE, have(streams.leaderless(), "stream") + " no leader");
+    }
+    if (streams.stuck() > 0) {
+      String are = streams.stuck() == 1 ? " is" : " are";
+      find(Health.UNAVAILABLE, count(streams.stuck(), "stream") + are + " saving nothing");
     }
     findNodes(Health.DEGRADED, node -> !node.up() && node.replicas() > 0, "is down", "are down");
     findNodes(
@@ -51,6 +56,7 @@ final class Diagnosis {
       find(Health.DEGRADED, have(streams.underReplicated(), "stream") + " too few replicas");
     }
     findNodes(Health.DEGRADED, has(Fitness.FULL), "has a full disk", "have full disks");
+    findAwaitedDisks(streams.slowed(), awaitedDisks);
     findSlowDisks();
     findNodes(
         Health.HEALTHY,
@@ -76,6 +82,19 @@ final class Diagnosis {
     return String.join("; ", findings);
   }
 
+  private void findAwaitedDisks(int streams, List<Integer> ids) {
+    if (!ids.isEmpty()) {
+      find(
+          Health.DEGRADED,
+          "%s %s on the slow %s of %s"
+              .formatted(
+                  streams == 0 ? "the controller" : count(streams, "stream"),
+                  streams > 1 ? "depend" : "depends",
+                  ids.size() == 1 ? "disk" : "disks",
+                  Words.nodes(ids)));
+    }
+  }
+
   private void findSlowDisks() {
     List<NodeView> slow =
         nodes.stream().filter(has(Fitness.SLOW).or(n -> latency(n) >= SLOW_MILLIS)).toList();
@@ -88,7 +107,7 @@ final class Diagnosis {
       find(Health.HEALTHY, who + "'s disk is slow, " + worst + " a sync");
       findHandOff(slow.getFirst());
     } else {
-      // Whether that matters depends on whether they share a stream; half the nodes surely do.
+      // Even if no stream has two of them yet, new ones would.
       Health effect = 2 * slow.size() >= nodes.size() ? Health.DEGRADED : Health.HEALTHY;
       find(effect, who + " have slow disks, up to " + worst + " a sync");
     }

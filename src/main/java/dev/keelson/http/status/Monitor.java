@@ -211,6 +211,7 @@ public final class Monitor {
         follows,
         leaderless,
         underReplicated,
+        hosting.holdups(),
         leadsController,
         lag,
         publishes.traffic(),

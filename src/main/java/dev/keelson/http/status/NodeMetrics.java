@@ -78,6 +78,14 @@ public final class NodeMetrics {
         "Streams led here that have a voter down or missing, or damaged here.",
         () -> monitor.status().underReplicated());
     metrics.gauge(
+        "streams_slowed",
+        "Streams led here that have no majority without a slow disk.",
+        () -> monitor.status().holdups().slowed());
+    metrics.gauge(
+        "streams_stuck",
+        "Streams led here that have messages to save, and have saved none for five seconds.",
+        () -> monitor.status().holdups().stuck());
+    metrics.gauge(
         "replica_lag_entries",
         "Saved entries of streams led here that are not yet durable on a follower.",
         "follower",

@@ -1,6 +1,7 @@
 package dev.keelson.http.status;
 
 import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.stream.Holdups;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -19,6 +20,7 @@ public record NodeStatus(
     int follows,
     int leaderless,
     int underReplicated,
+    Holdups holdups,
     boolean leadsController,
     SortedMap<Integer, Long> lagByFollower,
     Traffic traffic,

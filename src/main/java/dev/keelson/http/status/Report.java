@@ -3,6 +3,7 @@ package dev.keelson.http.status;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.stream.Holdups;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.TreeMap;
@@ -15,12 +16,16 @@ import java.util.TreeMap;
 record Report(NodeStatus status, Latencies latencies) {
   ByteBuffer encode() {
     int eventBytes = status.events().stream().mapToInt(event -> 25 + event.kind().length()).sum();
-    var out = ByteBuffer.allocate(256 + 12 * status.lagByFollower().size() + eventBytes);
+    Holdups holdups = status.holdups();
+    int nodeBytes = 12 * status.lagByFollower().size() + 4 * holdups.slowNodes().size();
+    var out = ByteBuffer.allocate(268 + nodeBytes + eventBytes);
     NodeStatus.Disk disk = status.disk();
     out.putInt(status.node()).put((byte) disk.fitness().ordinal());
     out.putDouble(disk.latencyMillis()).putDouble(disk.pendingMillis()).putLong(disk.freeBytes());
     out.putInt(status.leads()).putInt(status.follows());
     out.putInt(status.leaderless()).putInt(status.underReplicated());
+    out.putInt(holdups.slowed()).putInt(holdups.stuck()).putInt(holdups.slowNodes().size());
+    holdups.slowNodes().forEach(out::putInt);
     out.put((byte) (status.leadsController() ? 1 : 0));
     out.putInt(status.lagByFollower().size());
     status.lagByFollower().forEach((node, lag) -> out.putInt(node).putLong(lag));
@@ -46,6 +51,10 @@ record Report(NodeStatus status, Latencies latencies) {
     int follows = in.getInt();
     int leaderless = in.getInt();
     int underReplicated = in.getInt();
+    var holdups = new Holdups(in.getInt(), in.getInt(), new ArrayList<>());
+    for (int left = in.getInt(); left > 0; left--) {
+      holdups.slowNodes().add(in.getInt());
+    }
     boolean leadsController = in.get() != 0;
     var lag = new TreeMap<Integer, Long>();
     for (int left = in.getInt(); left > 0; left--) {
@@ -68,6 +77,7 @@ record Report(NodeStatus status, Latencies latencies) {
             follows,
             leaderless,
             underReplicated,
+            holdups,
             leadsController,
             lag,
             traffic,

@@ -1,0 +1,62 @@
+package dev.keelson.stream;
+
+import static dev.keelson.stream.Assignment.Seat.nodeOf;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.DiskReport;
+import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.peer.Links;
+import dev.keelson.raft.Membership;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * The streams led on a node that keep their publishers waiting. The controller's is in neither
+ * count, but the disks that it waits for are named.
+ *
+ * @param slowed those that have no majority without a slow disk
+ * @param stuck those that have had entries to save for five seconds and have come no nearer
+ * @param slowNodes whose disks they depend on, in order
+ */
+public record Holdups(int slowed, int stuck, List<Integer> slowNodes) {
+  /** No disk is slower than its peers when all are slow, but clients are waiting all the same. */
+  private static final long SLOW_NANOS = Nanos.millis(250);
+
+  static Holdups among(Collection<Replica> replicas, Links links) {
+    int slowed = 0;
+    int stuck = 0;
+    var slowNodes = new TreeSet<Integer>();
+    for (Replica replica : replicas) {
+      if (replica.raft.isLeader()) {
+        List<Integer> needed = slowDisksNeeded(replica.raft.membership(), links);
+        slowNodes.addAll(needed);
+        if (replica.stream != Hosting.CONTROLLER_STREAM) {
+          slowed += needed.isEmpty() ? 0 : 1;
+          stuck += replica.raft.stuckNanos() >= Writer.TAKE_WHILE_STUCK_NANOS ? 1 : 0;
+        }
+      }
+    }
+    return new Holdups(slowed, stuck, List.copyOf(slowNodes));
+  }
+
+  private static List<Integer> slowDisksNeeded(Membership membership, Links links) {
+    if (membership.isMajority(
+        voter -> isUp(nodeOf(voter), links) && !isSlow(nodeOf(voter), links))) {
+      return List.of();
+    }
+    return membership.voters().stream()
+        .map(Assignment.Seat::nodeOf)
+        .filter(node -> isSlow(node, links))
+        .toList();
+  }
+
+  private static boolean isUp(int node, Links links) {
+    return node == links.self() || links.isUp(node);
+  }
+
+  private static boolean isSlow(int node, Links links) {
+    DiskReport disk = node == links.self() ? links.health().report() : links.diskOf(node);
+    return disk != null && (disk.fitness() == Fitness.SLOW || disk.latencyNanos() >= SLOW_NANOS);
+  }
+}
