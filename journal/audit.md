@@ -98,7 +98,27 @@ pauses all 276 had gone to the paused node. So the wait is three or four unlucky
 now names its slowest clients.
 
 The HTTP reader also took up to 6 s while a node was isolated. Part of that was the server's: a cut-off node held a read
-for two seconds, hoping for a link. It now refuses at once.
+for two seconds, hoping for a link. That was removed, with no test, and it was not enough: the HTTP door took the refusal and
+tried again for five seconds.
+
+A later run (seed 157440) had waits of 20 and 12 s in pauses, 13 s in an isolation, and 5.5 s twice with one link cut. All
+five were while the fault lasted. To find whose they were, seed 185221 was run with every HTTP request of over 1.5 s
+logged, before and after the door learned to refuse at once. The machine was shared, so the times are rough.
+
+| | before | after |
+|---|---|---|
+| 9 isolations: until every client had got on | 1.8 to 7.6 s | 0.3 to 0.6 s |
+| slow requests to the isolated node, and to others | 17, 1 | 0, 0 |
+| 9 pauses: until every client had got on | 5.4 to 9.2 s | 5.1 to 11.9 s |
+| slow requests to the paused node, and to others | 242, 0 | 267, 1 (answered in 2.4 s) |
+| once any fault had ended | at most 1.1 s | at most 1.2 s |
+
+So the isolations were the server's doing, and the pauses are the client's. A device that repeats a saved message at the
+paused node sends its next one there too, so one unlucky draw can cost it 6 s. The 20 s itself did not recur. We had suspected a
+forwarded publish's limit of 25 s and a disk read's of 20 s; no request to a running node came near either.
+
+One wait remains. A read is not carried round a single cut link, so a node that cannot reach that stream's leader tries for five
+seconds, as it would through an election, and then answers 503.
 
 ## Open
 
@@ -118,7 +138,7 @@ for two seconds, hoping for a link. It now refuses at once.
   link that is half open also counts as the old one. The simulator's bugs 12, 15 and 16 have no test of their own.
 
 Since then, the first point has been [narrowed again](store-damage-or-tear.md), the scrub begins at a random segment, and bugs 12, 15
-and 16 have tests. The half-open link is told apart (adc79cd). The rest stand: single HTTP clients still took up to 20 s after a fault, which the random draws above may explain; that run was not examined.
+and 16 have tests. The half-open link is told apart (adc79cd). The rest stand.
 
 ## The rule for votes after a restart
 
@@ -141,7 +161,7 @@ The second checked their fix, bea8287, on a machine with a load average of up to
 | 7 | **The same, with an endless wait.** A partition that rejects connections passes for a closed port, so the stale peer vouches for a snapshot. | real processes |
 | 8 | **A wiped peer passes for a witness.** With one disk wiped and one restored, the stream goes on without its saved messages, where it should stop. | 20 of 20 seeds |
 | 9 | **An only seed that is wiped founds a second cluster**, and acknowledges publishes there. | 20 of 20 seeds; real processes if the others are a second late |
-| 10 | **"Healthy" with a stream stuck**: two of its three disks frozen, in a cluster of five. | real processes |
+| 10 | **"Healthy" with a stream stuck**: two of its three disks frozen, in a cluster of five. Since [fixed](http-status.md#healthy-with-a-stream-stuck). | real processes |
 
 **The changed tests.** The simulator's deadline is now fair: in 400 seeds it excused 42 of the 510 streams that had the long wait.
 It takes the node's word for who is waiting, so only `ProbationTest` would notice a needless wait. The simulated disk's larger sectors

@@ -52,6 +52,15 @@ each second. It passed: p99 6.3 ms before the fault, 7.6 ms on the affected stre
 - One 409 put a node's p99 at 244 ms, because a leader holds a gap for 200 ms in case it is filled.
   Gaps are now left out of the latency.
 
+## Healthy, with a stream stuck
+
+The verdict once judged slow disks by their number alone. The [audit](audit.md) stalled two of one stream's three in a cluster of
+five, and was told "healthy" while nothing was saved. Now each leader counts its streams that have no majority without a
+slow disk, and those that have come no nearer to a commit for 5 s, which is when it stops taking publishes for them.
+The asking node could have worked out the first from the placements, but that would give no metric, and would miss a stream
+that is stuck for another reason; it was only reasoned about. The same five real nodes now say "unavailable", and name both disks.
+A stream with two stalled disks and nothing to save is only "degraded".
+
 ## The picture
 
 `docs/console.png` is the second of two runs. The first had its data on the machine's shared disk, and
