@@ -53,7 +53,12 @@ Four ways were run in turn, with `warmup=25 seconds=9 "faults=3 slow 2 2000"`.
 The quick compiler is as smooth, but carries 15% less. The last row is a warning: the load is drawn afresh, and the
 third column happened to get the slow node's lightest shares, so it overstates what gentleness is worth.
 
-A hand-off now takes 1.5 s at most, however many streams there are, unless memory is short. The stream with the
+Code that bets on nothing should be slower at its peak, but that did not show. At 100,000 a second on 12 nodes, with a slow
+disk, a CPU-second carried 8,062 and 9,150 messages with bets, and 9,289 without. (A second run without, on a host
+that was short of CPU, fell a second behind and so batched more: 10,479.) The worst second of the affected streams was 74
+and 28.5 with bets, and 20.2 without. The time to start was not measured.
+
+A hand-off now takes about 1.5 s at most, however many streams there are, unless memory is short. The stream with the
 fewest entries goes first, as it meets what linking is left: cycles of 3 to 6 ms, a few on each node.
 
 **Only reasoned about.** Rehearsing a hand-off at start would link that code, but needs a disk, a network and a clock
