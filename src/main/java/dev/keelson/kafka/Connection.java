@@ -8,6 +8,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -46,6 +49,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Consumer<Connection> onClosed;
   private final Client client;
   private final Inbox inbox;
+  private final @Nullable Socket bareSocket;
 
   private State state = State.OPEN;
   private @Nullable Call oldest;
@@ -75,6 +79,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.onClosed = onClosed;
     this.client = new Client(channel);
     this.inbox = new Inbox(inflow);
+    this.bareSocket =
+        channel instanceof UnixChannel unix
+                && unix.fd() instanceof Socket socket
+                && channel.pipeline().get(SslHandler.class) == null
+            ? socket
+            : null;
   }
 
   Client client() {
@@ -262,6 +272,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** The next answer, if it may go straight to the socket: no TLS, and nothing else under way. */
+  Couriers.@Nullable Letter nextLetter() {
+    ByteBuf answer = oldest == null ? null : oldest.answer;
+    return answer != null
+            && answer.hasMemoryAddress()
+            && writesInProgress == 0
+            && bareSocket != null
+            && bareSocket.isOpen()
+        ? new Couriers.Letter(bareSocket, answer)
+        : null;
+  }
+
   /** Sends every answer that is next in order, in one system call. */
   void flush() {
     flushDue = false;
@@ -278,15 +300,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     while (oldest != null && oldest.isAnswered()) {
       ByteBuf answer = removeOldest(oldest);
       if (answer != null) {
-        bytes += answer.readableBytes();
-        lastWrite = channel.write(answer);
+        bytes += answer.writerIndex();
+        if (answer.isReadable()) {
+          lastWrite = channel.write(answer);
+        } else {
+          answer.release();
+        }
       }
     }
-    if (lastWrite == null) {
-      return;
+    if (lastWrite != null) {
+      channel.flush();
     }
-    channel.flush();
-    if (lastWrite.isDone()) {
+    if (lastWrite == null || lastWrite.isDone()) {
       chargeUnsent(-bytes);
     } else {
       awaitSocket(lastWrite, bytes);

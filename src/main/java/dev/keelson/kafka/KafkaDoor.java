@@ -76,6 +76,11 @@ public final class KafkaDoor {
     dispatcher.guard(guard);
   }
 
+  /** Gives the door two threads of its own, which help to write answers when the loop is busy. */
+  public void sendWith(Executor threads) {
+    outflow.sendWith(threads);
+  }
+
   public void onPublish(PublishListener listener) {
     produce.onPublish(listener);
   }

@@ -3,9 +3,11 @@ package dev.keelson.kafka;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.concurrent.Executor;
 
 /** Sends each connection's answers once a cycle, and bounds those that clients have not read. */
 final class Outflow {
@@ -20,12 +22,17 @@ final class Outflow {
   /** Connections whose sockets are full, and since when. */
   private final SequencedMap<Connection, Long> backedUp = new LinkedHashMap<>();
 
+  private Couriers couriers = new Couriers(Runnable::run);
   private long heldBytes;
   private boolean flushScheduled;
 
   Outflow(Loop loop, long limitBytes) {
     this.loop = loop;
     this.limitBytes = limitBytes;
+  }
+
+  void sendWith(Executor threads) {
+    couriers = new Couriers(threads);
   }
 
   long heldBytes() {
@@ -64,6 +71,14 @@ final class Outflow {
   }
 
   private void flushAll() {
+    var letters = new ArrayList<Couriers.Letter>(due.size());
+    for (Connection connection : due) {
+      Couriers.Letter letter = connection.nextLetter();
+      if (letter != null) {
+        letters.add(letter);
+      }
+    }
+    couriers.deliver(letters);
     for (Connection connection = due.poll(); connection != null; connection = due.poll()) {
       connection.flush();
       evictStalled();

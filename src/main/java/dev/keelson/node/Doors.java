@@ -40,6 +40,7 @@ final class Doors {
             memory.kafkaDoorBytes(),
             DoorSettings.DEFAULTS.fetchIntervalNanos());
     kafka = new KafkaDoor(loop, core.streams(), core.cluster(), limits, workers, loop);
+    kafka.sendWith(threads("keelson-send-", 2));
     var groups = new Groups(loop, core.peers(), core.streams(), core.cluster());
     GroupApis.register(kafka, groups);
 
