@@ -163,6 +163,8 @@ The second checked their fix, bea8287, on a machine with a load average of up to
 | 9 | **An only seed that is wiped founds a second cluster**, and acknowledges publishes there. | 20 of 20 seeds; real processes if the others are a second late |
 | 10 | **"Healthy" with a stream stuck**: two of its three disks frozen, in a cluster of five. Since [fixed](http-status.md#healthy-with-a-stream-stuck). | real processes |
 
+6 to 8 are [fixed, or for 7 narrowed](peer-absent-witness.md). For 9, an only seed now listens for 3 s before it founds a cluster.
+
 **The changed tests.** The simulator's deadline is now fair: in 400 seeds it excused 42 of the 510 streams that had the long wait.
 It takes the node's word for who is waiting, so only `ProbationTest` would notice a needless wait. The simulated disk's larger sectors
 tear less finely, but its writes now stop at any byte, and the checks on it are stricter. One story of `ProbationTest` had been given a second more

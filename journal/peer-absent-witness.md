@@ -45,6 +45,17 @@ Three of the four were in the shortcut for a watched restart, so a copied folder
 missed them because they always arrange a witness for a rollback. `AbsentWitnessTest` arranges that there is none, and then
 does random harm to the other two nodes. The first version fails 144 of its 151 cases; the present one passed 2,000.
 
+**And three more, by [a second audit](audit.md#the-rule-for-votes-after-a-restart)** (of bea8287).
+
+| the flaw | now |
+|---|---|
+| Votes were withheld, but not acknowledgments, so a deposed leader could commit with the old disk. We had argued that the restart's term ceiling rules this out; the ceiling is rolled back too. | A replica on probation ignores leaders. |
+| A wiped peer counted as heard. | For a copied folder, a voter is heard only from the disk that it voted with. Asking that of every restart was tried: one lost disk and one restart then stopped a stream for 30 s, waiting for a word that could never come. |
+| A firewall that rejects connections passed for a closed port. | A link that ended in silence gives no sight, and a wait longer than the default turns the short cut off. With the default, a firewall that also resets the link still fools it. |
+
+That made four faults in the short cut, and we nearly removed it. It stays because a process that restarts while another node is dead is far more common than a
+snapshot restored behind such a firewall, and those who can meet the second are already told to lengthen the wait.
+
 **The simulator's deadline changed with the promise.** Half of its runs set the wait to 1 s, and keep the old deadline
 for progress. The rest use the default, and add 29 s for a stream that is seen to wait while some node is kept down.
 At first they added it for every stream, which the audit found to be over three times as often as needed.

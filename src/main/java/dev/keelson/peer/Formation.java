@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class Formation {
   private static final String NOTE = "founding";
 
+  /** An only seed has no other to say that it once had a cluster. Its members will be calling. */
+  private static final long ONLY_SEED_LISTENS_NANOS = Nanos.seconds(3);
+
   private final Loop loop;
   private final Visits visits;
   private final Store store;
@@ -115,7 +118,11 @@ final class Formation {
       join(theirs);
     } else if (wantsSeed && sameSeeds && !isSeed) {
       isSeed = true;
-      callRollIfEmpty();
+      if (settings.seeds().size() == 1) {
+        loop.schedule(ONLY_SEED_LISTENS_NANOS, this::callRollIfEmpty);
+      } else {
+        callRollIfEmpty();
+      }
     }
   }
 

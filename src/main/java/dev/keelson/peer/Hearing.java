@@ -4,7 +4,9 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Greeting.Hello;
 import dev.keelson.store.Store;
-import org.agrona.collections.IntHashSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a restarted node has heard in favour of its disk. A disk that has gone back in time looks
@@ -21,11 +23,12 @@ public final class Hearing {
   private final Store store;
   private final Witness witness;
   private final long waitNanos;
-  private final IntHashSet heard = new IntHashSet();
+  private final Map<Integer, Integer> heardIncarnations = new HashMap<>();
   private long beganNanos = Long.MAX_VALUE;
   private long waitedNanos;
   private boolean rollCalled;
   private boolean watched;
+  private boolean renamed;
 
   Hearing(Loop loop, Store store, Witness witness, long waitNanos) {
     this.loop = loop;
@@ -34,9 +37,9 @@ public final class Hearing {
     this.waitNanos = waitNanos;
   }
 
-  /** Whether the node has shown its marks since this one started, and they proved no loss. */
-  public boolean hasHeard(int node) {
-    return heard.contains(node);
+  /** The disk from which a node has shown marks that proved no loss, in this run; null if none. */
+  public @Nullable Integer incarnationHeard(int node) {
+    return heardIncarnations.get(node);
   }
 
   /**
@@ -45,6 +48,7 @@ public final class Hearing {
    */
   public boolean excusesAbsentees() {
     return witness.isFirstRun()
+        || renamed
         || waitNanos == 0
         || (!store.mayBeACopy() && (watched || waitedNanos >= waitNanos));
   }
@@ -58,6 +62,11 @@ public final class Hearing {
   public void clearDisk() {
     witness.recordCleared();
     store.vouchedFor();
+  }
+
+  /** The disk was an old one. Under its new incarnation the node has promised nothing to anyone. */
+  void onNewIncarnation() {
+    renamed = true;
   }
 
   /** Called once links can be made. */
@@ -77,11 +86,15 @@ public final class Hearing {
     rollCalled |= loop.nanos() - ROLL_CALL_NANOS > beganNanos;
   }
 
-  /** While this process has been running, no other can have used its folder unseen. */
+  /**
+   * While this process has been running, no other can have used its folder unseen. A firewall can
+   * pass for a closed port, so whoever asks for a longer wait than usual gets no such short cut.
+   */
   void passed(Hello hello) {
-    heard.add(hello.node());
+    heardIncarnations.put(hello.node(), hello.incarnation());
     watched |=
-        !hello.marks().isEmpty()
+        waitNanos <= DEFAULT_WAIT_NANOS
+            && !hello.marks().isEmpty()
             && witness.isOfLastRunAndThatWasCleared(hello.marks().getLast())
             && hello.unseenNanos() - Witness.BLINK_NANOS <= loop.nanos();
   }

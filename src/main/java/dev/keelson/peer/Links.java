@@ -300,6 +300,7 @@ public final class Links implements Peers {
     store.renewIncarnation(
         () -> {
           renewing = false;
+          hearing.onNewIncarnation();
           onNewIncarnation.run();
         });
     return false;
@@ -359,6 +360,7 @@ public final class Links implements Peers {
       link.excuse(lateNanos);
       if (link.hasFailed(nowNanos)) {
         LOG.info("node {} has gone silent", peer.node);
+        witness.wentSilent(peer.node);
         drop(peer);
       } else if (!wanted && !link.latest().wanted()) {
         drop(peer);

@@ -157,6 +157,13 @@ final class Witness {
         : loop.nanos() - known.getLast().inSightUntilNanos;
   }
 
+  /**
+   * A process that dies closes its connections, so silence leaves open that it is still running.
+   */
+  void wentSilent(int node) {
+    marksOf(node).forEach(mark -> mark.inSightUntilNanos = NEVER);
+  }
+
   /** Its machine says that nothing listens on its port, so it is not acknowledging anything. */
   void foundStopped(int node) {
     if (unseenNanos(node) <= BLINK_NANOS) {

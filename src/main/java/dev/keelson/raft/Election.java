@@ -60,7 +60,7 @@ final class Election {
 
   /**
    * Whether a pre-vote is won. After a restart, which shows as a jump in the term, it must for a
-   * while be won from every voter within reach. A flipped bit in a log's last write passes for a
+   * while be won from every voter within reach. A zeroed sector in a log's last write passes for a
    * tear, so a majority may lack a committed entry that only the longest log still has.
    */
   boolean hasWonPreVote(LongPredicate granted) {

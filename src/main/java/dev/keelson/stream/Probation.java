@@ -3,6 +3,7 @@ package dev.keelson.stream;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Hearing;
 import dev.keelson.peer.Links;
+import dev.keelson.stream.Assignment.Seat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,9 +11,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replicas that may not vote yet, after a restart. Any of a stream's other voters may have counted
- * on something that this disk no longer has, so each must first have its say at the {@link
- * Hearing}.
+ * Replicas that may not vote or follow yet, after a restart. Any of a stream's other voters may
+ * have counted on something that this disk no longer has, so each must first have its say at the
+ * {@link Hearing}.
  */
 final class Probation {
   private static final Logger LOG = LoggerFactory.getLogger(Probation.class);
@@ -72,6 +73,26 @@ final class Probation {
   }
 
   private Stream<Integer> absentees(Replica replica) {
-    return replica.nodes().filter(peer -> peer != links.self() && !links.hearing().hasHeard(peer));
+    return replica.nodes().filter(peer -> peer != links.self() && !isHeard(replica, peer));
+  }
+
+  /**
+   * A voter's node that answers from a new disk has forgotten whatever that voter knew, for good.
+   * There is no use in waiting for it, but a copied folder must not go on without it.
+   */
+  private boolean isHeard(Replica replica, int peer) {
+    Integer incarnation = links.hearing().incarnationHeard(peer);
+    return incarnation != null
+        && (!node.store.mayBeACopy()
+            || replica.assignment == null
+            || replica.raft.membership().voters().stream()
+                .filter(voter -> Seat.nodeOf(voter) == peer)
+                .allMatch(voter -> isSeatedOn(replica.assignment, voter, incarnation)));
+  }
+
+  private static boolean isSeatedOn(Assignment assignment, long voter, int incarnation) {
+    return Stream.concat(assignment.seats().stream(), assignment.leaving().stream())
+        .filter(seat -> seat.node() == Seat.nodeOf(voter))
+        .allMatch(seat -> seat.member(incarnation) == voter);
   }
 }

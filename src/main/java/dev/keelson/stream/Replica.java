@@ -136,6 +136,9 @@ final class Replica implements Host, StoredLog.Owner {
     if (in.getInt() == (int) raft.self()) {
       wake();
       Message message = RaftCodec.decode(in);
+      if (onProbation && message instanceof Message.FromLeader) {
+        return; // It may be one whom this node has helped to depose. A real leader asks again.
+      }
       handedLeadership |= message instanceof Message.TakeOver;
       raft.receive(from, message);
     }

@@ -13,6 +13,20 @@ class FormationTest {
   private final long clusterId = cluster.metadata().clusterId();
 
   @Test
+  void onlySeedThatIsWipedRejoinsItsCluster() {
+    var cluster = Simulation.setup(4).seedNodes(1).start();
+    cluster.runFor(seconds(30));
+    long id = cluster.metadata().clusterId();
+
+    cluster.node(1).wipe();
+    cluster.runFor(seconds(5));
+    cluster.node(1).start();
+    cluster.runFor(seconds(30));
+
+    assertThat(cluster.node(1).metadata().clusterId()).isEqualTo(id);
+  }
+
+  @Test
   void anEmptyNodeIgnoresAClusterThatCallsForTheLastOccupantOfItsMachine() {
     SimNode machine = cluster.node(6);
     machine.wipe();

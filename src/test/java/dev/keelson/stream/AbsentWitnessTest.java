@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.peer.Hearing;
 import dev.keelson.sim.Publish;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -18,23 +19,24 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A disk is put back, and only the leader knows. With an endless wait, nothing that befalls the
- * other nodes may let them elect before it returns.
+ * A disk is put back, and only the leader knows. While the wait lasts, nothing that befalls the
+ * other nodes may let them go on before it returns.
  */
 class AbsentWitnessTest {
   private static final String PARCEL = "parcel 7 left the depot";
   private static final long FOR_EVER_NANOS = seconds(1L << 30);
 
   static IntStream seeds() {
-    return IntStream.rangeClosed(1, Integer.getInteger("seeds", 150));
+    return IntStream.rangeClosed(1, Integer.getInteger("rollbacks", 150));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void noHarmToTheOthersPassesForAWitness(int seed) {
     var random = new SplittableRandom(seed);
+    long waitNanos = seed % 2 == 0 ? FOR_EVER_NANOS : Hearing.DEFAULT_WAIT_NANOS;
     var cluster =
-        Simulation.setup(3).seed(seed).witnessWaitNanos(FOR_EVER_NANOS).start().withStream("scans");
+        Simulation.setup(3).seed(seed).witnessWaitNanos(waitNanos).start().withStream("scans");
     SimNode leader = cluster.leaderOf("scans");
     SimNode stale = cluster.followersOf("scans").getFirst();
     SimNode restored = cluster.followersOf("scans").getLast();
@@ -43,7 +45,8 @@ class AbsentWitnessTest {
     Runnable staleReturns = takeAway(stale, random);
     cluster.runFor(random.nextLong(millis(1), seconds(3)));
     SimDisk.Backup backup = restored.disk().syncedOnly();
-    if (random.nextBoolean()) {
+    // With an endless wait it would acknowledge nothing after this, while the stale node is away.
+    if (random.nextBoolean() && waitNanos != FOR_EVER_NANOS) {
       restored.restart();
       cluster.runFor(seconds(3));
     }
@@ -64,7 +67,7 @@ class AbsentWitnessTest {
       cluster.runFor(random.nextLong(seconds(2)));
       staleReturns.run();
     }
-    for (int blows = 0; blows < 4; blows++) {
+    for (int blows = 0; blows < (waitNanos == FOR_EVER_NANOS ? 4 : 3); blows++) {
       cluster.runFor(random.nextLong(seconds(4)));
       Runnable returns = takeAway(random.nextBoolean() ? stale : restored, random);
       cluster.runFor(random.nextLong(seconds(2)));
@@ -131,6 +134,67 @@ class AbsentWitnessTest {
     cluster.runFor(seconds(10));
 
     assertThat(cluster.readAll(name)).containsExactly(PARCEL);
+  }
+
+  @Test
+  void oldDiskAcknowledgesNothingToADeposedLeader() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode deposed = cluster.leaderOf("scans");
+    SimNode witness = cluster.followersOf("scans").getFirst();
+    SimNode restored = cluster.followersOf("scans").getLast();
+    cluster.runFor(seconds(2));
+    restored.host().isolate();
+    cluster.runFor(seconds(1));
+    SimDisk.Backup backup = restored.disk().backup();
+    witness.restart(); // This takes the term above the ceiling in the backup.
+    cluster.runFor(seconds(5));
+    cluster.await("its return", () -> deposed.tenure(cluster.streamOf("scans")) != null);
+    deposed.pause();
+    deposed.host().isolate();
+    restored.host().rejoin();
+    cluster.runFor(seconds(5));
+    Publish publish = cluster.publish(witness, "scans", PARCEL);
+    cluster.await("the publish", publish::isSaved);
+    cluster.runFor(seconds(3));
+
+    witness.cutPower();
+    restored.crash();
+    restored.tamper(disk -> disk.restore(backup));
+    restored.start();
+    cluster.runFor(seconds(3));
+    deposed.host().rejoin();
+    deposed.resume();
+    cluster.runFor(millis(100));
+    Publish rival = cluster.publish(deposed, "scans", "another message");
+    cluster.runFor(seconds(5));
+
+    assertThat(rival.isSaved()).isFalse();
+    witness.start();
+    cluster.runFor(seconds(10));
+    assertThat(cluster.readAll("scans")).contains(PARCEL);
+  }
+
+  @Test
+  void peerThatHasLostItsOwnDiskIsNoWitness() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode stale = cluster.followersOf("scans").getFirst();
+    SimNode restored = cluster.followersOf("scans").getLast();
+    stale.host().isolate();
+    cluster.runFor(seconds(2));
+    SimDisk.Backup backup = restored.disk().backup();
+    Publish publish = cluster.publish(leader, "scans", PARCEL);
+    cluster.await("the publish", publish::isSaved);
+
+    leader.wipe();
+    restored.crash();
+    restored.tamper(disk -> disk.restore(backup));
+    restored.start();
+    leader.start();
+    stale.host().rejoin();
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.currentLeaderOf(cluster.streamOf("scans"))).isNull();
   }
 
   private static void cut(SimNode one, SimNode other) {

@@ -66,6 +66,18 @@ class ProbationTest {
   }
 
   @Test
+  void closedPortIsNotWitnessEnoughIfALongerWaitWasAskedFor() {
+    cluster = Simulation.setup(3).witnessWaitNanos(seconds(3_600)).start().withStream("scans");
+    cluster.node(1).cutPower();
+    cluster.runFor(seconds(2));
+
+    cluster.node(2).restart();
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.currentLeaderOf(cluster.streamOf("scans"))).isNull();
+  }
+
+  @Test
   void peerThatLookedAwayIsNotWitnessEnough() {
     leader.cutPower();
     restarted.crash();
