@@ -38,6 +38,9 @@ shards of one run used ZGC, ZGC with huge pages asked for, Shenandoah and G1: 7.
 CPU-seconds, and in a second run 3.9, 3.9, 3.9 and 3.7. The machine was overloaded both times, so
 this shows only that there is no large gain. ZGC stays, because its pauses cannot reach a p99.
 
+Later its threads were made to work in rounds of 250 µs, deaf to their sockets in between, which took a third off
+its cost ([the bottlenecks](node-bottlenecks.md), item 7). A thread now gets 20,000 a second.
+
 ## The generator's work is not the server's delay
 
 A replaying consumer first shared a thread with producers. In the second that it started, p99 was

@@ -59,7 +59,8 @@ a 5 ms goal, though a collection of 190 MB took only 6.6 ms. (Rough: the machine
 generation was given a floor of 35% of the heap (19cde4f), without measuring. **That was a mistake**, and took steady
 p99.9 from 8 to 15 ms. A large young generation has large survivor spaces, so the 20 MB made at start-up were copied
 in each of the first fifteen collections instead of being promoted at once. Side by side (rough), pauses were 10 to 30 ms
-with the floor and mostly 3 to 8 ms without, and G1 grew the young generation by itself. It was undone in 1ee8075.
+with the floor and mostly 3 to 8 ms without, and G1 grew the young generation by itself. It was undone in 1ee8075, and
+done properly in item 7.
 
 ## 4. A consumer that replays
 
@@ -104,3 +105,61 @@ Percent of a core, the mean of 12 nodes, in three runs. Both builds ran side by 
 
 In the first minute the compiler takes 2%. What is left of the loop is mostly waking up, heartbeats and watching links,
 none of which grows with the streams.
+
+## 7. The ceiling of one machine
+
+It stood between 100,000 and 150,000 messages a second. Profiles are of 6 nodes on 16 cores of a busy machine; the tables are from
+the quiet one, with 2,000 streams, 30,000 connections and one disk at 2 s. Times are in ms.
+
+**The generator woke for every answer.** A quarter of its CPU went on sleeping and waking, and the nodes paid too: on loopback the
+sender wakes the receiver, which was 10% of a loop. Its threads now work in rounds of 250 µs (964700d), which adds to the waits that
+it reports. Its cost fell from 37 to 25 µs a message (rough). This is a gain in the tool, not in Keelson, so both sides below have it.
+
+**The collector made overload worse.** A young pause costs 3 to 5 ms here, however small the young generation is. Once one
+passed the goal of 5 ms, G1 shrank that generation to its least, and paused every 120 ms instead of every 1.3 s. Near the ceiling that
+lengthened the queues, so more survived, and the pauses grew. The floor of item 3 was the right idea with half of it missing: with
+`MaxTenuringThreshold=1`, what start-up made is copied twice, not fifteen times.
+
+**Netty pooled nothing above 16 KB.** Its default allocator has a mode for heaps under 512 MB, which we did not know of. Each large frame
+was a `malloc` and a zeroing, 3% of the loop. It now uses the older, pooled allocator.
+
+**Followers indexed every batch by producer**, in case they should have to judge a retry: about 4% of the loop. That is now done when one is judged.
+
+The three together (6796b93, 51cefdc), one alternating pair at each rate:
+
+| | p99, all: before | after | p99, affected: before | after | messages a CPU-second: before | after |
+|---|---|---|---|---|---|---|
+| 12 nodes, 150,000 | 14.0 | 12.5 | 17.3 | 15.2 | 12,285 | 11,872 |
+| 12 nodes, 200,000 | 55.8 | 22.0 | 79.0 | 29.2 | 13,649 | 14,267 |
+| 16 nodes, 250,000 | 145 | 22.5 | 266 | 29.8 | 13,096 | 13,398 |
+
+They were not measured apart. CPU did not move beyond the noise, so the gain in the tail is most likely the collector's.
+
+**Wrong guess:** huge pages, for the heap and for `malloc`, saved 1% (rough), and were left out again.
+
+**What is left** is flat. At 250,000 the nodes' loops take 15 cores, their disk threads 3.5 and the generator 8, of 32. Two fifths of a loop
+is the kernel's TCP, for one read and one write a message. The rest is cache misses, by the look of it, on the objects of each connection and each
+replica, with no method above 3%. At that cost 350,000 needs about 37 cores.
+
+## 8. One hot stream
+
+At 50,000 a second its leader's loop was 94 to 97% busy, and a third of that was writing answers, one system call each.
+
+| option | |
+|---|---|
+| [Loops for the client sockets](node-one-loop-or-several.md) | Built earlier. They cost a fifth more CPU at the usual load, all the time. |
+| A thread that writes answers in the background | Netty closes a socket when it reads its end, and the number is then reused: an answer could reach the wrong client. Not built. |
+| Threads that help for the length of one flush | Chosen (`kafka.Couriers`, edf7db1). The loop writes too and waits for the last, so nothing else touches those sockets. Under 16 answers a cycle they are not woken. |
+
+Alternating with its parent, `bench --local 3 --under /dev/shm --streams 1 --producers 1000 --rate 50000 --seconds 12`:
+
+| | p99 | worst second | messages a CPU-second |
+|---|---|---|---|
+| the loop alone | 33.2; 45.0; 39.5 | 43.1; 49.0; 57.1 | 30,663; 29,280; 31,522 |
+| with couriers | 15.9; 17.7; 17.3 | 21.5; 22.0; 21.1 | 27,229; 25,815; 27,159 |
+
+So it costs 12% more CPU when it is at work. The loop is still 86 to 93% busy, so 50,000 is near one stream's limit. Before item 7's changes and after
+them, single runs gave 23.5 and 57.1: that close to saturation, the machine's mood decides. Connections under TLS get no help.
+
+Where the whole machine is the limit they do little. On 12 nodes at 200,000, affected p99 was 41 without and 51 with; on 14 at 250,000, 77 and 42.
+Those are single pairs, and the host was short of CPU in three of the four runs.

@@ -38,4 +38,4 @@ pauses would look like that, and one rough pair of runs, side by side on a busy 
 | 5, G1's default | 17, from 2.5 to 10 ms | 9.3 | 14.0 |
 
 So at this load the floor makes pauses longer, and no fewer. Whether it helps at 100,000 a second was not measured apart.
-The floor was removed in 1ee8075; [the bottlenecks](node-bottlenecks.md) have the cause.
+The floor was removed in 1ee8075, and came back with early promotion in 51cefdc; [the bottlenecks](node-bottlenecks.md) have the cause.
