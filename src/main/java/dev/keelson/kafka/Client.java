@@ -1,9 +1,14 @@
 package dev.keelson.kafka;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Whoever is at the other end of one connection. */
 public final class Client {
@@ -12,11 +17,18 @@ public final class Client {
 
   final Producer producer = new Producer(this);
   private final Channel channel;
+  private final @Nullable Socket bareSocket;
   private String user = ANONYMOUS;
   private boolean java;
 
   Client(Channel channel) {
     this.channel = channel;
+    this.bareSocket =
+        channel instanceof UnixChannel unix
+                && unix.fd() instanceof Socket socket
+                && channel.pipeline().get(SslHandler.class) == null
+            ? socket
+            : null;
   }
 
   public String user() {
@@ -42,6 +54,13 @@ public final class Client {
       channel.attr(key).set(state);
     }
     return state;
+  }
+
+  /** Null if the answer must go through the channel, as it must under TLS. */
+  Couriers.@Nullable Letter letter(ByteBuf answer) {
+    return bareSocket != null && bareSocket.isOpen() && answer.hasMemoryAddress()
+        ? new Couriers.Letter(bareSocket, answer)
+        : null;
   }
 
   void onClose(Runnable task) {

@@ -8,9 +8,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -49,7 +46,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Consumer<Connection> onClosed;
   private final Client client;
   private final Inbox inbox;
-  private final @Nullable Socket bareSocket;
 
   private State state = State.OPEN;
   private @Nullable Call oldest;
@@ -79,12 +75,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.onClosed = onClosed;
     this.client = new Client(channel);
     this.inbox = new Inbox(inflow);
-    this.bareSocket =
-        channel instanceof UnixChannel unix
-                && unix.fd() instanceof Socket socket
-                && channel.pipeline().get(SslHandler.class) == null
-            ? socket
-            : null;
   }
 
   Client client() {
@@ -272,16 +262,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** The next answer, if it may go straight to the socket: no TLS, and nothing else under way. */
+  /** The next answer, if it may go straight to the socket. */
   Couriers.@Nullable Letter nextLetter() {
     ByteBuf answer = oldest == null ? null : oldest.answer;
-    return answer != null
-            && answer.hasMemoryAddress()
-            && writesInProgress == 0
-            && bareSocket != null
-            && bareSocket.isOpen()
-        ? new Couriers.Letter(bareSocket, answer)
-        : null;
+    return answer == null || writesInProgress > 0 ? null : client.letter(answer);
   }
 
   /** Sends every answer that is next in order, in one system call. */

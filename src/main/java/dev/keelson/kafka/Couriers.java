@@ -38,6 +38,7 @@ final class Couriers {
   }
 
   /** Returns when each letter has been tried once. No two may be for the same socket. */
+  @SuppressWarnings("ThreadPriorityCheck") // The courier that is awaited may need this very core.
   void deliver(List<Letter> letters) {
     var round = new Round(letters);
     int wanted = Math.min(THREADS, letters.size() / MIN_LETTERS);
