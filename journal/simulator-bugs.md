@@ -36,8 +36,13 @@ With the first 13 fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --see
 148 s, at 0.12 s of CPU a seed, on a machine that was busy with other work, so the times are rough.
 Near the end about one seed in 4,000 was still finding something, so a longer run may find more.
 
-With 16 fixed, at c6c2f72, 99,997 of seeds 1 to 100,000 passed. The other three are 17, 18 and the last mistake below.
+With 16 fixed, at c6c2f72, 99,997 of seeds 1 to 100,000 passed. The other three are 17, 18 and the deleted topic below.
 The stories for 12, 15, 16 and 18 were each seen to fail with their fix taken out.
+
+With all 21 fixed, at 9352ee6, **seeds 1 to 100,000 pass** (`bin/simulate --seeds 100000 --threads 8`): 524 simulated hours,
+4.6 million faults, 3.2 million elections and 133 million committed entries, in 25 minutes on a busy machine. Seeds
+200,001 to 215,000 pass at 31b2ac9. On the way there, 100,000 seeds over four commits had four failures, and a run at
+980b81b had two before it was stopped. So a longer search may well find more.
 
 ## Where the check was wrong
 
