@@ -11,6 +11,7 @@ the worst 172. Runs are on an idle 32-core machine, with every cycle of the loop
 | nothing | 12.8 | 8 | 172 | 197 |
 | [no discarded code, a gentle hand-off](node-first-hand-off.md), and 1 below | 13.1; 9.7 | 4; 3 | 48; 40 | 124; 73 |
 | and 2 | 9.7; 9.3 | 0; 0 | 18.9; 14.3 | 127; 266 |
+| and 3, for 48 s | 9.5 | 0 | 15.2 | 33 |
 
 The second run of the middle row also gave the load generator the nodes' compiler settings. That was not kept.
 
