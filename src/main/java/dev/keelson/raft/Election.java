@@ -81,7 +81,7 @@ final class Election {
    */
   boolean couldWin(long member) {
     long term = nextTerm();
-    return raft.membership().voters().contains(member)
+    return raft.membership().contains(member)
         && raft.host.canVote(member, term)
         && raft.membership().isMajority(voter -> raft.host.canVote(voter, term));
   }
@@ -95,7 +95,11 @@ final class Election {
 
   /** Starts a pre-vote, if there is any point. */
   void canvass() {
-    if (canStand()) {
+    canvass(raft.isVoter());
+  }
+
+  private void canvass(boolean eligible) {
+    if (eligible && canStand()) {
       var role = new PreCandidate(raft, nextTerm(), retryAtNanos());
       raft.become(role);
       askVoters(new AskPreVote(nextTerm(), raft.log.lastIndex(), raft.lastTerm()));
@@ -145,7 +149,9 @@ final class Election {
     } else if (raft.role() instanceof Leader leader) {
       leader.onLinkChanged(from);
     } else if (free && theirLog < 0 && raft.role() instanceof Follower) {
-      canvass(); // The preferred successor cannot win, so there is nobody to wait for.
+      // The preferred successor cannot win, so there is nobody to wait for. Even a learner stands:
+      // the asker takes it for a voter, and perhaps no other log can win (thesis 4.2.2).
+      canvass(true);
     }
   }
 

@@ -25,6 +25,10 @@ final class Leader implements Role {
   private final Host host;
   private final long term;
   private final long openingIndex;
+
+  /** A learner leads only to give the voters its log, and stands down once that has committed. */
+  private final boolean voter;
+
   private @Nullable Transfer transfer;
   private long renewAtNanos = NEVER;
   private long surveyAtNanos;
@@ -41,6 +45,7 @@ final class Leader implements Role {
     this.host = raft.host;
     this.term = raft.term();
     this.openingIndex = log.lastIndex() + 1;
+    this.voter = raft.isVoter();
     this.commitAtSurvey = log.commitIndex();
     this.movedAtNanos = host.nanos();
   }
@@ -185,6 +190,9 @@ final class Leader implements Role {
         followers.forEach(this::announceCommit);
         host.changed();
       }
+      if (!voter) {
+        raft.stepDown();
+      }
     }
   }
 
@@ -192,7 +200,7 @@ final class Leader implements Role {
     return reachedByMajority(log.durableIndex(), follower -> follower.durable);
   }
 
-  /** The highest value that a majority of the voters have reached. The leader is always a voter. */
+  /** The highest value that a majority of the voters have reached. */
   private long reachedByMajority(long own, ToLongFunction<Progress> value) {
     long best = isReachedByMajority(own, own, value) ? own : 0;
     for (Progress follower : followers) {
@@ -208,12 +216,12 @@ final class Leader implements Role {
     if (raft.membership().swapping()) {
       return raft.membership()
           .isMajority(
-              voter -> {
-                Progress follower = progressOf(voter);
+              member -> {
+                Progress follower = progressOf(member);
                 return (follower == null ? own : value.applyAsLong(follower)) >= target;
               });
     }
-    int count = own >= target ? 1 : 0;
+    int count = voter && own >= target ? 1 : 0;
     for (Progress follower : followers) {
       count += follower.voter && value.applyAsLong(follower) >= target ? 1 : 0;
     }
@@ -248,8 +256,8 @@ final class Leader implements Role {
     transfer.proceed();
   }
 
-  boolean isTransferring() {
-    return transfer != null;
+  boolean isAccepting() {
+    return voter && transfer == null;
   }
 
   long stuckNanos() {

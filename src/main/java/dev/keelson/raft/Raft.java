@@ -134,9 +134,9 @@ public final class Raft {
     stepDown();
   }
 
-  /** Whether this replica leads and is not handing over. */
+  /** Whether this replica leads, as a voter, and is not handing over. */
   public boolean isAccepting() {
-    return role instanceof Leader leader && !leader.isTransferring();
+    return role instanceof Leader leader && leader.isAccepting();
   }
 
   /** Appends an entry and returns its index. Only while {@link #isAccepting()}. */
@@ -252,6 +252,10 @@ public final class Raft {
   /** Empty unless this replica leads. */
   public List<Progress> followers() {
     return role instanceof Leader leader ? leader.followers : List.of();
+  }
+
+  boolean isVoter() {
+    return membership().voters().contains(self);
   }
 
   Role role() {

@@ -127,4 +127,26 @@ class ElectionTest {
     assertThat(first.raft.isEstablished()).isTrue();
     assertThat(third.terms()).containsExactly(1L, 1L, 1_001L);
   }
+
+  /** One voter's log is too short, and the other needs the vote of a learner whose log is newer. */
+  @Test
+  void learnerWithTheNewestLogBreaksADeadlockAndThenStandsDown() {
+    var group = Group.ledByFirst();
+    Raft first = group.member(1).raft;
+    Raft learner = group.add(Membership.NONE).raft;
+    first.changeMembership(first.membership().withLearner(4), 1);
+    group.runMillis(500);
+    first.changeMembership(first.membership().withSwap(3, 4), 1);
+    group.cut(1, 2, 3, 4);
+    group.member(2).raft.election.stand();
+    group.deliverExcept((to, message) -> to == 3 && message instanceof Message.Append);
+    assertThat(learner.lastTerm()).isGreaterThan(first.lastTerm());
+
+    group.cut(2, 3, 4);
+    group.mend(1, 3, 4);
+    group.runMillis(5_000);
+
+    assertThat(first.isEstablished() || group.member(3).raft.isEstablished()).isTrue();
+    assertThat(learner.isLeader()).isFalse();
+  }
 }

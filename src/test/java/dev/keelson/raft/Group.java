@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -58,10 +59,18 @@ final class Group {
 
   /** Delivers all that is in flight, and all that follows. Returns a line for each message. */
   String deliver() {
+    return deliverExcept((_, _) -> false);
+  }
+
+  /** Loses the messages that match, by receiver and content: a link must be cut soon after. */
+  String deliverExcept(BiPredicate<Long, Message> lost) {
     var transcript = new ArrayList<Letter>();
     members.forEach(Member::work);
     while (!inFlight.isEmpty()) {
       Letter letter = inFlight.removeFirst();
+      if (lost.test(letter.to, letter.message)) {
+        continue;
+      }
       transcript.add(letter);
       member(letter.to).raft.receive(letter.from, letter.message);
       member(letter.to).work();
