@@ -36,6 +36,7 @@ final class Probation {
   void admit(Replica replica) {
     if (!over) {
       replica.onProbation = true;
+      replica.ignoresLeaders = true;
       waiting.add(replica);
     }
   }
@@ -45,10 +46,10 @@ final class Probation {
       return;
     }
     for (Replica replica : waiting) {
+      boolean excused = replica.isDeleted() || links.hearing().excusesAbsentees();
+      replica.ignoresLeaders = !excused && absentees(replica).findAny().isPresent();
       replica.onProbation =
-          !replica.isDeleted()
-              && !links.hearing().excusesAbsentees()
-              && absentees(replica).findAny().isPresent();
+          replica.ignoresLeaders || (!excused && amnesiacs(replica).findAny().isPresent());
     }
     waiting.removeIf(replica -> !replica.onProbation);
     if (waiting.isEmpty()) {
@@ -62,7 +63,11 @@ final class Probation {
           "{} replicas here do not vote until nodes {} confirm that this disk is not an old one{}."
               + " If those are gone for good, and it is not, start again with --witness-wait 0.",
           waiting.size(),
-          waiting.stream().flatMap(this::absentees).distinct().sorted().toList(),
+          waiting.stream()
+              .flatMap(r -> Stream.concat(absentees(r), amnesiacs(r)))
+              .distinct()
+              .sorted()
+              .toList(),
           node.store.mayBeACopy() ? " (its files are copies)" : ", or --witness-wait is over");
     }
   }
@@ -72,27 +77,34 @@ final class Probation {
     return node.directory.isChecked() && all.stream().allMatch(held -> held.assignment != null);
   }
 
+  /** A node whose move away is complete has passed on all that it held, and may never answer. */
   private Stream<Integer> absentees(Replica replica) {
-    return replica.nodes().filter(peer -> peer != links.self() && !isHeard(replica, peer));
+    Assignment plan = replica.assignment;
+    boolean outdated = plan != null && plan.version() > replica.raft.membership().version();
+    return (plan != null && outdated ? seatsOf(plan).map(Seat::node) : replica.nodes())
+        .filter(peer -> peer != links.self() && links.hearing().incarnationHeard(peer) == null);
   }
 
   /**
-   * A voter's node that answers from a new disk has forgotten whatever that voter knew, for good.
-   * There is no use in waiting for it, but a copied folder must not go on without it.
+   * Voters' nodes that answer from a new disk, and have forgotten what those voters knew. There is
+   * no use in waiting for that, but a copied folder must not elect without it. It may still follow
+   * a leader that the others have, and so learn that those voters were replaced.
    */
-  private boolean isHeard(Replica replica, int peer) {
-    Integer incarnation = links.hearing().incarnationHeard(peer);
-    return incarnation != null
-        && (!node.store.mayBeACopy()
-            || replica.assignment == null
-            || replica.raft.membership().voters().stream()
-                .filter(voter -> Seat.nodeOf(voter) == peer)
-                .allMatch(voter -> isSeatedOn(replica.assignment, voter, incarnation)));
+  private Stream<Integer> amnesiacs(Replica replica) {
+    Assignment plan = replica.assignment;
+    return plan == null || !node.store.mayBeACopy()
+        ? Stream.empty()
+        : seatsOf(plan).filter(seat -> hasLostAVoter(replica, seat)).map(Seat::node);
   }
 
-  private static boolean isSeatedOn(Assignment assignment, long voter, int incarnation) {
-    return Stream.concat(assignment.seats().stream(), assignment.leaving().stream())
-        .filter(seat -> seat.node() == Seat.nodeOf(voter))
-        .allMatch(seat -> seat.member(incarnation) == voter);
+  private boolean hasLostAVoter(Replica replica, Seat seat) {
+    Integer incarnation = links.hearing().incarnationHeard(seat.node());
+    return incarnation != null
+        && replica.raft.membership().voters().stream()
+            .anyMatch(v -> Seat.nodeOf(v) == seat.node() && v != seat.member(incarnation));
+  }
+
+  private static Stream<Seat> seatsOf(Assignment plan) {
+    return Stream.concat(plan.seats().stream(), plan.leaving().stream());
   }
 }

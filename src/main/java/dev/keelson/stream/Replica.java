@@ -40,6 +40,8 @@ final class Replica implements Host, StoredLog.Owner {
   /** See {@link Probation}. */
   boolean onProbation;
 
+  boolean ignoresLeaders;
+
   /** Whether {@link #notifyWaiting()} is already due in this cycle. */
   boolean notifying;
 
@@ -136,7 +138,7 @@ final class Replica implements Host, StoredLog.Owner {
     if (in.getInt() == (int) raft.self()) {
       wake();
       Message message = RaftCodec.decode(in);
-      if (onProbation && message instanceof Message.FromLeader) {
+      if (ignoresLeaders && message instanceof Message.FromLeader) {
         return; // It may be one whom this node has helped to depose. A real leader asks again.
       }
       handedLeadership |= message instanceof Message.TakeOver;

@@ -111,6 +111,26 @@ class ProbationTest {
     assertServesWithin(seconds(1));
   }
 
+  /** Its own log names a voter that will never be heard, and only a leader can tell it better. */
+  @Test
+  void copiedFolderRejoinsAStreamWhoseVotersHaveChangedMeanwhile() {
+    cluster = Simulation.ofNodes(5).withStream("scans", 5);
+    SimNode moved = cluster.followersOf("scans").getFirst();
+    SimNode wiped = cluster.followersOf("scans").getLast();
+    cluster.runFor(seconds(2));
+    moved.crash();
+    var copy = moved.disk().backup();
+    wiped.wipe();
+    wiped.start();
+    cluster.runFor(seconds(10));
+
+    moved.tamper(disk -> disk.restore(copy));
+    moved.start();
+    cluster.runFor(seconds(20));
+
+    assertThat(moved.core().awaitsWitness(cluster.streamOf("scans"))).isFalse();
+  }
+
   /** Leaves the parcel on the paused leader alone, with the other two able to elect. */
   private void rollBackBehindTheStaleNodesBack(BiConsumer<SimDisk, SimDisk.Backup> putBack) {
     stale.host().isolate();
