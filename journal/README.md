@@ -28,5 +28,5 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Limits** | [overload](stream-overload.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [what clients can cost](kafka-bounds.md) |
 | **Storage** | [one log, sweeps and checkpoints](store-design.md) · [segments or a sorted log](store-segment-layout.md) |
 | **Cluster** | [the controller](cluster-controller.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) |
-| **Real machines** | [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) |
+| **Real machines** | [why the first runs missed](fleet-first-runs.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) |
 | **Doors** | [errors](kafka-errors.md) · [fetches](kafka-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [HTTP](http-door.md) · [status](http-status.md) · [signing in](security-sign-in.md) · [an operator's trial](operator-trial.md) |

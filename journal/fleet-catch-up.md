@@ -66,9 +66,11 @@ On the open network neither build showed the plateau, and they cannot be told ap
 difference. On a link that the catch-up fills, the window cuts the longest wait to a third. It does not make that case free, and it
 makes a catch-up, or the filling of a new node, slower.
 
+On 120 nodes, after two minutes of fault, the catch-up took 32 and 28 s in two runs. Its p99 was 14.3 and 17.3 ms, and its worst second 40 and 36 ms.
+
 **Also tried,** once on each set: the shared pace alone, half of it, and chunks of 32 KiB. Two of those six runs had a second at 165 and 184 ms, and
 none stood out from the noise for the better. CUBIC in place of the machines' BBR was worse in both of its runs, but one had a machine that lost 40% of
-its time, so it proves little.
+its time. Two more, with CUBIC between nodes only, went as their stolen time did.
 
 **Only reasoned about:** a connection of its own for catch-up. It would empty the send buffer, but not the queue in the network below, and
 a stream's entries would have to change connections in order. And sending a slow node's producers to the new leaders, which

@@ -58,6 +58,14 @@ machine's load average was between 20 and 150, so times are rough. Figures are f
 Time and CPU hardly differ, against our guess. The seeds used all that they were allowed either way, probably on
 starting a JVM: 77 joiners on loopback are too few and too cheap to overwhelm them.
 
+On real machines, 1,000 nodes started at once on 750 machines, with seeds of one core, were all ready in 36 s, and
+4 s after the last had opened its ports. The first seed used a quarter of its core, and had at most 170 sockets on its peer port
+in samples 6 s apart.
+
+Creating 16,000 streams straight afterwards went badly. In 46 s nodes logged 8,400 stalls of their loops, 548 were taken for silent,
+and there were 6,700 more elections than streams. Of the 548, 491 shared one core with another node. The median node used a third of a core
+meanwhile, probably much of it in the compiler; it was not profiled, and nothing was changed. See [the figures](../docs/performance-fleet.md#a-thousand-nodes).
+
 ## Who may join
 
 We stopped a cluster of 120 and started four smaller ones on the same hosts, with empty folders and other seeds,
