@@ -31,7 +31,7 @@ answer (9 and 12), and three could end a stream for good (2, 17 and 22). The res
 | 20 | 44459, of 25,000, at b818812 | `ANSWERED_ONCE_IN_TIME`: a read was never answered | A read of a frozen disk ended only with the tenure, and a stream with one replica has nobody to hand off to. Runs had never left a disk frozen for long enough until they began to allow for the witness wait. | It is given up after 20 s, and retries do not queue behind it. Held by `SlowDiskTest`. |
 | 21 | 122653, at 980b81b | `CONVERGENCE`: a node never joined | It had been given up for lost, and had no metadata. It registered, but was still suspected, so the controller gave it up again at once, before any neighbour could call it. It tried every 25 s, always at the same point in the controller's round. A replaced disk could meet the same. | Its time starts anew when it registers. Held by `MovingTest`. |
 | 22 | 2380, at 90590de | `PROGRESS`: a stream had no leader for good, with one disk lost | A leader wrote a swap that reached nobody. Its successor's first entry reached only the learner, and it was then wiped. The first now needed the learner's vote, which went to no older log; the other voter's log was too short; and learners did not stand. The seed passed after the next commit, by luck, and was nearly forgotten. | A learner that is asked for its vote by an older log stands, commits one entry and steps down. Held by `ElectionTest`; the seed passes at its own commit with that change. |
-| 23 | 19879, at be01a66 | `CONVERGENCE`: a replica never caught up | Its folder was a copy, and its log named a voter that had since lost its disk. On probation for that, it ignored the leader that could have told it so. | That withholds only its vote. Held by `ProbationTest`. |
+| 23 | 19879, at be01a66 | `CONVERGENCE`: a replica never caught up | Its folder was a copy, and its log named a voter that had since lost its disk. On probation for that, it ignored the leader that could have told it so. | It now follows, and counts for nothing. (The first fix, d21c4d1, let it count, and an audit had a deposed leader commit with it.) Held by `ProbationTest`. |
 
 With the first 13 fixed, at 2d4338e, seeds 1 to 10,000 pass (`bin/simulate --seeds 10000 --threads 9`):
 49 simulated hours, 452,496 faults, 325,613 elections and 12.9 million committed entries. That took

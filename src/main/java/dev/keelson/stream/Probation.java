@@ -50,6 +50,9 @@ final class Probation {
       replica.ignoresLeaders = !excused && absentees(replica).findAny().isPresent();
       replica.onProbation =
           replica.ignoresLeaders || (!excused && amnesiacs(replica).findAny().isPresent());
+      if (!replica.onProbation && replica.leaderNode() >= 0) {
+        replica.raft.onDurable();
+      }
     }
     waiting.removeIf(replica -> !replica.onProbation);
     if (waiting.isEmpty()) {
@@ -87,8 +90,8 @@ final class Probation {
 
   /**
    * Voters' nodes that answer from a new disk, and have forgotten what those voters knew. There is
-   * no use in waiting for that, but a copied folder must not elect without it. It may still follow
-   * a leader that the others have, and so learn that those voters were replaced.
+   * no use in waiting for that, but a copied folder must not count without it. It may still follow
+   * a leader, and so learn that those voters were replaced.
    */
   private Stream<Integer> amnesiacs(Replica replica) {
     Assignment plan = replica.assignment;

@@ -271,6 +271,11 @@ final class Replica implements Host, StoredLog.Owner {
   }
 
   @Override
+  public boolean isTrusted() {
+    return !onProbation;
+  }
+
+  @Override
   public void sawTerm(long term) {
     links.ceiling().sawTerm(term);
   }

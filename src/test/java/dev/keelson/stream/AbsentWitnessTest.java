@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A disk is put back, and only the leader knows. While the wait lasts, nothing that befalls the
@@ -136,8 +137,9 @@ class AbsentWitnessTest {
     assertThat(cluster.readAll(name)).containsExactly(PARCEL);
   }
 
-  @Test
-  void oldDiskAcknowledgesNothingToADeposedLeader() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskAcknowledgesNothingToADeposedLeader(boolean witnessIsWiped) {
     var cluster = Simulation.ofNodes(3).withStream("scans");
     SimNode deposed = cluster.leaderOf("scans");
     SimNode witness = cluster.followersOf("scans").getFirst();
@@ -158,6 +160,10 @@ class AbsentWitnessTest {
     cluster.runFor(seconds(3));
 
     witness.cutPower();
+    if (witnessIsWiped) {
+      witness.wipe();
+      witness.start();
+    }
     restored.crash();
     restored.tamper(disk -> disk.restore(backup));
     restored.start();
@@ -169,9 +175,11 @@ class AbsentWitnessTest {
     cluster.runFor(seconds(5));
 
     assertThat(rival.isSaved()).isFalse();
-    witness.start();
-    cluster.runFor(seconds(10));
-    assertThat(cluster.readAll("scans")).contains(PARCEL);
+    if (!witnessIsWiped) {
+      witness.start();
+      cluster.runFor(seconds(10));
+      assertThat(cluster.readAll("scans")).contains(PARCEL);
+    }
   }
 
   @Test

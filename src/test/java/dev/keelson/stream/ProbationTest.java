@@ -129,6 +129,9 @@ class ProbationTest {
     cluster.runFor(seconds(20));
 
     assertThat(moved.core().awaitsWitness(cluster.streamOf("scans"))).isFalse();
+    assertThat(cluster.leaderOf("scans").core().hosting().replicas())
+        .flatMap(ReplicaStatus::followers)
+        .allMatch(follower -> follower.lagEntries() == 0);
   }
 
   /** Leaves the parcel on the paused leader alone, with the other two able to elect. */
