@@ -169,3 +169,30 @@ The second checked their fix, bea8287, on a machine with a load average of up to
 It takes the node's word for who is waiting, so only `ProbationTest` would notice a needless wait. The simulated disk's larger sectors
 tear less finely, but its writes now stop at any byte, and the checks on it are stricter. One story of `ProbationTest` had been given a second more
 than it needs, and has its old timing again. No story held that a copied folder outwaits the limit; one now does.
+
+## A third pass
+
+At 8579b5e, and then at the fixes that it led to. The machine was shared, so nothing here is a timing.
+
+| what was run | result |
+|---|---|
+| `bin/chaos --minutes 30`, seed 777168, at 8579b5e | passed: 386 faults, 1,925,648 saved, 8,009,725 reads |
+| Ten minutes of seed 769418, with an inspector that takes a new consumer after a timeout and dates each answer from its own call | passed: 117 faults, 157,340 committed offsets |
+| `bin/simulate`: 8,000 seeds from 900,001, and 4,000 from 910,001 at 722b7ed | passed |
+| Findings 6, 7, 9 and 10 on real processes, and the second pass's stories | None recurs. |
+| `Couriers`: 300 to 600 raw connections that pipeline, read slowly, reset and half-close; plain, with TLS, and with 16 KB send buffers | 1.6 million answers, each whole, in order and its own. With the check for a write in progress taken out, over 250 were not. |
+| A former leader's answers among frozen disks (200 seeds); a node that is given up twice (100) | passed |
+
+| | what went wrong | shown | now |
+|---|---|---|---|
+| 12 | **A move and one death could end a stream.** The simulator had [found it](simulator-bugs.md) (its bug 22), and the seeds had shifted. | 20 of 20 seeds | fixed, 26b205e |
+| 13 | **A copied folder stayed on probation for ever**, waiting for a voter that had been replaced while it was down. An empty replica likewise waited 30 s for a founder removed long ago. | 10 of 10 seeds, and real processes | fixed, d21c4d1 |
+| 14 | **Two messages were saved at one offset**, as in 6 but with the witness wiped. The fix of 13 had brought this in. | 17 of 20 seeds, and real processes | fixed, 722b7ed |
+| 15 | **Two restored folders vouch for each other**, whatever the wait. If the third replica is stale, a saved message is lost and the status says "healthy". | 10 of 10 seeds, and real processes | open; the guarantees now say so |
+
+Each of the last three changes to the rule for restarts had a fault that the random runs missed or met only rarely, as they keep other faults away from a rollback.
+
+**The changed tests.** The inspector's earlier date can hide one stale answer after each timeout, and no lasting one; the stricter run had two
+timeouts. The nemesis's new rule refused 236 of 22,056 chances to make a disk forget. `AbsentWitnessTest` now tries the short cut for a watched restart in
+only half of its seeds, with three blows and not four, yet three faults planted in that short cut failed 13, 6 and 7 of the 150. `StatusTest` asks for more than
+it did, a second later. No story in `AbsentWitnessTest` or `ProbationTest` fails if `Witness.wentSilent` is not called, or without `Hearing.renamed`.
