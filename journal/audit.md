@@ -190,7 +190,7 @@ At 8579b5e, and then at the fixes that it led to. The machine was shared, so not
 | 14 | **Two messages were saved at one offset**, as in 6 but with the witness wiped. The fix of 13 had brought this in. | 17 of 20 seeds, and real processes | fixed, 722b7ed |
 | 15 | **Two restored folders vouch for each other**, whatever the wait. If the third replica is stale, a saved message is lost and the status says "healthy". | 10 of 10 seeds, and real processes | open; the guarantees now say so |
 
-Each of the last three changes to the rule for restarts had a fault that the random runs missed or met only rarely, as they keep other faults away from a rollback.
+Both 3a86a68 and d21c4d1 brought in a fault that the random runs missed or met only rarely, as they keep other faults away from a rollback.
 
 **The changed tests.** The inspector's earlier date can hide one stale answer after each timeout, and no lasting one; the stricter run had two
 timeouts. The nemesis's new rule refused 236 of 22,056 chances to make a disk forget. `AbsentWitnessTest` now tries the short cut for a watched restart in
