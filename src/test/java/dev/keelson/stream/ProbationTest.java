@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.Command;
 import dev.keelson.peer.Hearing;
 import dev.keelson.sim.Publish;
 import dev.keelson.sim.SimNode;
@@ -132,6 +133,42 @@ class ProbationTest {
     assertThat(cluster.leaderOf("scans").core().hosting().replicas())
         .flatMap(ReplicaStatus::followers)
         .allMatch(follower -> follower.lagEntries() == 0);
+  }
+
+  @Test
+  void replicaThatIsBeingRefilledDoesNotWaitForAFounderThatWasRemoved() {
+    cluster = Simulation.ofNodes(5).withStreams("s", 15);
+    cluster.submit(new Command.DrainNode(5));
+    cluster.runFor(seconds(40));
+    cluster.submit(new Command.RemoveNode(5));
+    cluster.node(5).cutPower();
+    cluster.runFor(seconds(5));
+    SimNode refilled = cluster.node(4);
+    refilled.wipe();
+    refilled.start();
+    cluster.await("its replicas", () -> refilled.store().logs().size() > 3);
+    cluster.runFor(millis(20));
+
+    cluster.nodes().subList(0, 4).forEach(SimNode::crash);
+    cluster.nodes().subList(0, 4).forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+
+    assertThat(refilled.store().logs()).noneMatch(log -> refilled.core().awaitsWitness(log.id()));
+  }
+
+  @Test
+  void diskThatIsKnownToBeOldHasNobodyToWaitFor() {
+    var copy = restarted.disk().backup();
+    cluster.publish("scans", PARCEL);
+    cluster.runFor(seconds(2));
+    stale.cutPower();
+
+    restarted.crash();
+    restarted.tamper(disk -> disk.restore(copy));
+    restarted.start();
+    cluster.runFor(seconds(3));
+
+    assertThat(restarted.core().awaitsWitness(cluster.streamOf("scans"))).isFalse();
   }
 
   /** Leaves the parcel on the paused leader alone, with the other two able to elect. */
