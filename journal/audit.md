@@ -196,3 +196,9 @@ Both 3a86a68 and d21c4d1 brought in a fault that the random runs missed or met o
 timeouts. The nemesis's new rule refused 236 of 22,056 chances to make a disk forget. `AbsentWitnessTest` now tries the short cut for a watched restart in
 only half of its seeds, with three blows and not four, yet three faults planted in that short cut failed 13, 6 and 7 of the 150. `StatusTest` asks for more than
 it did, a second later. No story in `AbsentWitnessTest` or `ProbationTest` fails if `Witness.wentSilent` is not called, or without `Hearing.renamed`.
+
+## A fourth pass
+
+At 722b7ed, by someone new. Findings 6, 9, 10 and 12 to 14 do not recur; 15 stands. Two more are open, and the guarantees state them.
+**16, a loss that d21c4d1 brought in:** a wiped peer passes for a copy's witness if it became a voter after the copy was made (10 of 10 seeds, and real processes).
+**17:** a copy that was stopped during a move waits for ever for the node that left (10 of 10 seeds). The story that came with 722b7ed passes without that fix too.
