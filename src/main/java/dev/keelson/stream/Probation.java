@@ -83,28 +83,27 @@ final class Probation {
   /** A node whose move away is complete has passed on all that it held, and may never answer. */
   private Stream<Integer> absentees(Replica replica) {
     Assignment plan = replica.assignment;
-    boolean outdated = plan != null && plan.version() > replica.raft.membership().version();
-    return (plan != null && outdated ? seatsOf(plan).map(Seat::node) : replica.nodes())
+    boolean current = plan != null && plan.version() >= replica.raft.membership().version();
+    return (plan != null && current ? seatsOf(plan).map(Seat::node) : replica.nodes())
         .filter(peer -> peer != links.self() && links.hearing().incarnationHeard(peer) == null);
   }
 
   /**
-   * Voters' nodes that answer from a new disk, and have forgotten what those voters knew. There is
-   * no use in waiting for that, but a copied folder must not count without it. It may still follow
-   * a leader, and so learn that those voters were replaced.
+   * Seats whose disks this log does not know as voters: they may have forgotten what a voter knew.
+   * There is no use in waiting for that, but a copied folder must not count without it. It may
+   * still follow a leader, and so learn that they are voters now.
    */
   private Stream<Integer> amnesiacs(Replica replica) {
     Assignment plan = replica.assignment;
     return plan == null || !node.store.mayBeACopy()
         ? Stream.empty()
-        : seatsOf(plan).filter(seat -> hasLostAVoter(replica, seat)).map(Seat::node);
+        : seatsOf(plan).filter(seat -> isStranger(replica, seat)).map(Seat::node);
   }
 
-  private boolean hasLostAVoter(Replica replica, Seat seat) {
+  private boolean isStranger(Replica replica, Seat seat) {
     Integer incarnation = links.hearing().incarnationHeard(seat.node());
     return incarnation != null
-        && replica.raft.membership().voters().stream()
-            .anyMatch(v -> Seat.nodeOf(v) == seat.node() && v != seat.member(incarnation));
+        && !replica.raft.membership().voters().contains(seat.member(incarnation));
   }
 
   private static Stream<Seat> seatsOf(Assignment plan) {

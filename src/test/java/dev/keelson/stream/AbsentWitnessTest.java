@@ -159,10 +159,11 @@ class AbsentWitnessTest {
     cluster.await("the publish", publish::isSaved);
     cluster.runFor(seconds(3));
 
-    witness.cutPower();
     if (witnessIsWiped) {
       witness.wipe();
       witness.start();
+    } else {
+      witness.cutPower();
     }
     restored.crash();
     restored.tamper(disk -> disk.restore(backup));
@@ -200,6 +201,42 @@ class AbsentWitnessTest {
     restored.start();
     leader.start();
     stale.host().rejoin();
+    cluster.runFor(seconds(60));
+
+    assertThat(cluster.currentLeaderOf(cluster.streamOf("scans"))).isNull();
+  }
+
+  @Test
+  void norIsANewcomerThatTheOldDiskNeverKnew() {
+    var cluster = Simulation.ofNodes(4).withStream("scans");
+    SimNode drained = cluster.leaderOf("scans");
+    SimNode stale = cluster.followersOf("scans").getLast();
+    SimNode restored = cluster.followersOf("scans").getFirst();
+    List<SimNode> first = cluster.replicasOf("scans");
+    SimNode newcomer =
+        cluster.nodes().stream().filter(n -> !first.contains(n)).findFirst().orElseThrow();
+    stale.disk().setSyncNanos(millis(500)); // This keeps it from leading.
+    cluster.producer("scans").sendSteadily(10, 100);
+    cluster.runFor(seconds(10));
+    cut(stale, restored);
+    cluster.runFor(seconds(2));
+    SimDisk.Backup backup = restored.disk().backup();
+    cluster.submit(drained, new Command.DrainNode(drained.id()));
+    cluster.runFor(seconds(60));
+    assertThat(cluster.replicasOf("scans")).contains(newcomer);
+    drained.cutPower();
+    stale.host().isolate();
+    stale.disk().setSyncNanos(millis(2));
+    cluster.runFor(seconds(3));
+    Publish publish = cluster.publish(newcomer, "scans", PARCEL);
+    cluster.await("the publish", publish::isSaved);
+
+    newcomer.wipe();
+    restored.crash();
+    restored.tamper(disk -> disk.restore(backup));
+    restored.start();
+    newcomer.start();
+    cluster.network().heal();
     cluster.runFor(seconds(60));
 
     assertThat(cluster.currentLeaderOf(cluster.streamOf("scans"))).isNull();
