@@ -202,4 +202,5 @@ it did, a second later. No story in `AbsentWitnessTest` or `ProbationTest` fails
 At 722b7ed, by someone new. Findings 6, 9, 10 and 12 to 14 do not recur; 15 stands. It found two more.
 **16, a loss that d21c4d1 brought in:** a wiped peer passes for a copy's witness if it became a voter after the copy was made (10 of 10 seeds, and real processes).
 **17:** a copy that was stopped during a move waits for ever for the node that left (10 of 10 seeds). The story that came with 722b7ed passed without that fix too.
-All three are mended by 79d3734, as the auditor proposed. Each of the four passes found something in this one rule, so a fifth may too.
+All three are mended by 79d3734, as the auditor proposed, so nobody else has audited that change. It has a price: two folders copied during a move
+now stall the stream (12 of 40 seeds, and none before; one folder, none of 150). Each of the four passes found something in this one rule, so a fifth may too.
