@@ -204,3 +204,4 @@ At 722b7ed, by someone new. Findings 6, 9, 10 and 12 to 14 do not recur; 15 stan
 **17:** a copy that was stopped during a move waits for ever for the node that left (10 of 10 seeds). The story that came with 722b7ed passed without that fix too.
 All three are mended by 79d3734, as the auditor proposed, so nobody else has audited that change. It has a price: two folders copied during a move
 now stall the stream (12 of 40 seeds, and none before; one folder, none of 150). Each of the four passes found something in this one rule, so a fifth may too.
+`bin/chaos` passed 30 minutes at 722b7ed (seed 679951: 377 faults, 1,831,042 saved), and 9 at 79d3734 (seed 971055). It lets only one disk forget at a time, so could find neither 15 nor 16.
