@@ -46,6 +46,8 @@ With all 21 fixed, at 9352ee6, **seeds 1 to 100,000 pass** (`bin/simulate --seed
 200,001 to 215,000 pass at 31b2ac9. On the way there, 100,000 seeds over four commits had four failures, and a run at
 980b81b had two before it was stopped. So a longer search may well find more.
 
+With 22 and 23 fixed too, seeds 1 to 100,000 pass at d21c4d1, at 722b7ed and at 79d3734.
+
 ## Where the check was wrong
 
 - **Retention by size** (about a quarter of the first 200 seeds). The check counted only committed
