@@ -87,7 +87,7 @@ final class Audience implements Peers.Listener {
   /** Nothing is sent on a link that is down: the greeting makes up for it when it returns. */
   void send(int node, ByteBuffer message) {
     if (peers.isUp(node)) {
-      peers.send(node, Service.GOSSIP, message.duplicate());
+      peers.post().send(node, Service.GOSSIP, message.duplicate());
     }
   }
 

@@ -64,7 +64,7 @@ public final class ClusterMember implements Cluster {
     peers.visits().respond((_, request, reply) -> introductions.visited(request, reply));
     hosting.consult(new StreamDirectory(loop, this, client));
     streams.onTenure(this::tenureBegan);
-    peers.respond(Service.CONTROLLER, (_, request, reply) -> called(request, reply));
+    peers.post().respond(Service.CONTROLLER, (_, request, reply) -> called(request, reply));
     peers.whenFounded(this::start);
   }
 

@@ -139,7 +139,7 @@ final class ControllerClient {
       calling = true;
       ByteBuffer bytes = request.apply(mayBeCarriedOut).encode();
       int thisRound = round;
-      peers.call(
+      peers.post().call(
           node,
           Service.CONTROLLER,
           bytes,

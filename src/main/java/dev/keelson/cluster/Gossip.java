@@ -25,8 +25,8 @@ final class Gossip implements Peers.Listener {
     leaders = new Leaders(loop, audience, copy);
     health = new Health(loop, peers, audience, copy);
     peers.addListener(this);
-    peers.receive(Service.GOSSIP, this::received);
-    peers.respond(Service.GOSSIP, (_, call, reply) -> reply.accept(metadata.answerFetch(call)));
+    peers.post().receive(Service.GOSSIP, this::received);
+    peers.post().respond(Service.GOSSIP, (_, call, reply) -> reply.accept(metadata.answerFetch(call)));
   }
 
   boolean hasCaughtUp() {

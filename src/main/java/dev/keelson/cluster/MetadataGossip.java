@@ -100,7 +100,7 @@ final class MetadataGossip {
     }
     fetching = true;
     long before = copy.version();
-    peers.call(
+    peers.post().call(
         ahead.get(loop.random().nextInt(ahead.size())),
         Service.GOSSIP,
         new Encoder().number(Audience.FORMAT).number(before).written(),

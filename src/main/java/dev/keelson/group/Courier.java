@@ -83,7 +83,7 @@ final class Courier {
 
   private void dispatch(Errand errand, Target to) {
     long sentIn = search;
-    peers.call(
+    peers.post().call(
         to.node(),
         Service.GROUPS,
         Envelope.address(errand.message, stream, to.coordinator()),
@@ -122,7 +122,7 @@ final class Courier {
       return;
     }
     for (Seat seat : placement.holders()) {
-      peers.call(
+      peers.post().call(
           seat.node(),
           Service.GROUPS,
           Envelope.probe(stream),

@@ -58,7 +58,7 @@ public final class Groups {
     this.peers = peers;
     this.streams = streams;
     this.cluster = cluster;
-    peers.respond(Peers.Service.GROUPS, (_, message, reply) -> called(message, reply));
+    peers.post().respond(Peers.Service.GROUPS, (_, message, reply) -> called(message, reply));
     streams.onTenure(this::coordinate);
     cluster.onChange(() -> List.copyOf(desks.values()).forEach(Desk::startRequests));
   }

@@ -48,7 +48,7 @@ final class FaultRoutes {
     this.peers = peers;
     this.cluster = cluster;
     this.disk = disk;
-    peers.respond(
+    peers.post().respond(
         Peers.Service.FAULT,
         (_, fault, reply) -> reply.accept(ByteBuffer.wrap(new byte[] {apply(fault)})));
   }
@@ -81,7 +81,7 @@ final class FaultRoutes {
     if (node != cluster.self() && cluster.metadata().node(node) == null) {
       throw NodeRoutes.noSuchNode(node);
     }
-    peers.call(
+    peers.post().call(
         node,
         Peers.Service.FAULT,
         fault,

@@ -52,7 +52,7 @@ final class Link implements Batch.Reader {
   }
 
   long creditBytes() {
-    return sendLimit - sentBytes;
+    return sendLimit - sentBytes - peer.batch.sizeBytes();
   }
 
   void beat(boolean wanted) {

@@ -27,7 +27,6 @@ public final class Links implements Peers {
   private static final int TICKS_PER_HEARTBEAT = 3;
   private static final int TICKS_PER_SAVE = 40;
   private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
-  private static final int MAX_WAITING_BYTES = 4 << 20;
   private static final long MAX_CREDIT_BYTES = 8 << 20;
 
   final Loop loop;
@@ -59,7 +58,7 @@ public final class Links implements Peers {
     this.settings = settings;
     witness = new Witness(settings.node(), loop, store);
     hearing = new Hearing(loop, store, witness, settings.witnessWaitNanos());
-    post = new Post(loop, store);
+    post = new Post(loop, store, this);
     ceiling = new TermCeiling(store, this::beat);
     health = new DiskHealth(loop, store, witness.isFirstRun());
     handshakes = new Handshakes(loop, network, this);
@@ -102,6 +101,7 @@ public final class Links implements Peers {
     return hearing;
   }
 
+  @Override
   public Post post() {
     return post;
   }
@@ -171,7 +171,7 @@ public final class Links implements Peers {
   @Override
   public @Nullable DiskReport diskOf(int node) {
     Link link = link(node);
-    return link == null ? null : link.latest().disk();
+    return node == self() ? health.report() : link == null ? null : link.latest().disk();
   }
 
   /** The incarnation of a node's disk, which may be this one's; null if its link is down. */
@@ -189,12 +189,6 @@ public final class Links implements Peers {
     return link == null ? -1 : link.latest().ceiling();
   }
 
-  /** How many more bytes of entries a node will take. One entry may overdraw it. */
-  public long creditBytes(int node) {
-    Peer peer = peers.get(node);
-    return peer == null || peer.link == null ? 0 : peer.link.creditBytes() - peer.batch.sizeBytes();
-  }
-
   @Override
   public void addListener(Listener listener) {
     listeners.add(listener);
@@ -202,52 +196,6 @@ public final class Links implements Peers {
 
   public void onNewIncarnation(Runnable listener) {
     onNewIncarnation = listener;
-  }
-
-  @Override
-  public void receive(Service service, Receiver receiver) {
-    post.receivers.put(service, receiver);
-  }
-
-  @Override
-  public void respond(Service service, Responder responder) {
-    post.responders.put(service, responder);
-  }
-
-  @Override
-  public void send(int node, Service service, ByteBuffer message) {
-    if (admitsMessage(node, message.remaining())) {
-      post.add(peer(node), Kind.MESSAGE, service, 0, message);
-    }
-  }
-
-  /**
-   * As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up.
-   */
-  public ByteBuffer compose(int node, Service service, int length) {
-    return post.add(peer(node), Kind.MESSAGE, service, 0, length);
-  }
-
-  @Override
-  public void call(
-      int node,
-      Service service,
-      ByteBuffer request,
-      long timeoutNanos,
-      Consumer<@Nullable ByteBuffer> done) {
-    int id = post.calls.add(node, loop.nanos() + timeoutNanos, done);
-    if (node == self()) {
-      post.callSelf(node, service, id, request);
-    } else if (admitsMessage(node, request.remaining())) {
-      post.add(peer(node), Kind.CALL, service, id, request);
-    } else {
-      post.answerLater(id, null);
-    }
-  }
-
-  private boolean admitsMessage(int node, int length) {
-    return node != self()
-        && (reach(node) || peer(node).batch.sizeBytes() + length <= MAX_WAITING_BYTES);
   }
 
   Hello hello(long session, int to) {
@@ -342,7 +290,7 @@ public final class Links implements Peers {
     lastTickNanos = nowNanos;
     all().forEach(peer -> watch(peer, nowNanos, lateNanos));
     handshakes.expire();
-    post.calls.expire(nowNanos);
+    post.expireCalls(nowNanos);
     boolean fitnessChanged = health.assess(up.stream().map(this::diskOf).toList());
     if (++ticks % TICKS_PER_HEARTBEAT == 0 || lateNanos > TICK_NANOS || fitnessChanged) {
       beat();
@@ -391,11 +339,11 @@ public final class Links implements Peers {
     return List.copyOf(peers.values());
   }
 
-  private Peer peer(int node) {
+  Peer peer(int node) {
     return peers.computeIfAbsent(node, Peer::new);
   }
 
-  private @Nullable Link link(int node) {
+  @Nullable Link link(int node) {
     Peer peer = peers.get(node);
     return peer == null ? null : peer.link;
   }

@@ -39,17 +39,6 @@ public interface Peers {
     void down(int node);
   }
 
-  /** Takes one-way messages. The buffer is valid until this returns. */
-  interface Receiver {
-    /** A message that is malformed may throw any runtime exception; that closes the link. */
-    void received(int from, ByteBuffer message);
-  }
-
-  /** Answers calls, at once or later. The request is valid until this returns. */
-  interface Responder {
-    void called(int from, ByteBuffer request, Consumer<ByteBuffer> reply);
-  }
-
   int self();
 
   /** Changes if this node finds that its disk has lost something. All its links go down first. */
@@ -78,29 +67,11 @@ public interface Peers {
   /** The nodes whose links are up, in ascending order. */
   List<Integer> up();
 
-  /** What a node last said of its disk, or null if its link is down. */
+  /** What a node, which may be this one, last said of its disk; null if its link is down. */
   @Nullable DiskReport diskOf(int node);
 
   void addListener(Listener listener);
 
-  void receive(Service service, Receiver receiver);
-
-  void respond(Service service, Responder responder);
-
-  /**
-   * Copies a message into this cycle's batch for {@code node}. If the link is down it is opened,
-   * and a bounded number of bytes wait for it, briefly.
-   */
-  void send(int node, Service service, ByteBuffer message);
-
-  /**
-   * Sends a request, to this node itself if need be. {@code done} is called once, later: with the
-   * reply, valid until it returns, or with null if the link failed or the time ran out.
-   */
-  void call(
-      int node,
-      Service service,
-      ByteBuffer request,
-      long timeoutNanos,
-      Consumer<@Nullable ByteBuffer> done);
+  /** For messages and calls over the links. */
+  Post post();
 }

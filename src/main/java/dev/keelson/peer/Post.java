@@ -2,8 +2,6 @@ package dev.keelson.peer;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.Batch.Kind;
-import dev.keelson.peer.Peers.Receiver;
-import dev.keelson.peer.Peers.Responder;
 import dev.keelson.peer.Peers.Service;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
@@ -16,21 +14,91 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a cycle's messages into one frame for each node, and hands out those that arrive. */
 public final class Post {
+  /** Takes one-way messages. The buffer is valid until this returns. */
+  public interface Receiver {
+    /** A message that is malformed may throw any runtime exception; that closes the link. */
+    void received(int from, ByteBuffer message);
+  }
+
+  /** Answers calls, at once or later. The request is valid until this returns. */
+  public interface Responder {
+    void called(int from, ByteBuffer request, Consumer<ByteBuffer> reply);
+  }
+
+  private static final int MAX_WAITING_BYTES = 4 << 20;
   private static final int FULL_BATCH_BYTES = 256 << 10;
 
-  final Calls calls = new Calls();
-  final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
-  final Map<Service, Responder> responders = new EnumMap<>(Service.class);
+  private final Calls calls = new Calls();
+  private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
+  private final Map<Service, Responder> responders = new EnumMap<>(Service.class);
   private final Loop loop;
   private final Store store;
+  private final Links links;
   private final List<Peer> dueForFlush = new ArrayList<>();
   private final Runnable flush = this::flush;
   private Runnable beforeFlush = () -> {};
   private boolean flushScheduled;
 
-  Post(Loop loop, Store store) {
+  Post(Loop loop, Store store, Links links) {
     this.loop = loop;
     this.store = store;
+    this.links = links;
+  }
+
+  public void receive(Service service, Receiver receiver) {
+    receivers.put(service, receiver);
+  }
+
+  public void respond(Service service, Responder responder) {
+    responders.put(service, responder);
+  }
+
+  /**
+   * Copies a message into this cycle's batch for {@code node}. If the link is down it is opened,
+   * and a bounded number of bytes wait for it, briefly.
+   */
+  public void send(int node, Service service, ByteBuffer message) {
+    if (admits(node, message)) {
+      add(links.peer(node), Kind.MESSAGE, service, 0, message);
+    }
+  }
+
+  /** As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up. */
+  public ByteBuffer compose(int node, Service service, int length) {
+    return add(links.peer(node), Kind.MESSAGE, service, 0, length);
+  }
+
+  /**
+   * Sends a request, to this node itself if need be. {@code done} is called once, later: with the
+   * reply, valid until it returns, or with null if the link failed or the time ran out.
+   */
+  public void call(
+      int node,
+      Service service,
+      ByteBuffer request,
+      long timeoutNanos,
+      Consumer<@Nullable ByteBuffer> done) {
+    int id = calls.add(node, loop.nanos() + timeoutNanos, done);
+    if (node == links.self()) {
+      ByteBuffer copy = copyOf(request);
+      loop.atCycleEnd(() -> respond(node, service, copy, reply -> answerLater(id, copyOf(reply))));
+    } else if (admits(node, request)) {
+      add(links.peer(node), Kind.CALL, service, id, request);
+    } else {
+      answerLater(id, null);
+    }
+  }
+
+  private boolean admits(int node, ByteBuffer message) {
+    return node != links.self()
+        && (links.reach(node)
+            || links.peer(node).batch.sizeBytes() + message.remaining() <= MAX_WAITING_BYTES);
+  }
+
+  /** How many more bytes of entries a node will take. One entry may overdraw it. */
+  public long creditBytes(int node) {
+    Link link = links.link(node);
+    return link == null ? 0 : link.creditBytes();
   }
 
   /** Runs {@code task} before each flush, so that what it sends shares the frames. */
@@ -54,7 +122,7 @@ public final class Post {
   }
 
   /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
-  ByteBuffer add(Peer peer, Kind kind, Service service, int call, int length) {
+  private ByteBuffer add(Peer peer, Kind kind, Service service, int call, int length) {
     if (peer.link != null && peer.batch.sizeBytes() >= FULL_BATCH_BYTES) {
       peer.link.send(peer.batch, store.durablePosition());
     }
@@ -65,7 +133,7 @@ public final class Post {
     return peer.batch.add(kind, service, call, length);
   }
 
-  void add(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {
+  private void add(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {
     add(peer, kind, service, call, bytes.remaining()).put(bytes.duplicate());
   }
 
@@ -87,12 +155,11 @@ public final class Post {
     calls.failTo(peer.node);
   }
 
-  void callSelf(int self, Service service, int call, ByteBuffer request) {
-    ByteBuffer copy = copyOf(request);
-    loop.atCycleEnd(() -> respond(self, service, copy, reply -> answerLater(call, copyOf(reply))));
+  void expireCalls(long nowNanos) {
+    calls.expire(nowNanos);
   }
 
-  void answerLater(int call, @Nullable ByteBuffer reply) {
+  private void answerLater(int call, @Nullable ByteBuffer reply) {
     loop.atCycleEnd(() -> calls.answer(call, reply));
   }
 

@@ -79,7 +79,7 @@ final class Feeder {
       requeue(feed);
     }
     sendLive();
-    for (int idle = 0; idle < behind.size() && node.links.creditBytes(peer) > 0; ) {
+    for (int idle = 0; idle < behind.size() && node.links.post().creditBytes(peer) > 0; ) {
       Feed feed = behind.removeFirst();
       idle = !feed.hasEntriesToSend() || catchUp(feed) ? 0 : idle + 1;
       requeue(feed);
@@ -140,7 +140,7 @@ final class Feeder {
 
   /** A full disk keeps some space in reserve, for what cannot commit without it. */
   private boolean mayBeSent(Feed feed) {
-    return node.links.creditBytes(peer) > 0 && (!peerIsFull || feed.isUrgent());
+    return node.links.post().creditBytes(peer) > 0 && (!peerIsFull || feed.isUrgent());
   }
 
   /** Returns whether anything was done. */
@@ -198,7 +198,7 @@ final class Feeder {
   }
 
   private int chunkBytes() {
-    return Math.clamp(node.links.creditBytes(peer), 1, CHUNK_BYTES);
+    return Math.clamp(node.links.post().creditBytes(peer), 1, CHUNK_BYTES);
   }
 
   private int pacedChunkBytes(Feed feed) {

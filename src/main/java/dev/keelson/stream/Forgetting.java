@@ -29,7 +29,7 @@ final class Forgetting {
     this.links = links;
     this.replicas = replicas;
     this.maxProducers = maxProducers;
-    links.receive(Service.FORGET, (from, message) -> relieve(from, message.getInt()));
+    links.post().receive(Service.FORGET, (from, message) -> relieve(from, message.getInt()));
   }
 
   /** Asks again each time, for as long as the node is over its bound. Returns whether it is. */
@@ -52,7 +52,7 @@ final class Forgetting {
     }
     relieve(links.self(), kept);
     for (int peer : links.up()) {
-      links.send(peer, Service.FORGET, ByteBuffer.allocate(Integer.BYTES).putInt(0, kept));
+      links.post().send(peer, Service.FORGET, ByteBuffer.allocate(Integer.BYTES).putInt(0, kept));
     }
     return true;
   }

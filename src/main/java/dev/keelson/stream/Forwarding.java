@@ -41,7 +41,7 @@ final class Forwarding {
   Forwarding(Replicas node, Gateway gateway) {
     this.node = node;
     this.gateway = gateway;
-    node.links.respond(Service.FORWARD, this::receive);
+    node.links.post().respond(Service.FORWARD, this::receive);
   }
 
   /** {@code isFirst} if no other publish to the stream is on its way from this node. */
@@ -54,7 +54,7 @@ final class Forwarding {
         .flip();
     publish.attempts++;
     publish.forwarded = true;
-    node.links.call(
+    node.links.post().call(
         leader,
         Service.FORWARD,
         request,

@@ -56,7 +56,7 @@ public record Holdups(int slowed, int stuck, List<Integer> slowNodes) {
   }
 
   private static boolean isSlow(int node, Links links) {
-    DiskReport disk = node == links.self() ? links.health().report() : links.diskOf(node);
+    DiskReport disk = links.diskOf(node);
     return disk != null && (disk.fitness() == Fitness.SLOW || disk.latencyNanos() >= SLOW_NANOS);
   }
 }

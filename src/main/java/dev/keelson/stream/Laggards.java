@@ -63,7 +63,7 @@ final class Laggards {
   }
 
   private boolean isQuick(int node) {
-    DiskReport disk = node == links.self() ? links.health().report() : links.diskOf(node);
+    DiskReport disk = links.diskOf(node);
     return disk != null && !disk.isFarBehind(attainableNanos);
   }
 }

@@ -24,12 +24,12 @@ final class Receipts {
 
   Receipts(Replicas node) {
     this.node = node;
-    node.links.respond(Service.RECEIPT, (from, _, reply) -> give(from, reply));
+    node.links.post().respond(Service.RECEIPT, (from, _, reply) -> give(from, reply));
   }
 
   /** {@code done} gets the number of leaders, at least 1, and is called if the link fails too. */
   void ask(int follower, IntConsumer done) {
-    node.links.call(
+    node.links.post().call(
         follower,
         Service.RECEIPT,
         ByteBuffer.allocate(0),

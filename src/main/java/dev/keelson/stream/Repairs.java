@@ -30,7 +30,7 @@ final class Repairs {
 
   Repairs(Replicas node) {
     this.node = node;
-    node.links.respond(Service.REPAIR, (_, in, reply) -> lend(in.getLong(), in.getLong(), reply));
+    node.links.post().respond(Service.REPAIR, (_, in, reply) -> lend(in.getLong(), in.getLong(), reply));
   }
 
   int count() {
@@ -58,7 +58,7 @@ final class Repairs {
       return;
     }
     var request = ByteBuffer.allocate(16).putLong(replica.stream).putLong(index).flip();
-    node.links.call(
+    node.links.post().call(
         peers.getFirst(),
         Service.REPAIR,
         request,

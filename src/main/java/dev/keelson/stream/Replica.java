@@ -294,7 +294,7 @@ final class Replica implements Host, StoredLog.Owner {
   public void send(long to, Message message) {
     if (isReachable(to)) {
       ByteBuffer out =
-          links.compose(nodeOf(to), Service.RAFT, ENVELOPE_BYTES + RaftCodec.encodedBytes(message));
+          links.post().compose(nodeOf(to), Service.RAFT, ENVELOPE_BYTES + RaftCodec.encodedBytes(message));
       RaftCodec.encode(message, out.putLong(stream).putInt((int) raft.self()).putInt((int) to));
     }
   }

@@ -69,7 +69,7 @@ public final class Replicas implements Hosting {
     probation = new Probation(this, all);
     List.copyOf(store.logs()).forEach(this::open);
     reviewLinks();
-    links.receive(Service.RAFT, this::receive);
+    links.post().receive(Service.RAFT, this::receive);
     links.post().beforeFlush(this::beforeFlush);
     links.onNewIncarnation(() -> all.forEach(replica -> replica.raft.rename(replica.member())));
     links.addListener(
@@ -321,7 +321,7 @@ public final class Replicas implements Hosting {
   }
 
   private boolean isFull(int node) {
-    DiskReport disk = node == links.self() ? disk() : links.diskOf(node);
+    DiskReport disk = links.diskOf(node);
     return disk != null && disk.fitness() == Fitness.FULL;
   }
 

@@ -63,7 +63,7 @@ final class Survey {
     this.peers = peers;
     this.neighbours = neighbours;
     this.answerer = answerer;
-    peers.respond(Service.STATUS, this::asked);
+    peers.post().respond(Service.STATUS, this::asked);
   }
 
   /**
@@ -149,7 +149,7 @@ final class Survey {
     ByteBuffer request = ByteBuffer.allocate(HEAD_BYTES + question.remaining());
     request.put(VERSION).putLong(id).putLong(timeoutNanos).put(question.duplicate()).flip();
     for (int node : others) {
-      peers.call(node, Service.STATUS, request.duplicate(), timeoutNanos, echo::add);
+      peers.post().call(node, Service.STATUS, request.duplicate(), timeoutNanos, echo::add);
     }
     ByteBuffer mine = answerer.apply(question.duplicate());
     int bytes = mine.remaining();
