@@ -139,16 +139,18 @@ final class ControllerClient {
       calling = true;
       ByteBuffer bytes = request.apply(mayBeCarriedOut).encode();
       int thisRound = round;
-      peers.post().call(
-          node,
-          Service.CONTROLLER,
-          bytes,
-          CALL_TIMEOUT_NANOS,
-          reply -> {
-            if (round == thisRound) {
-              answered(node, decode(reply));
-            }
-          });
+      peers
+          .post()
+          .call(
+              node,
+              Service.CONTROLLER,
+              bytes,
+              CALL_TIMEOUT_NANOS,
+              reply -> {
+                if (round == thisRound) {
+                  answered(node, decode(reply));
+                }
+              });
     }
 
     private void answered(int from, Reply reply) {

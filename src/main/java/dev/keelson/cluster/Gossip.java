@@ -26,7 +26,9 @@ final class Gossip implements Peers.Listener {
     health = new Health(loop, peers, audience, copy);
     peers.addListener(this);
     peers.post().receive(Service.GOSSIP, this::received);
-    peers.post().respond(Service.GOSSIP, (_, call, reply) -> reply.accept(metadata.answerFetch(call)));
+    peers
+        .post()
+        .respond(Service.GOSSIP, (_, call, reply) -> reply.accept(metadata.answerFetch(call)));
   }
 
   boolean hasCaughtUp() {

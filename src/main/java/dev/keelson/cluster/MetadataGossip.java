@@ -100,16 +100,18 @@ final class MetadataGossip {
     }
     fetching = true;
     long before = copy.version();
-    peers.post().call(
-        ahead.get(loop.random().nextInt(ahead.size())),
-        Service.GOSSIP,
-        new Encoder().number(Audience.FORMAT).number(before).written(),
-        FETCH_TIMEOUT_NANOS,
-        reply -> {
-          fetching = false;
-          decode(reply).forEach(fetched -> copy.accept(fetched.update(), fetched.bytes()));
-          loop.schedule(copy.version() > before ? 0 : FETCH_RETRY_NANOS, fetchIfBehind::ask);
-        });
+    peers
+        .post()
+        .call(
+            ahead.get(loop.random().nextInt(ahead.size())),
+            Service.GOSSIP,
+            new Encoder().number(Audience.FORMAT).number(before).written(),
+            FETCH_TIMEOUT_NANOS,
+            reply -> {
+              fetching = false;
+              decode(reply).forEach(fetched -> copy.accept(fetched.update(), fetched.bytes()));
+              loop.schedule(copy.version() > before ? 0 : FETCH_RETRY_NANOS, fetchIfBehind::ask);
+            });
   }
 
   private record Fetched(Update update, ByteBuffer bytes) {}

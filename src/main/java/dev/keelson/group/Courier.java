@@ -83,24 +83,26 @@ final class Courier {
 
   private void dispatch(Errand errand, Target to) {
     long sentIn = search;
-    peers.post().call(
-        to.node(),
-        Service.GROUPS,
-        Envelope.address(errand.message, stream, to.coordinator()),
-        Math.max(1, errand.deadlineNanos - loop.nanos()),
-        answer -> {
-          if (sentIn != search) {
-            return;
-          }
-          if (answer != null
-              && answer.getShort(answer.position()) != Errors.NOT_COORDINATOR.code()) {
-            finish(errand, answer);
-          } else if (loop.nanos() >= errand.deadlineNanos) {
-            finish(errand, Envelope.refusal(Errors.NOT_COORDINATOR));
-          } else {
-            beginSearch();
-          }
-        });
+    peers
+        .post()
+        .call(
+            to.node(),
+            Service.GROUPS,
+            Envelope.address(errand.message, stream, to.coordinator()),
+            Math.max(1, errand.deadlineNanos - loop.nanos()),
+            answer -> {
+              if (sentIn != search) {
+                return;
+              }
+              if (answer != null
+                  && answer.getShort(answer.position()) != Errors.NOT_COORDINATOR.code()) {
+                finish(errand, answer);
+              } else if (loop.nanos() >= errand.deadlineNanos) {
+                finish(errand, Envelope.refusal(Errors.NOT_COORDINATOR));
+              } else {
+                beginSearch();
+              }
+            });
   }
 
   private void beginSearch() {
@@ -122,16 +124,18 @@ final class Courier {
       return;
     }
     for (Seat seat : placement.holders()) {
-      peers.post().call(
-          seat.node(),
-          Service.GROUPS,
-          Envelope.probe(stream),
-          PROBE_TIMEOUT_NANOS,
-          answer -> {
-            if (answer != null && answer.hasRemaining() && thisSearch == search && searching) {
-              found(new Target(seat.node(), answer.getLong()));
-            }
-          });
+      peers
+          .post()
+          .call(
+              seat.node(),
+              Service.GROUPS,
+              Envelope.probe(stream),
+              PROBE_TIMEOUT_NANOS,
+              answer -> {
+                if (answer != null && answer.hasRemaining() && thisSearch == search && searching) {
+                  found(new Target(seat.node(), answer.getLong()));
+                }
+              });
     }
     long pauseNanos = Math.clamp(waitedNanos / 8, Nanos.millis(1), Nanos.millis(50));
     loop.schedule(pauseNanos, () -> probe(thisSearch, beganNanos));

@@ -48,9 +48,11 @@ final class FaultRoutes {
     this.peers = peers;
     this.cluster = cluster;
     this.disk = disk;
-    peers.post().respond(
-        Peers.Service.FAULT,
-        (_, fault, reply) -> reply.accept(ByteBuffer.wrap(new byte[] {apply(fault)})));
+    peers
+        .post()
+        .respond(
+            Peers.Service.FAULT,
+            (_, fault, reply) -> reply.accept(ByteBuffer.wrap(new byte[] {apply(fault)})));
   }
 
   List<Route> routes() {
@@ -81,20 +83,22 @@ final class FaultRoutes {
     if (node != cluster.self() && cluster.metadata().node(node) == null) {
       throw NodeRoutes.noSuchNode(node);
     }
-    peers.post().call(
-        node,
-        Peers.Service.FAULT,
-        fault,
-        TIMEOUT_NANOS,
-        applied -> {
-          if (applied == null) {
-            exchange.fail(
-                new Problem(Problem.Kind.OUTCOME_UNKNOWN, "Node " + node + " did not answer."));
-          } else {
-            exchange.reply(
-                applied.get() == 1 ? Response.noContent() : noFaultLayer(node).response());
-          }
-        });
+    peers
+        .post()
+        .call(
+            node,
+            Peers.Service.FAULT,
+            fault,
+            TIMEOUT_NANOS,
+            applied -> {
+              if (applied == null) {
+                exchange.fail(
+                    new Problem(Problem.Kind.OUTCOME_UNKNOWN, "Node " + node + " did not answer."));
+              } else {
+                exchange.reply(
+                    applied.get() == 1 ? Response.noContent() : noFaultLayer(node).response());
+              }
+            });
   }
 
   /** 1 if it was applied. */

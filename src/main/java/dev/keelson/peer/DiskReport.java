@@ -19,7 +19,11 @@ public record DiskReport(long typicalSyncNanos, long pendingNanos, Fitness fitne
     /** Out of space. */
     FULL,
     /** Shutting down. */
-    LEAVING
+    LEAVING;
+
+    public boolean canLead() {
+      return this == FIT || this == RECOVERING;
+    }
   }
 
   /** The best present guess at how long a write would wait. */

@@ -2,10 +2,8 @@ package dev.keelson.peer;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.Batch.Kind;
 import dev.keelson.peer.Greeting.Hello;
 import dev.keelson.store.Store;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.keelson.peer;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;

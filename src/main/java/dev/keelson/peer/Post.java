@@ -63,7 +63,9 @@ public final class Post {
     }
   }
 
-  /** As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up. */
+  /**
+   * As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up.
+   */
   public ByteBuffer compose(int node, Service service, int length) {
     return add(links.peer(node), Kind.MESSAGE, service, 0, length);
   }

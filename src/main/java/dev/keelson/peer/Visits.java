@@ -3,7 +3,7 @@ package dev.keelson.peer;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Greeting.Question;
-import dev.keelson.peer.Peers.Responder;
+import dev.keelson.peer.Post.Responder;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -213,19 +213,12 @@ final class Leader implements Role {
   }
 
   private boolean isReachedByMajority(long target, long own, ToLongFunction<Progress> value) {
-    if (raft.membership().swapping()) {
-      return raft.membership()
-          .isMajority(
-              member -> {
-                Progress follower = progressOf(member);
-                return (follower == null ? own : value.applyAsLong(follower)) >= target;
-              });
-    }
-    int count = voter && own >= target ? 1 : 0;
-    for (Progress follower : followers) {
-      count += follower.voter && value.applyAsLong(follower) >= target ? 1 : 0;
-    }
-    return count > raft.membership().voters().size() / 2;
+    return raft.membership()
+        .isMajority(
+            member -> {
+              Progress follower = progressOf(member);
+              return (follower == null ? own : value.applyAsLong(follower)) >= target;
+            });
   }
 
   private void announceCommit(Progress follower) {
@@ -360,7 +353,8 @@ final class Leader implements Role {
     askForConfirmation(); // A different majority may be needed now, or be there already.
   }
 
-  private @Nullable Progress progressOf(long member) {
+  /** Null for this replica itself, and for a stranger. */
+  @Nullable Progress progressOf(long member) {
     for (Progress follower : followers) {
       if (follower.member == member) {
         return follower;

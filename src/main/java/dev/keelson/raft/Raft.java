@@ -8,6 +8,7 @@ import dev.keelson.raft.Message.Outdated;
 import dev.keelson.raft.Message.PreVote;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One replica of one group. This class keeps what outlives a role (the term, the vote, the log and
@@ -254,7 +255,13 @@ public final class Raft {
     return role instanceof Leader leader ? leader.followers : List.of();
   }
 
-  boolean isVoter() {
+  /** Whether this replica is the member, or leads it and finds that it meets the condition. */
+  public boolean isSelfOrFollower(long member, Predicate<Progress> condition) {
+    Progress follower = role instanceof Leader leader ? leader.progressOf(member) : null;
+    return follower == null ? member == self : condition.test(follower);
+  }
+
+  public boolean isVoter() {
     return membership().voters().contains(self);
   }
 

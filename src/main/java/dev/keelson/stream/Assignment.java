@@ -1,6 +1,7 @@
 package dev.keelson.stream;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where the controller wants a stream's replicas. The stream's own leader gets it there, one safe
@@ -21,6 +22,10 @@ public record Assignment(
     List<Long> founders,
     long retentionMillis,
     long retentionBytes) {
+
+  Stream<Seat> seatsAndLeaving() {
+    return Stream.concat(seats.stream(), leaving.stream());
+  }
 
   /**
    * A node's place among a stream's replicas.

@@ -54,18 +54,20 @@ final class Forwarding {
         .flip();
     publish.attempts++;
     publish.forwarded = true;
-    node.links.post().call(
-        leader,
-        Service.FORWARD,
-        request,
-        Intake.ANSWER_WITHIN_NANOS,
-        reply -> {
-          try {
-            onReply(publish, reply);
-          } finally {
-            intake.forwardEnded();
-          }
-        });
+    node.links
+        .post()
+        .call(
+            leader,
+            Service.FORWARD,
+            request,
+            Intake.ANSWER_WITHIN_NANOS,
+            reply -> {
+              try {
+                onReply(publish, reply);
+              } finally {
+                intake.forwardEnded();
+              }
+            });
   }
 
   private static void onReply(Publish publish, @Nullable ByteBuffer reply) {

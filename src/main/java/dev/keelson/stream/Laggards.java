@@ -4,7 +4,6 @@ import static dev.keelson.stream.Assignment.Seat.nodeOf;
 
 import dev.keelson.peer.DiskReport;
 import dev.keelson.peer.Links;
-import dev.keelson.raft.Membership;
 
 /**
  * The streams that save far more slowly than others on this node can, or not at all. Together they
@@ -57,9 +56,8 @@ final class Laggards {
 
   /** Heartbeats tell this within a few ticks, long before the stream's own silence would. */
   boolean lacksQuickMajority(Replica replica) {
-    Membership membership = replica.raft.membership();
-    return membership.voters().contains(replica.raft.self())
-        && !membership.isMajority(voter -> isQuick(nodeOf(voter)));
+    return replica.raft.isVoter()
+        && !replica.raft.membership().isMajority(voter -> isQuick(nodeOf(voter)));
   }
 
   private boolean isQuick(int node) {

@@ -16,6 +16,15 @@ import org.slf4j.LoggerFactory;
  * {@link Hearing}.
  */
 final class Probation {
+  /** How far a replica may take part in its stream. */
+  enum Trust {
+    /** It ignores leaders: one may be a leader whom it has helped to depose, and has forgotten. */
+    NONE,
+    /** It follows a leader, but neither votes nor counts toward a commit. */
+    MAY_FOLLOW,
+    FULL
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Probation.class);
   private static final long WARNING_GAP_NANOS = Nanos.seconds(20);
 
@@ -35,8 +44,7 @@ final class Probation {
   /** A new replica waits too: the disk may be from before it was first given the stream. */
   void admit(Replica replica) {
     if (!over) {
-      replica.onProbation = true;
-      replica.ignoresLeaders = true;
+      replica.trust = Trust.NONE;
       waiting.add(replica);
     }
   }
@@ -46,15 +54,12 @@ final class Probation {
       return;
     }
     for (Replica replica : waiting) {
-      boolean excused = replica.isDeleted() || links.hearing().excusesAbsentees();
-      replica.ignoresLeaders = !excused && absentees(replica).findAny().isPresent();
-      replica.onProbation =
-          replica.ignoresLeaders || (!excused && amnesiacs(replica).findAny().isPresent());
-      if (!replica.onProbation && replica.leaderNode() >= 0) {
+      replica.trust = trustIn(replica);
+      if (replica.isTrusted() && replica.leaderNode() >= 0) {
         replica.raft.onDurable();
       }
     }
-    waiting.removeIf(replica -> !replica.onProbation);
+    waiting.removeIf(Replica::isTrusted);
     if (waiting.isEmpty()) {
       over = links.hearing().excusesAbsentees() || holdsEverySeat();
       if (over) {
@@ -75,6 +80,15 @@ final class Probation {
     }
   }
 
+  private Trust trustIn(Replica replica) {
+    if (replica.isDeleted() || links.hearing().excusesAbsentees()) {
+      return Trust.FULL;
+    } else if (absentees(replica).findAny().isPresent()) {
+      return Trust.NONE;
+    }
+    return amnesiacs(replica).findAny().isPresent() ? Trust.MAY_FOLLOW : Trust.FULL;
+  }
+
   /** Whether every seat that the node had when it started has a replica, which has been here. */
   private boolean holdsEverySeat() {
     return node.directory.isChecked() && all.stream().allMatch(held -> held.assignment != null);
@@ -84,7 +98,7 @@ final class Probation {
   private Stream<Integer> absentees(Replica replica) {
     Assignment plan = replica.assignment;
     boolean current = plan != null && plan.version() >= replica.raft.membership().version();
-    return (plan != null && current ? seatsOf(plan).map(Seat::node) : replica.nodes())
+    return (plan != null && current ? plan.seatsAndLeaving().map(Seat::node) : replica.nodes())
         .filter(peer -> peer != links.self() && links.hearing().incarnationHeard(peer) == null);
   }
 
@@ -97,16 +111,12 @@ final class Probation {
     Assignment plan = replica.assignment;
     return plan == null || !node.store.mayBeACopy()
         ? Stream.empty()
-        : seatsOf(plan).filter(seat -> isStranger(replica, seat)).map(Seat::node);
+        : plan.seatsAndLeaving().filter(seat -> isStranger(replica, seat)).map(Seat::node);
   }
 
   private boolean isStranger(Replica replica, Seat seat) {
     Integer incarnation = links.hearing().incarnationHeard(seat.node());
     return incarnation != null
         && !replica.raft.membership().voters().contains(seat.member(incarnation));
-  }
-
-  private static Stream<Seat> seatsOf(Assignment plan) {
-    return Stream.concat(plan.seats().stream(), plan.leaving().stream());
   }
 }

@@ -29,12 +29,14 @@ final class Reading {
   Reading(Replicas node, Gateway gateway) {
     this.node = node;
     this.gateway = gateway;
-    node.links.post().respond(
-        Service.READ,
-        (_, in, reply) -> {
-          var request = new Request(in.getLong(), in.getLong(), in.getInt(), in.getLong());
-          here(request, result -> reply.accept(encode(withinAllowance(result))));
-        });
+    node.links
+        .post()
+        .respond(
+            Service.READ,
+            (_, in, reply) -> {
+              var request = new Request(in.getLong(), in.getLong(), in.getInt(), in.getLong());
+              here(request, result -> reply.accept(encode(withinAllowance(result))));
+            });
   }
 
   /** One message can end the waits of a whole fleet's readers, and each reply is a copy of it. */
@@ -65,7 +67,9 @@ final class Reading {
     var out = ByteBuffer.allocate(28).putLong(request.stream).putLong(request.offset);
     out.putInt(Math.min(request.maxBytes, MAX_REMOTE_BYTES)).putLong(request.waitNanos).flip();
     long timeoutNanos = request.waitNanos + REPLY_WITHIN_NANOS;
-    node.links.post().call(leader, Service.READ, out, timeoutNanos, reply -> done.accept(decode(reply)));
+    node.links
+        .post()
+        .call(leader, Service.READ, out, timeoutNanos, reply -> done.accept(decode(reply)));
   }
 
   private void here(Request request, Consumer<ReadResult> done) {

@@ -29,16 +29,18 @@ final class Receipts {
 
   /** {@code done} gets the number of leaders, at least 1, and is called if the link fails too. */
   void ask(int follower, IntConsumer done) {
-    node.links.post().call(
-        follower,
-        Service.RECEIPT,
-        ByteBuffer.allocate(0),
-        TIMEOUT_NANOS,
-        reply ->
-            done.accept(
-                reply == null || reply.remaining() < Integer.BYTES
-                    ? 1
-                    : Math.max(1, reply.getInt())));
+    node.links
+        .post()
+        .call(
+            follower,
+            Service.RECEIPT,
+            ByteBuffer.allocate(0),
+            TIMEOUT_NANOS,
+            reply ->
+                done.accept(
+                    reply == null || reply.remaining() < Integer.BYTES
+                        ? 1
+                        : Math.max(1, reply.getInt())));
   }
 
   private void give(int leader, Consumer<ByteBuffer> reply) {

@@ -30,7 +30,9 @@ final class Repairs {
 
   Repairs(Replicas node) {
     this.node = node;
-    node.links.post().respond(Service.REPAIR, (_, in, reply) -> lend(in.getLong(), in.getLong(), reply));
+    node.links
+        .post()
+        .respond(Service.REPAIR, (_, in, reply) -> lend(in.getLong(), in.getLong(), reply));
   }
 
   int count() {
@@ -58,19 +60,21 @@ final class Repairs {
       return;
     }
     var request = ByteBuffer.allocate(16).putLong(replica.stream).putLong(index).flip();
-    node.links.post().call(
-        peers.getFirst(),
-        Service.REPAIR,
-        request,
-        REPLY_WITHIN_NANOS,
-        reply -> {
-          if (reply == null
-              || !reply.hasRemaining()
-              || replica.isDeleted()
-              || !take(replica, damaged, peers, reply)) {
-            ask(replica, damaged, damaged, peers.subList(1, peers.size()));
-          }
-        });
+    node.links
+        .post()
+        .call(
+            peers.getFirst(),
+            Service.REPAIR,
+            request,
+            REPLY_WITHIN_NANOS,
+            reply -> {
+              if (reply == null
+                  || !reply.hasRemaining()
+                  || replica.isDeleted()
+                  || !take(replica, damaged, peers, reply)) {
+                ask(replica, damaged, damaged, peers.subList(1, peers.size()));
+              }
+            });
   }
 
   /** Returns whether the first of the peers has been of use. */

@@ -13,6 +13,7 @@ import dev.keelson.raft.Raft;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.stream.Assignment.Seat;
+import dev.keelson.stream.Probation.Trust;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,10 +38,7 @@ final class Replica implements Host, StoredLog.Owner {
   /** No hand-off is tried before this, so that one that fails does not stall the stream again. */
   long handOffAfterNanos;
 
-  /** See {@link Probation}. */
-  boolean onProbation;
-
-  boolean ignoresLeaders;
+  Trust trust = Trust.FULL;
 
   /** Whether {@link #notifyWaiting()} is already due in this cycle. */
   boolean notifying;
@@ -138,8 +136,8 @@ final class Replica implements Host, StoredLog.Owner {
     if (in.getInt() == (int) raft.self()) {
       wake();
       Message message = RaftCodec.decode(in);
-      if (ignoresLeaders && message instanceof Message.FromLeader) {
-        return; // It may be one whom this node has helped to depose. A real leader asks again.
+      if (trust == Trust.NONE && message instanceof Message.FromLeader) {
+        return; // A real leader asks again.
       }
       handedLeadership |= message instanceof Message.TakeOver;
       raft.receive(from, message);
@@ -187,25 +185,6 @@ final class Replica implements Host, StoredLog.Owner {
 
   boolean isDeleted() {
     return deleted;
-  }
-
-  ReplicaStatus status() {
-    var followers = new ArrayList<ReplicaStatus.Follower>();
-    for (Progress follower : raft.followers()) {
-      long lag = Math.max(0, log.commitIndex() - follower.durableIndex());
-      followers.add(
-          new ReplicaStatus.Follower(
-              nodeOf(follower.member()), follower.isVoter(), raft.isInTouch(follower), lag));
-    }
-    return new ReplicaStatus(
-        stream,
-        leaderNode(),
-        ledger.epochs.last().number(),
-        raft.membership().voters().contains(raft.self()),
-        startOffset(),
-        ledger.endOffset(),
-        log.sizeBytes(),
-        followers);
   }
 
   /** Acts on a change only once Raft has finished making it. */
@@ -267,12 +246,12 @@ final class Replica implements Host, StoredLog.Owner {
   @Override
   public boolean canVote(long member, long term) {
     return links.ceilingOf(nodeOf(member)) >= term
-        && (nodeOf(member) != links.self() || (member == raft.self() && !onProbation));
+        && (nodeOf(member) != links.self() || (member == raft.self() && isTrusted()));
   }
 
   @Override
   public boolean isTrusted() {
-    return !onProbation;
+    return trust == Trust.FULL;
   }
 
   @Override
@@ -294,7 +273,9 @@ final class Replica implements Host, StoredLog.Owner {
   public void send(long to, Message message) {
     if (isReachable(to)) {
       ByteBuffer out =
-          links.post().compose(nodeOf(to), Service.RAFT, ENVELOPE_BYTES + RaftCodec.encodedBytes(message));
+          links
+              .post()
+              .compose(nodeOf(to), Service.RAFT, ENVELOPE_BYTES + RaftCodec.encodedBytes(message));
       RaftCodec.encode(message, out.putLong(stream).putInt((int) raft.self()).putInt((int) to));
     }
   }

@@ -1,5 +1,7 @@
 package dev.keelson.stream;
 
+import dev.keelson.raft.Progress;
+import dev.keelson.stream.Assignment.Seat;
 import java.util.List;
 
 /**
@@ -20,4 +22,24 @@ public record ReplicaStatus(
 
   /** {@code lagEntries} counts the committed entries that are not yet durable there. */
   public record Follower(int node, boolean voter, boolean up, long lagEntries) {}
+
+  static ReplicaStatus of(Replica replica) {
+    return new ReplicaStatus(
+        replica.stream,
+        replica.leaderNode(),
+        replica.ledger.epochs.last().number(),
+        replica.raft.isVoter(),
+        replica.startOffset(),
+        replica.ledger.endOffset(),
+        replica.log.sizeBytes(),
+        replica.raft.followers().stream().map(follower -> describe(replica, follower)).toList());
+  }
+
+  private static Follower describe(Replica replica, Progress follower) {
+    return new Follower(
+        Seat.nodeOf(follower.member()),
+        follower.isVoter(),
+        replica.raft.isInTouch(follower),
+        Math.max(0, replica.log.commitIndex() - follower.durableIndex()));
+  }
 }

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +101,7 @@ public final class Replicas implements Hosting {
   /** Whether the replica withholds its vote for want of an absent peer's word. */
   public boolean awaitsWitness(long stream) {
     Replica replica = replica(stream);
-    return replica != null && replica.onProbation && links.hearing().isRollCalled();
+    return replica != null && !replica.isTrusted() && links.hearing().isRollCalled();
   }
 
   @Nullable Replica replica(long stream) {
@@ -137,7 +136,8 @@ public final class Replicas implements Hosting {
   }
 
   private Seat ownSeat(Assignment assignment) {
-    return Stream.concat(assignment.seats().stream(), assignment.leaving().stream())
+    return assignment
+        .seatsAndLeaving()
         .filter(seat -> seat.node() == links.self())
         .findFirst()
         .orElseThrow();
@@ -182,7 +182,7 @@ public final class Replicas implements Hosting {
 
   @Override
   public List<ReplicaStatus> replicas() {
-    return all.stream().map(Replica::status).toList();
+    return all.stream().map(ReplicaStatus::of).toList();
   }
 
   @Override
@@ -270,7 +270,7 @@ public final class Replicas implements Hosting {
     long nowNanos = loop.nanos();
     probation.review(nowNanos);
     boolean anyFull = isFull(links.self()) || links.up().stream().anyMatch(this::isFull);
-    if (anyFull || !Succession.canLead(links.health().fitness())) {
+    if (anyFull || !links.health().fitness().canLead()) {
       all.forEach(Replica::wake);
     }
     var led = new ArrayList<Replica>();

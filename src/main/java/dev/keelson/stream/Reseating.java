@@ -8,7 +8,6 @@ import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
 import dev.keelson.stream.Assignment.Seat;
 import java.util.Comparator;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,8 +129,9 @@ final class Reseating {
    * a majority, unless the stream has too few replicas for that.
    */
   private boolean canBeSpared(long voter) {
-    return now.isMajority(other -> other != voter && holds(other, Progress::isStreaming))
-        || now.voters().stream().allMatch(any -> holds(any, Progress::isStreaming));
+    return now.isMajority(
+            other -> other != voter && raft.isSelfOrFollower(other, Progress::isStreaming))
+        || now.voters().stream().allMatch(any -> raft.isSelfOrFollower(any, Progress::isStreaming));
   }
 
   /** Either end only makes a majority easier to find. */
@@ -139,7 +139,8 @@ final class Reseating {
     long successor = now.successor();
     boolean leads = now.predecessor() == raft.self();
     boolean unwanted = !isSeated(successor) || (leads && isSeated(raft.self()));
-    if (successor != raft.self() && (unwanted || !holds(successor, raft::isInTouch))) {
+    if (successor != raft.self()
+        && (unwanted || !raft.isSelfOrFollower(successor, raft::isInTouch))) {
       return now.without(successor);
     }
     return leads ? null : now.without(now.predecessor());
@@ -169,16 +170,6 @@ final class Reseating {
   }
 
   private boolean isLevel(long member) {
-    return holds(member, Progress::isLevel);
-  }
-
-  /** Whatever is asked of a follower is true of the leader. */
-  private boolean holds(long member, Predicate<Progress> condition) {
-    for (Progress follower : raft.followers()) {
-      if (follower.member() == member) {
-        return condition.test(follower);
-      }
-    }
-    return member == raft.self();
+    return raft.isSelfOrFollower(member, Progress::isLevel);
   }
 }

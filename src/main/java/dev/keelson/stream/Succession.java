@@ -53,17 +53,17 @@ final class Succession {
   /** Replicas stand in the order of their seats, so that a dead node's votes do not split. */
   long electionDelayNanos(Replica replica) {
     List<Integer> order = preferenceOrder(replica);
-    boolean fit = canLead(links.health().fitness());
+    boolean fit = links.health().fitness().canLead();
     long delayNanos = fit ? 0 : UNFIT_NANOS;
     for (int other : order) {
       if (other == links.self()) {
         break;
       }
       DiskReport disk = links.diskOf(other);
-      if (replica.log.lastIndex() == 0 && (disk == null || canLead(disk.fitness()))) {
+      if (replica.log.lastIndex() == 0 && (disk == null || disk.fitness().canLead())) {
         return WAIT_FOR_FIRST_LEADER_NANOS + PER_RANK_NANOS * order.indexOf(links.self());
       }
-      delayNanos += disk != null && canLead(disk.fitness()) ? PER_RANK_NANOS : 0;
+      delayNanos += disk != null && disk.fitness().canLead() ? PER_RANK_NANOS : 0;
     }
     return delayNanos;
   }
@@ -73,7 +73,7 @@ final class Succession {
    */
   void tick(List<Replica> led) {
     Fitness own = links.health().fitness();
-    if (canLead(own)) {
+    if (own.canLead()) {
       handedTo.clear();
       couldLeadAtNanos = node.loop.nanos();
     }
@@ -83,12 +83,12 @@ final class Succession {
         node.emit(Kind.LOST_QUORUM, replica.stream, -1);
         replica.raft.abdicate();
       } else if (node.loop.nanos() >= replica.handOffAfterNanos
-          && (!canLead(own) || belongsElsewhere(replica))) {
+          && (!own.canLead() || belongsElsewhere(replica))) {
         movable.add(replica);
       }
     }
     movable.sort(QUIETEST_FIRST);
-    long allowance = canLead(own) ? 1 : Math.ceilDiv(led.size(), ticksLeftToHandOff());
+    long allowance = own.canLead() ? 1 : Math.ceilDiv(led.size(), ticksLeftToHandOff());
     for (int i = 0; i < movable.size() && allowance > 0; i++) {
       allowance -= giveWay(movable.get(i), own) ? 1 : 0;
     }
@@ -138,14 +138,11 @@ final class Succession {
   }
 
   private boolean isReady(Replica replica, long voter) {
-    for (Progress follower : replica.raft.followers()) {
-      if (follower.member() == voter) {
-        boolean level = follower.isStreaming() && follower.nextIndex() > replica.log.commitIndex();
-        DiskReport disk = links.diskOf(nodeOf(voter));
-        return level && disk != null && isWell(disk);
-      }
-    }
-    return isWell(links.health().report());
+    DiskReport disk = links.diskOf(nodeOf(voter));
+    return disk != null
+        && isWell(disk)
+        && replica.raft.isSelfOrFollower(
+            voter, f -> f.isStreaming() && f.nextIndex() > replica.log.commitIndex());
   }
 
   private boolean mayBeWell(long member) {
@@ -158,7 +155,7 @@ final class Succession {
   }
 
   private boolean giveWay(Replica replica, Fitness own) {
-    if (!canLead(own)) {
+    if (!own.canLead()) {
       Kind why = own == Fitness.LEAVING ? Kind.HANDED_OVER : Kind.HANDED_OFF;
       return handOff(replica, bestSuccessor(replica, own), why, RETRY_HAND_OFF_NANOS);
     }
@@ -205,8 +202,8 @@ final class Succession {
     List<Integer> seated = preferenceOrder(replica);
     return replica.raft.followers().stream()
         .filter(replica.raft::canTransferTo)
-        .filter(f -> canLead(fitnessOf(f)) || (own == Fitness.LEAVING && fitnessOf(f) != own))
-        .filter(f -> !canLead(own) || seated.contains(nodeOf(f.member())))
+        .filter(f -> fitnessOf(f).canLead() || (own == Fitness.LEAVING && fitnessOf(f) != own))
+        .filter(f -> !own.canLead() || seated.contains(nodeOf(f.member())))
         .min(
             Comparator.comparing(this::fitnessOf)
                 .thenComparing(f -> !seated.contains(nodeOf(f.member())))
@@ -224,9 +221,5 @@ final class Succession {
     return replica.assignment != null
         ? replica.assignment.seats().stream().map(Seat::node).toList()
         : replica.raft.membership().voters().stream().map(Seat::nodeOf).toList();
-  }
-
-  static boolean canLead(Fitness fitness) {
-    return fitness == Fitness.FIT || fitness == Fitness.RECOVERING;
   }
 }
