@@ -43,10 +43,6 @@ final class History {
     return id;
   }
 
-  int publishCount() {
-    return publishes.size();
-  }
-
   /** Null for a batch that no simulated client made, such as the controller's. */
   @Nullable Publish publishIn(ByteBuffer batch) {
     return publishes.get(Batches.idOf(batch));

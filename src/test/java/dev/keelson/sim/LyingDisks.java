@@ -62,7 +62,7 @@ final class LyingDisks {
   void restoreOld(SimNode target) {
     SimNode node = victim(target);
     Backup backup = backups.get(node.id());
-    if (backup != null && Integer.valueOf(backup.incarnation).equals(node.incarnation())) {
+    if (backup != null && Integer.valueOf(backup.incarnation).equals(node.promises.incarnation())) {
       beforeAWitness(
           node,
           dice.chance(0.5)
@@ -120,7 +120,7 @@ final class LyingDisks {
   }
 
   private void backUp(SimNode node) {
-    Integer incarnation = node.incarnation();
+    Integer incarnation = node.promises.incarnation();
     if (incarnation != null) {
       backups.put(node.id(), new Backup(incarnation, node.disk().syncedOnly()));
     }
@@ -184,14 +184,16 @@ final class LyingDisks {
       return false;
     }
     for (Node known : metadata.nodes()) {
-      Integer incarnation = simulation.node(known.id()).incarnation();
+      Integer incarnation = simulation.node(known.id()).promises.incarnation();
       if (known.id() != node.id() && (incarnation == null || incarnation != known.incarnation())) {
         return false;
       }
     }
     // A lost disk's registration may still be on its way, and a stream be founded on it.
     for (SimNode other : simulation.nodes()) {
-      if (!other.equals(node) && other.wasTamperedWith() && metadata.node(other.id()) == null) {
+      if (!other.equals(node)
+          && other.promises.wasTamperedWith()
+          && metadata.node(other.id()) == null) {
         return false;
       }
     }

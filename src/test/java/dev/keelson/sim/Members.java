@@ -22,7 +22,7 @@ final class Members {
 
   /** Whether the member's node still has its seat, and the memory that it had then. */
   static boolean exists(long member, Placement placement, Simulation simulation) {
-    Integer incarnation = simulation.node(Seat.nodeOf(member)).incarnation();
+    Integer incarnation = simulation.node(Seat.nodeOf(member)).promises.incarnation();
     return incarnation != null
         && Stream.concat(placement.seats().stream(), placement.leaving().stream())
             .anyMatch(seat -> seat.member(incarnation) == member);

@@ -31,19 +31,8 @@ public final class PublishAssert extends AbstractAssert<PublishAssert, Publish> 
     return hasOutcome(new Outcome.Refused(reason));
   }
 
-  /** It is still waiting, or was answered with anything but success. */
-  public PublishAssert isNotAcknowledged() {
-    Assertions.assertThat(actual.isSaved()).as("%s: %s", actual, actual.outcome()).isFalse();
-    return this;
-  }
-
   public PublishAssert hasOutcome(Outcome outcome) {
     Assertions.assertThat(actual.outcome()).as("%s", actual).isEqualTo(outcome);
-    return this;
-  }
-
-  public PublishAssert tookAtMost(long nanos) {
-    Assertions.assertThat(actual.waitNanos()).as("%s's wait", actual).isLessThanOrEqualTo(nanos);
     return this;
   }
 }

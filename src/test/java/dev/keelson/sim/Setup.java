@@ -1,11 +1,15 @@
 package dev.keelson.sim;
 
 import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.node.Core;
+import dev.keelson.peer.Address;
 import dev.keelson.peer.Hearing;
 import dev.keelson.store.SimDisk;
 import dev.keelson.store.StoreSettings;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,5 +98,23 @@ public final class Setup {
   /** Starts the nodes, and lets no time pass. */
   public Simulation startUnformed() {
     return new Simulation(this);
+  }
+
+  Core.Settings settingsOf(int id, int machine, Consumer<String> exit) {
+    List<Address> seeds =
+        IntStream.range(firstSeed, firstSeed + seedNodes).mapToObj(Setup::peerAddress).toList();
+    var cluster =
+        new ClusterSettings(
+            racks == 0 ? "" : "rack" + id % racks,
+            new Address("n" + machine, 9092),
+            new Address("n" + machine, 8080),
+            peerAddress(machine),
+            rebuildAfterNanos);
+    return new Core.Settings(
+        id, seeds, cluster, unansweredBytes, maxProducers, witnessWaitNanos, exit);
+  }
+
+  static Address peerAddress(int machine) {
+    return new Address("n" + machine, 9093);
   }
 }

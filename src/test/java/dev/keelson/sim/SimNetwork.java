@@ -171,10 +171,6 @@ public final class SimNetwork {
       }
     }
 
-    public int connectionCount() {
-      return (int) sockets.stream().filter(SimSocket::isOpen).count();
-    }
-
     public long sentFrames() {
       return sentFrames;
     }

@@ -1,13 +1,10 @@
 package dev.keelson.sim;
 
 import static dev.keelson.sim.Invariant.MEMORY_IS_BOUNDED;
-import static dev.keelson.sim.Invariant.NO_FALSE_AMNESIA;
 import static dev.keelson.sim.Invariant.NO_UNEXPECTED_FAILURE;
 
-import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.Metadata;
 import dev.keelson.node.Core;
-import dev.keelson.peer.Address;
 import dev.keelson.store.DiskStore;
 import dev.keelson.store.SimDisk;
 import dev.keelson.store.Store;
@@ -31,6 +28,7 @@ public final class SimNode {
       SimLoop loop, DiskStore disk, WatchedStore store, Core core, Linked linked) {}
 
   final Simulation simulation;
+  final Promises promises = new Promises(this);
   private final int id;
   private final int machine;
   private final SimDisk disk;
@@ -40,21 +38,16 @@ public final class SimNode {
   private @Nullable Running process;
   private @Nullable SimLoop lastLoop;
 
-  /** The last process's store, whose promises the next must keep. */
-  private @Nullable WatchedStore promised;
-
   private @Nullable String exitReason;
   private long processId;
   private long previousProcessId;
-  private boolean tamperedWith;
-  private boolean rolledBack;
 
   SimNode(Simulation simulation, int id, int machine) {
     this.simulation = simulation;
     this.id = id;
     this.machine = machine;
     this.disk = new SimDisk(simulation.world);
-    this.host = simulation.network().host(address(machine, 9093));
+    this.host = simulation.network().host(Setup.peerAddress(machine));
   }
 
   public int id() {
@@ -158,6 +151,12 @@ public final class SimNode {
     leaving.loop.execute(() -> leaving.core.hosting().leave(() -> leaving.disk.close(exit)));
   }
 
+  /** Nothing gets through between the two, in either direction. */
+  public void cutFrom(SimNode other) {
+    host.cutTo(other.host);
+    other.host.cutTo(host);
+  }
+
   public void pause() {
     trace(() -> "IS PAUSED");
     loop().pause();
@@ -173,14 +172,28 @@ public final class SimNode {
 
   /** Changes what the disk of a stopped node holds. Its next start is excused what it has lost. */
   public void tamper(Consumer<SimDisk> how) {
-    rolledBack = true;
+    promises.excuseRollback();
     rot(how);
   }
 
   /** Damages segments, at any time. The node must keep all its promises, or know that it cannot. */
   public void rot(Consumer<SimDisk> how) {
-    tamperedWith = true;
+    promises.excuseAmnesia();
     how.accept(disk);
+  }
+
+  /** Restarts on files that were copied back from a backup. It can tell that they are copies. */
+  public void restartOnCopyOf(SimDisk.Backup backup) {
+    crash();
+    tamper(any -> any.restore(backup));
+    start();
+  }
+
+  /** Restarts on a volume that was taken back to a snapshot. Only its peers can tell. */
+  public void restartOnSnapshot(SimDisk.Backup backup) {
+    crash();
+    tamper(any -> any.revertTo(backup));
+    start();
   }
 
   /** Crashes the node and empties its disk. */
@@ -204,18 +217,9 @@ public final class SimNode {
     asked.loop.execute(() -> call.accept(asked.core, reply));
   }
 
-  /** Recovers a copy of what the disk has synced, and holds it to all the store has promised. */
-  public void audit() {
-    WatchedStore store = running().store;
-    var elsewhere = new SimLoop(new Scheduler(0));
-    var copy = new SimDisk(elsewhere);
-    copy.revertTo(disk.syncedOnly());
-    try {
-      var settings = simulation.setup.store.apply(id);
-      requireKept(store, DiskStore.open(elsewhere, copy, copy.lanes(elsewhere), settings, _ -> {}));
-    } catch (IOException e) {
-      throw Invariant.DURABLE_SURVIVES_POWER_CUT.broken(this + " could not start again: " + e);
-    }
+  /** Checks that a power cut now would leave all that the store has promised. */
+  void audit() {
+    promises.audit(running().store);
   }
 
   private void boot() {
@@ -238,64 +242,18 @@ public final class SimNode {
       trace(() -> "cannot start: " + e);
       return;
     }
-    if (promised != null && !rolledBack) {
-      requireKept(promised, opened);
-    }
-    rolledBack = false;
-    if (opened.mayBeACopy()) {
-      requireTamperedWith();
-    }
+
     previousProcessId = processId;
     processId = simulation.nextProcessId();
-    var store = new WatchedStore(opened, this);
-    promised = store;
-    var core = new Core(loop, host.start(loop), store, settings(setup, loop));
+    WatchedStore store = promises.passTo(opened);
+    Core.Settings settings = setup.settingsOf(id, machine, why -> exitSoon(loop, why));
+    var core = new Core(loop, host.start(loop), store, settings);
     process = new Running(loop, opened, store, core, new Linked(simulation, core.peers()));
     core.streams().onTenure(this::tenureBegan);
     core.hosting().onEvent(this::happened);
     loop.afterEachCycle(this::checkBounds);
     simulation.started(this);
     reached(Moment.START, -1);
-  }
-
-  private Core.Settings settings(Setup setup, SimLoop loop) {
-    var seeds = new ArrayList<Address>();
-    for (int seed = setup.firstSeed; seed < setup.firstSeed + setup.seedNodes; seed++) {
-      seeds.add(address(seed, 9093));
-    }
-    var cluster =
-        new ClusterSettings(
-            setup.racks == 0 ? "" : "rack" + id % setup.racks,
-            address(machine, 9092),
-            address(machine, 8080),
-            address(machine, 9093),
-            setup.rebuildAfterNanos);
-    return new Core.Settings(
-        id,
-        seeds,
-        cluster,
-        setup.unansweredBytes,
-        setup.maxProducers,
-        setup.witnessWaitNanos,
-        why -> exitSoon(loop, why));
-  }
-
-  private void requireKept(WatchedStore before, Store recovered) {
-    if (recovered.incarnation() == before.incarnation()) {
-      before.requireKeptBy(recovered);
-    } else if (!before.isRenewing()) {
-      requireTamperedWith();
-    }
-  }
-
-  boolean wasTamperedWith() {
-    return tamperedWith;
-  }
-
-  void requireTamperedWith() {
-    if (!tamperedWith) {
-      throw NO_FALSE_AMNESIA.broken(this + " gives up its incarnation, but its disk is sound");
-    }
   }
 
   private void diskFailed(SimLoop loop, Throwable cause) {
@@ -365,11 +323,6 @@ public final class SimNode {
     return process == null ? null : process.store.log(stream);
   }
 
-  /** The incarnation of its disk, or null if that is about to change, or may be. */
-  @Nullable Integer incarnation() {
-    return promised == null || rolledBack || promised.isRenewing() ? null : promised.incarnation();
-  }
-
   long processId() {
     return processId;
   }
@@ -395,10 +348,6 @@ public final class SimNode {
       throw new IllegalStateException(this + " is not running");
     }
     return process;
-  }
-
-  private static Address address(int node, int port) {
-    return new Address("n" + node, port);
   }
 
   @Override

@@ -75,10 +75,6 @@ final class SimSocket implements Network.Connection {
     abort();
   }
 
-  boolean isOpen() {
-    return open;
-  }
-
   /** Breaks the connection from outside. This end hears at once, the other when the news comes. */
   void reset() {
     abort();

@@ -114,7 +114,7 @@ final class WatchedStore implements Store {
 
   @Override
   public void renewIncarnation(Runnable whenDurable) {
-    node.requireTamperedWith();
+    node.promises.requireTamperedWith();
     renewing = true;
     store.renewIncarnation(
         () -> {
