@@ -20,7 +20,7 @@ answer (9 and 12), and three could end a stream for good (2, 17 and 22). The res
 | 9 | 942, 4377 and 30 more of 5,000, with the checks of 5979b39 and before the fix | `CALLS_KEEP_THEIR_ORDER`: two messages with no producer ID, sent through one node, were both saved, in the wrong order | A node sent the first back because it did not lead, won the election, and then took the second, which was already on its way. | 5c01367: it sends back everything behind one that it has sent back. |
 | 10 | no seed: found by reading, shown by `StuckStreamsTest` | 971 KB of uncommitted entries on a node with 256 KiB of memory | With two disks frozen, each publish that timed out made room for another, and only each stream had a limit. The first fix for 6 had made this faster. | 70bc637: a stream that has been stuck for 5 s appends nothing. |
 | 11 | no seed: found by reading | A gap among a tenure's appends | One that timed out before it was appended was answered "unknown" and skipped, though later ones could be saved. | f017d62: it is refused. `TENURE_LEAVES_NO_GAP` now checks this. |
-| 12 | 7131, at 5979b39 | `COMMITTED_IS_DURABLE_ON_MAJORITY`: a message was acknowledged that only one disk held | A follower acknowledged it, and came back with an old disk. The leader's own slow fsync then returned, and it still counted the follower's word. | fe3fb56: when a link breaks, what the follower said of uncommitted entries is forgotten. Held by `FailoverTest`. |
+| 12 | 7131, at 5979b39 | `COMMITTED_IS_DURABLE_ON_MAJORITY`: a message was acknowledged that only one disk held | A follower acknowledged it, and came back with an old disk. The leader's own slow fsync then returned, and it still counted the follower's word. | fe3fb56: when a link breaks, what the follower said of uncommitted entries is forgotten. Held by `LostDiskTest`. |
 | 13 | 11191, 20436 and 20523, at c3509a9 | `CONVERGENCE`: damage stayed for minutes | Each read of a damaged entry fetched another copy before the first was written. Tens of thousands queued behind the disk, and the next damage waited behind them. | 812c4b7: a repair lasts until it is written. |
 | 14 | 149897, the only one of 60,000, at 230da98 | `ANSWERED_ONCE_IN_TIME`: a question about the end offset was never answered | The leader was waiting for a follower to confirm it, and then removed that follower and became the only voter. Nothing counted the confirmations again. | "Count confirmations again when the membership changes". Held by `ReplicationTest`. |
 | 15 | 24471, one of two in 100,000, at ed1e4e6 | `PROGRESS`: a healthy stream was refused for 10 s | A stuck stream gave back all but its oldest publish, and what stuck streams had kept filled the node's whole budget. | df661cb: then that one goes too. Held by `StuckStreamsTest`. |

@@ -128,25 +128,43 @@ class ElectionTest {
     assertThat(third.terms()).containsExactly(1L, 1L, 1_001L);
   }
 
-  /** One voter's log is too short, and the other needs the vote of a learner whose log is newer. */
   @Test
   void learnerWithTheNewestLogBreaksADeadlockAndThenStandsDown() {
-    var group = Group.ledByFirst();
-    Raft first = group.member(1).raft;
-    Raft learner = group.add(Membership.NONE).raft;
-    first.changeMembership(first.membership().withLearner(4), 1);
+    Member learner = deadlockThatOnlyALearnerCanBreak();
+
+    group.runMillis(5_000);
+
+    assertThat(first.raft.isEstablished() || third.raft.isEstablished()).isTrue();
+    assertThat(learner.raft.isLeader()).isFalse();
+  }
+
+  @Test
+  void learnerThatLeadsTakesNoEntriesAndDoesNotCountItsOwnDisk() {
+    Member learner = deadlockThatOnlyALearnerCanBreak();
+    long committed = learner.commitIndex();
+    third.frozen = true;
+
+    group.runMillis(5_000);
+
+    assertThat(first.raft.leader()).isEqualTo(4);
+    assertThat(first.durableIndex()).isEqualTo(learner.lastIndex());
+    assertThat(learner.commitIndex()).as("one voter of three has it").isEqualTo(committed);
+    assertThat(learner.raft.isAccepting()).isFalse();
+  }
+
+  /** One voter's log is too short, and the other needs the vote of a learner whose log is newer. */
+  private Member deadlockThatOnlyALearnerCanBreak() {
+    Member learner = group.add(Membership.NONE);
+    first.raft.changeMembership(first.raft.membership().withLearner(4), 1);
     group.runMillis(500);
-    first.changeMembership(first.membership().withSwap(3, 4), 1);
+    first.raft.changeMembership(first.raft.membership().withSwap(3, 4), 1);
     group.cut(1, 2, 3, 4);
-    group.member(2).raft.election.stand();
+    second.raft.election.stand();
     group.deliverExcept((to, message) -> to == 3 && message instanceof Message.Append);
-    assertThat(learner.lastTerm()).isGreaterThan(first.lastTerm());
+    assertThat(learner.raft.lastTerm()).isGreaterThan(first.raft.lastTerm());
 
     group.cut(2, 3, 4);
     group.mend(1, 3, 4);
-    group.runMillis(5_000);
-
-    assertThat(first.isEstablished() || group.member(3).raft.isEstablished()).isTrue();
-    assertThat(learner.isLeader()).isFalse();
+    return learner;
   }
 }

@@ -13,6 +13,7 @@ final class Member implements Host, Log {
   Raft raft;
   long ceiling = Long.MAX_VALUE;
   boolean frozen;
+  boolean trusted = true;
   long confirmedRound;
 
   private final Group group;
@@ -130,6 +131,11 @@ final class Member implements Host, Log {
   @Override
   public boolean canVote(long member, long term) {
     return isReachable(member) && group.member(member).ceiling >= term;
+  }
+
+  @Override
+  public boolean isTrusted() {
+    return trusted;
   }
 
   @Override

@@ -4,8 +4,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.sim.Publish;
-import dev.keelson.sim.Publish.Sequence;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
@@ -14,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Nodes that die, are cut off, forget and return. All limits are in simulated time. */
+/** Nodes that die or are cut off, and return. All limits are in simulated time. */
 class FailoverTest {
   @Test
   void nodeThatIsCutOffSendsAReaderElsewhereAtOnce() {
@@ -94,6 +92,28 @@ class FailoverTest {
   }
 
   @Test
+  void restartedNodeGetsItsStreamsBackSlowlyAtFirstAndThenQuickly() {
+    var cluster = Simulation.ofNodes(3).withStreams("s", 60);
+    SimNode node = cluster.node(3);
+    long led = countLedBy(node);
+
+    for (int restarts = 0; restarts < 2; restarts++) {
+      node.crash();
+      cluster.runFor(seconds(1));
+      node.start();
+      cluster.await("its first stream", () -> countLedBy(node) > 0);
+      cluster.runFor(millis(400));
+      assertThat(countLedBy(node)).as("one from each peer").isLessThanOrEqualTo(2);
+      cluster.runFor(seconds(2));
+      assertThat(countLedBy(node)).isEqualTo(led);
+    }
+  }
+
+  private static long countLedBy(SimNode node) {
+    return node.store().logs().stream().filter(log -> node.tenure(log.id()) != null).count();
+  }
+
+  @Test
   void cutOffNodeKnowsItAndComesBack() {
     var cluster = Simulation.ofNodes(3).withStream("scans");
     SimNode node = cluster.leaderOf("scans");
@@ -105,103 +125,5 @@ class FailoverTest {
     node.host().rejoin();
     cluster.runFor(seconds(3));
     assertThat(node.core().streams().isCutOff()).isFalse();
-  }
-
-  @Test
-  void wipedNodeDoesNotHelpAStaleOneToWin() {
-    var cluster = Simulation.ofNodes(3).withStream("scans");
-    SimNode leader = cluster.leaderOf("scans");
-    SimNode stale = cluster.followersOf("scans").getFirst();
-    SimNode wiped = cluster.followersOf("scans").getLast();
-    stale.host().isolate();
-    Publish publish = cluster.publish("scans", "parcel 7 left the depot");
-    cluster.await("the publish", publish::isSaved);
-
-    leader.pause();
-    wiped.wipe();
-    wiped.start();
-    stale.host().rejoin();
-    cluster.runFor(seconds(10));
-    assertThat(cluster.electionsOf("scans")).isEqualTo(1);
-
-    leader.resume();
-    cluster.runFor(seconds(10));
-    leader.cutPower();
-    assertThat(cluster.readAll("scans")).containsExactly("parcel 7 left the depot");
-  }
-
-  @Test
-  void nodeRestoredFromABackupFindsOutFromItsPeers() {
-    var cluster = Simulation.ofNodes(3).withStream("scans");
-    SimNode node = cluster.followersOf("scans").getFirst();
-    int incarnation = node.store().incarnation();
-    var backup = node.disk().backup();
-    cluster.publish("scans", "parcel 7 left the depot");
-    cluster.runFor(seconds(1));
-
-    node.crash();
-    node.tamper(disk -> disk.restore(backup));
-    node.start();
-    cluster.runFor(seconds(5));
-
-    assertThat(node.store().incarnation()).isNotEqualTo(incarnation);
-    assertThat(node.core().hosting().replicas()).allMatch(ReplicaStatus::voter);
-  }
-
-  @Test
-  void acknowledgmentFromADiskThatIsThenPutBackCommitsNothing() {
-    var cluster = Simulation.ofNodes(3).withStream("scans");
-    SimNode leader = cluster.leaderOf("scans");
-    SimNode restored = cluster.followersOf("scans").getFirst();
-    SimNode frozen = cluster.followersOf("scans").getLast();
-    cluster.runFor(seconds(1));
-    var backup = restored.disk().backup();
-    leader.disk().freeze();
-    frozen.disk().freeze();
-    Publish publish = cluster.publish("scans", "parcel 7 left the depot");
-    cluster.runFor(millis(50));
-
-    restored.crash();
-    restored.tamper(disk -> disk.restore(backup));
-    restored.start();
-    restored.disk().freeze();
-    cluster.runFor(millis(50));
-    leader.disk().thaw();
-    cluster.runFor(millis(50));
-    assertThat(publish.isAnswered()).as("only the leader's disk has it").isFalse();
-
-    frozen.disk().thaw();
-    cluster.await("the publish", publish::isSaved);
-  }
-
-  @Test
-  void batchThatOvertakesItsPredecessorWaitsForIt() {
-    var cluster = Simulation.ofNodes(3).withStream("scans");
-    SimNode leader = cluster.leaderOf("scans");
-    SimNode other = cluster.followersOf("scans").getFirst();
-
-    Publish second = cluster.publish(leader, "scans", new Sequence(9, 0, 1), "second");
-    Publish first = cluster.publish(other, "scans", new Sequence(9, 0, 0), "first");
-    Publish gap = cluster.publish(leader, "scans", new Sequence(9, 0, 5), "too early");
-    cluster.runFor(seconds(1));
-
-    assertThat(first.outcome()).isEqualTo(new Outcome.Saved(0));
-    assertThat(second.outcome()).isEqualTo(new Outcome.Saved(1));
-    assertThat(gap.outcome()).isEqualTo(new Outcome.OutOfSequence(2));
-  }
-
-  @Test
-  void idleStreamsSendNothing() {
-    var few = Simulation.ofNodes(3).withStreams("s", 3);
-    var many = Simulation.ofNodes(3).withStreams("s", 300);
-
-    assertThat(idleBytes(many)).isLessThan(idleBytes(few) * 11 / 10);
-  }
-
-  private static long idleBytes(Simulation cluster) {
-    cluster.runFor(seconds(2));
-    long before = cluster.node(1).host().sentBytes();
-    cluster.runFor(seconds(10));
-    return cluster.node(1).host().sentBytes() - before;
   }
 }

@@ -41,6 +41,21 @@ class IdleTest {
     assertThat(ticked()).isEmpty();
   }
 
+  @Test
+  void idleStreamsSendNothing() {
+    var few = Simulation.ofNodes(3).withStreams("s", 3);
+    var many = Simulation.ofNodes(3).withStreams("s", 300);
+
+    assertThat(idleBytes(many)).isLessThan(idleBytes(few) * 11 / 10);
+  }
+
+  private static long idleBytes(Simulation cluster) {
+    cluster.runFor(seconds(2));
+    long before = cluster.node(1).host().sentBytes();
+    cluster.runFor(seconds(10));
+    return cluster.node(1).host().sentBytes() - before;
+  }
+
   private List<Long> ticked() {
     return cluster.nodes().stream()
         .flatMap(node -> ((Replicas) node.core().hosting()).rota.awake().stream())

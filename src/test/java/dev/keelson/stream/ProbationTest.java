@@ -6,42 +6,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.peer.Hearing;
-import dev.keelson.sim.Publish;
+import dev.keelson.raft.Raft;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.store.SimDisk;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 /** A node restarts while the only peer that could know its disk to be old is away. */
-class ProbationTest {
-  private static final String PARCEL = "parcel 7 left the depot";
-
-  private Simulation cluster = Simulation.ofNodes(3).withStream("scans");
-  private SimNode leader = cluster.leaderOf("scans");
-  private SimNode stale = cluster.followersOf("scans").getFirst();
-  private SimNode restarted = cluster.followersOf("scans").getLast();
-
+class ProbationTest extends OneStream {
   @Test
   void oldDiskThatOnlyAnAbsentPeerHasSeenDoesNotHelpAStaleNodeToWin() {
-    rollBackBehindTheStaleNodesBack(SimDisk::revertTo);
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
     assertNothingIsLostIfTheLeaderReturnsAfter(Hearing.DEFAULT_WAIT_NANOS - seconds(1));
   }
 
   @Test
   void waitCanBeMadeAsLongAsOneLikes() {
-    cluster = Simulation.setup(3).witnessWaitNanos(seconds(1L << 30)).start().withStream("scans");
-    leader = cluster.leaderOf("scans");
-    stale = cluster.followersOf("scans").getFirst();
-    restarted = cluster.followersOf("scans").getLast();
+    form(Simulation.setup(3).witnessWaitNanos(FOR_EVER_NANOS));
 
-    rollBackBehindTheStaleNodesBack(SimDisk::revertTo);
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(300));
   }
 
   @Test
   void copiedFolderWaitsBeyondTheLimit() {
-    rollBackBehindTheStaleNodesBack(SimDisk::restore);
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnCopyOf);
     assertNothingIsLostIfTheLeaderReturnsAfter(3 * Hearing.DEFAULT_WAIT_NANOS);
   }
 
@@ -49,48 +40,85 @@ class ProbationTest {
   void peerThatSawThePortClosedAllAlongIsWitnessEnough() {
     leader.cutPower();
     cluster.runFor(seconds(1));
-    restarted.crash();
+    suspect.crash();
     cluster.runFor(seconds(60));
 
-    restarted.start();
+    suspect.start();
 
     assertServesWithin(seconds(2));
   }
 
   @Test
   void timeSpentCutOffIsNoPartOfTheWait() {
-    rollBackBehindTheStaleNodesBack(SimDisk::revertTo);
-    restarted.host().isolate();
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
+    suspect.host().isolate();
     cluster.runFor(2 * Hearing.DEFAULT_WAIT_NANOS);
-    restarted.host().rejoin();
+    suspect.host().rejoin();
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
   }
 
   @Test
   void closedPortIsNotWitnessEnoughIfALongerWaitWasAskedFor() {
-    cluster = Simulation.setup(3).witnessWaitNanos(seconds(3_600)).start().withStream("scans");
+    form(Simulation.setup(3).witnessWaitNanos(seconds(3_600)));
     cluster.node(1).cutPower();
     cluster.runFor(seconds(2));
 
     cluster.node(2).restart();
     cluster.runFor(seconds(60));
 
-    assertThat(cluster.currentLeaderOf(cluster.streamOf("scans"))).isNull();
+    assertThat(leaderNow()).isNull();
   }
 
   @Test
   void peerThatLookedAwayIsNotWitnessEnough() {
     leader.cutPower();
-    restarted.crash();
+    suspect.crash();
     stale.host().isolate();
     cluster.runFor(seconds(5));
     stale.host().rejoin();
     cluster.runFor(seconds(5));
 
-    restarted.start();
+    suspect.start();
     cluster.runFor(seconds(10));
 
-    assertThat(cluster.currentLeaderOf(cluster.streamOf("scans"))).isNull();
+    assertThat(leaderNow()).isNull();
+  }
+
+  /** The peer looks away for less than a blink, but the node was running all the while. */
+  @Test
+  void closedPortAfterASilenceIsNotWitnessEnough() {
+    cluster.runFor(seconds(2));
+    stale.host().isolate();
+    var backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    cluster.runUntil(() -> !stale.core().peers().isUp(suspect.id()), seconds(1));
+    leader.pause();
+    suspect.crash();
+    stale.host().rejoin();
+    cluster.runFor(seconds(2));
+
+    suspect.restartOnSnapshot(backup);
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
+  }
+
+  /** On waking, the peer reads old heartbeats, and then finds the port closed. */
+  @Test
+  void closedPortAfterAPauseIsNotWitnessEnough() {
+    cluster.runFor(seconds(2));
+    stale.pause();
+    cluster.runFor(seconds(1));
+    var backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    cluster.runFor(seconds(2));
+    leader.pause();
+    suspect.crash();
+    stale.resume();
+    cluster.runFor(seconds(2));
+
+    suspect.restartOnSnapshot(backup);
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
   }
 
   @Test
@@ -98,7 +126,7 @@ class ProbationTest {
     cluster.nodes().forEach(SimNode::cutPower);
 
     stale.start();
-    restarted.start();
+    suspect.start();
 
     assertServesWithin(Hearing.DEFAULT_WAIT_NANOS + seconds(2));
   }
@@ -129,10 +157,32 @@ class ProbationTest {
     moved.start();
     cluster.runFor(seconds(20));
 
-    assertThat(moved.core().awaitsWitness(cluster.streamOf("scans"))).isFalse();
+    assertThat(moved.core().awaitsWitness(stream())).isFalse();
     assertThat(cluster.leaderOf("scans").core().hosting().replicas())
         .flatMap(ReplicaStatus::followers)
         .allMatch(follower -> follower.lagEntries() == 0);
+  }
+
+  /** Its log already has the move's version, and still names the node that was to leave. */
+  @Test
+  void copiedFolderThatStoppedDuringAMoveDoesNotWaitForTheNodeThatHasLeft() {
+    form(Simulation.setup(5));
+    SimNode leaving = stale;
+    cluster.runFor(seconds(5));
+    cluster.submit(leader, new Command.DrainNode(leaving.id()));
+    Raft raft = Objects.requireNonNull(suspect.core().raftOf(stream()));
+    cluster.await("the swap", () -> raft.membership().swapping());
+    cluster.runFor(millis(20));
+    suspect.crash();
+    cluster.runFor(seconds(60));
+    cluster.submit(leader, new Command.RemoveNode(leaving.id()));
+    assertThat(cluster.metadata().node(leaving.id())).isNull();
+    leaving.cutPower();
+
+    suspect.restartOnCopyOf(suspect.disk().backup());
+    cluster.runFor(seconds(20));
+
+    assertThat(suspect.core().awaitsWitness(stream())).isFalse();
   }
 
   @Test
@@ -158,48 +208,32 @@ class ProbationTest {
 
   @Test
   void diskThatIsKnownToBeOldHasNobodyToWaitFor() {
-    var copy = restarted.disk().backup();
+    var copy = suspect.disk().backup();
     cluster.publish("scans", PARCEL);
     cluster.runFor(seconds(2));
     stale.cutPower();
 
-    restarted.crash();
-    restarted.tamper(disk -> disk.restore(copy));
-    restarted.start();
+    suspect.restartOnCopyOf(copy);
     cluster.runFor(seconds(3));
 
-    assertThat(restarted.core().awaitsWitness(cluster.streamOf("scans"))).isFalse();
+    assertThat(suspect.core().awaitsWitness(stream())).isFalse();
   }
 
   /** Leaves the parcel on the paused leader alone, with the other two able to elect. */
-  private void rollBackBehindTheStaleNodesBack(BiConsumer<SimDisk, SimDisk.Backup> putBack) {
+  private void rollBackBehindTheStaleNodesBack(BiConsumer<SimNode, SimDisk.Backup> putBack) {
     stale.host().isolate();
     cluster.runFor(millis(500));
-    var backup = restarted.disk().backup();
-    Publish publish = cluster.publish(leader, "scans", PARCEL);
-    cluster.await("the publish", publish::isSaved);
+    var backup = suspect.disk().backup();
+    saveParcelVia(leader);
     cluster.runFor(seconds(2));
 
     leader.pause();
-    restarted.crash();
-    restarted.tamper(disk -> putBack.accept(disk, backup));
-    restarted.start();
+    putBack.accept(suspect, backup);
     stale.host().rejoin();
   }
 
-  private void assertNothingIsLostIfTheLeaderReturnsAfter(long awayNanos) {
-    cluster.runFor(awayNanos);
-    assertThat(cluster.electionsOf("scans")).isEqualTo(1);
-
-    leader.resume();
-    cluster.runFor(seconds(10));
-    leader.cutPower();
-    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
-  }
-
   private void assertServesWithin(long limitNanos) {
-    long stream = cluster.streamOf("scans");
-    assertThat(cluster.runUntil(() -> cluster.currentLeaderOf(stream) != null, limitNanos))
-        .isTrue();
+
+    assertThat(cluster.runUntil(() -> leaderNow() != null, limitNanos)).isTrue();
   }
 }

@@ -1,0 +1,61 @@
+package dev.keelson.stream;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.Publish;
+import dev.keelson.sim.SimNode;
+import org.junit.jupiter.api.Test;
+
+/** A follower comes back with an empty disk or an old one. */
+class LostDiskTest extends OneStream {
+  @Test
+  void wipedNodeDoesNotHelpAStaleOneToWin() {
+    stale.host().isolate();
+    saveParcelVia(leader);
+
+    leader.pause();
+    suspect.wipe();
+    suspect.start();
+    stale.host().rejoin();
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
+  }
+
+  @Test
+  void nodeRestoredFromABackupFindsOutFromItsPeers() {
+    SimNode node = cluster.followersOf("scans").getFirst();
+    int incarnation = node.store().incarnation();
+    var backup = node.disk().backup();
+    cluster.publish("scans", PARCEL);
+    cluster.runFor(seconds(1));
+
+    node.restartOnCopyOf(backup);
+    cluster.runFor(seconds(5));
+
+    assertThat(node.store().incarnation()).isNotEqualTo(incarnation);
+    assertThat(node.core().hosting().replicas()).allMatch(ReplicaStatus::voter);
+  }
+
+  @Test
+  void acknowledgmentFromADiskThatIsThenPutBackCommitsNothing() {
+    SimNode restored = cluster.followersOf("scans").getFirst();
+    SimNode frozen = cluster.followersOf("scans").getLast();
+    cluster.runFor(seconds(1));
+    var backup = restored.disk().backup();
+    leader.disk().freeze();
+    frozen.disk().freeze();
+    Publish publish = cluster.publish("scans", PARCEL);
+    cluster.runFor(millis(50));
+
+    restored.restartOnCopyOf(backup);
+    restored.disk().freeze();
+    cluster.runFor(millis(50));
+    leader.disk().thaw();
+    cluster.runFor(millis(50));
+    assertThat(publish.isAnswered()).as("only the leader's disk has it").isFalse();
+
+    frozen.disk().thaw();
+    cluster.await("the publish", publish::isSaved);
+  }
+}
