@@ -1,9 +1,7 @@
 package dev.keelson.node;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.keelson.peer.Address;
 import io.netty.channel.Channel;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,9 +19,6 @@ final class ClientPorts {
 
   private static final Logger LOG = LoggerFactory.getLogger(ClientPorts.class);
 
-  /** Kept from clients, who could otherwise leave the store unable to open a file. */
-  private static final long RESERVED_FILES = 2_048;
-
   private final EventLoop loop;
   private final Wire wire;
   private final long maxClients;
@@ -39,16 +34,13 @@ final class ClientPorts {
             loop,
             LOG,
             "Refusing clients beyond {}. Raise --memory and the limit on open files, or add nodes.");
-    long files = maxOpenFiles();
     this.maxClients =
-        Math.min(
-            memory.maxClients(wire instanceof Wire.Encrypted),
-            Math.max(files / 2, files - RESERVED_FILES));
-    FileTable.makeRoomFor(Math.toIntExact(Math.min(files, maxClients + RESERVED_FILES)));
+        Math.min(memory.maxClients(wire instanceof Wire.Encrypted), FileTable.MAX_CLIENTS);
+    FileTable.makeRoomFor(maxClients);
   }
 
   void open(Address address, String flag, Door door) {
-    var lobby = new Lobby(loop);
+    var lobby = new Lobby(loop, Lobby.MAX_STRANGERS);
     Channel listener = Listener.bind(loop, address, flag, client -> accept(client, lobby, door));
     listeners.add(listener);
     if (wire instanceof Wire.Encrypted encrypted) {
@@ -78,11 +70,5 @@ final class ClientPorts {
     }
     wire.acceptClient(client);
     door.serve(client, () -> lobby.leave(client));
-  }
-
-  private static long maxOpenFiles() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        ? unix.getMaxFileDescriptorCount()
-        : Long.MAX_VALUE;
   }
 }

@@ -15,15 +15,17 @@ final class Lobby {
   static final long MAX_STAY_NANOS = Nanos.seconds(10);
 
   private final Loop loop;
+  private final int capacity;
   private final SequencedMap<Channel, Long> enteredAtNanos = new LinkedHashMap<>();
 
-  Lobby(Loop loop) {
+  Lobby(Loop loop, int capacity) {
     this.loop = loop;
+    this.capacity = capacity;
     loop.every(MAX_STAY_NANOS / 10, this::expelOverstayers);
   }
 
   void enter(Channel channel) {
-    if (enteredAtNanos.size() == MAX_STRANGERS) {
+    if (enteredAtNanos.size() == capacity) {
       expelOldest();
     }
     enteredAtNanos.put(channel, loop.nanos());

@@ -46,7 +46,7 @@ final class TcpNetwork implements Network {
   TcpNetwork(EventLoop loop, Address listenAddress, Wire wire) {
     this.loop = loop;
     this.wire = wire;
-    this.lobby = new Lobby(loop);
+    this.lobby = new Lobby(loop, FileTable.MAX_PEER_STRANGERS);
     this.mistrust =
         new RareWarning(
             loop,

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class LobbyTest {
   private final Scheduler time = new Scheduler(1);
-  private final Lobby lobby = new Lobby(new SimLoop(time));
+  private final Lobby lobby = new Lobby(new SimLoop(time), Lobby.MAX_STRANGERS);
 
   @Test
   void aConnectionThatDoesNotSignInIsClosedInTheEnd() {

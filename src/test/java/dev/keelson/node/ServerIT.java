@@ -7,6 +7,7 @@ import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** How a node's process starts and ends. */
 @Timeout(180)
 class ServerIT {
+  private static final int FEW_FILES = 400;
+
   @TempDir Path scratch;
 
   @Test
@@ -51,6 +54,53 @@ class ServerIT {
       String status = Files.readString(Path.of("/proc/" + cluster.node(1).pid() + "/status"));
 
       assertThat(status).containsPattern("FDSize:\\s+[0-9]{4}");
+    }
+  }
+
+  @Test
+  void strangersOnThePeerPortLeaveTheStoreFilesToOpen() throws Exception {
+    List<Socket> strangers = new ArrayList<>();
+    try (var cluster = LocalCluster.ofNodes(1).build()) {
+      LocalNode node = cluster.node(1);
+      Process server = startWithFewFiles(node);
+      try {
+        assertThat(server.inputReader().lines().anyMatch(line -> line.contains("ready"))).isTrue();
+        var client = new ApiClient(node.httpUri("/"));
+        client.nodeStatus();
+
+        while (strangers.size() < 2 * FEW_FILES) {
+          strangers.add(new Socket(node.peer().host(), node.peer().port()));
+        }
+        client.send("PUT", ApiClient.streamPath("scans"), null);
+        while (server.isAlive() && !holdsASegmentOfAStream(node.dataDirectory())) {
+          Thread.sleep(20);
+        }
+
+        assertThat(server.isAlive()).isTrue();
+      } finally {
+        server.destroyForcibly().waitFor();
+        for (Socket stranger : strangers) {
+          stranger.close();
+        }
+      }
+    }
+  }
+
+  private static Process startWithFewFiles(LocalNode node) throws IOException {
+    String script =
+        "ulimit -n %d && exec \"$0\" server --id 1 --data \"$1\" --listen %s --http-listen %s"
+                .formatted(FEW_FILES, node.kafka(), node.http())
+            + " --peer-listen %s --seeds %s".formatted(node.peer(), node.peer());
+    return new ProcessBuilder(
+            "sh", "-c", script, LocalCluster.launcher().toString(), node.dataDirectory().toString())
+        .redirectErrorStream(true)
+        .start();
+  }
+
+  /** Stream 0 is the controller's. */
+  private static boolean holdsASegmentOfAStream(Path folder) throws IOException {
+    try (var segments = Files.newDirectoryStream(folder, "stream[1-9]*.segment")) {
+      return segments.iterator().hasNext();
     }
   }
 
