@@ -139,10 +139,13 @@ final class TcpNetwork implements Network {
     }
   }
 
-  /** Timeouts and missing routes come as the same class, so only the text tells them apart. */
+  /**
+   * Timeouts and missing routes come as the same class, so only the text tells them apart. Its
+   * words are in the machine's language; the epoll transport adds the number of ECONNREFUSED.
+   */
   private static boolean isRefusal(@Nullable Throwable failure) {
     return failure instanceof ConnectException
-        && String.valueOf(failure.getMessage()).contains("Connection refused");
+        && String.valueOf(failure.getMessage()).matches(".*(\\(-111\\)|Connection refused).*");
   }
 
   private void configure(Channel channel) {

@@ -81,7 +81,7 @@ class TcpNetworkTest {
   @Test
   void aPortInUseIsExplained() {
     assertThatThrownBy(() -> new TcpNetwork(loop, address, new Wire.Plain()))
-        .hasMessageContainingAll(address.toString(), "in use", "--peer-listen");
+        .hasMessageContainingAll(address.toString(), "cannot listen", "--peer-listen");
   }
 
   private void runUntil(BooleanSupplier done) {
