@@ -35,21 +35,20 @@ final class EventLoop implements Loop, Executor {
   private static final int CYCLES_PER_SYNC = 5;
   private static final long UNREAD = -1;
 
+  private final Thread thread = Thread.currentThread();
   private final boolean epoll = Epoll.isAvailable();
   private final ManualIoEventLoop sockets =
       new ManualIoEventLoop(
-          Thread.currentThread(), epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+          thread, epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   private final TreeSet<ScheduledTask> timers = new TreeSet<>();
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  private final Thread thread = Thread.currentThread();
   private final long originNanos = System.nanoTime();
   private final Consumer<Throwable> onFailure;
 
   private long nowNanos = UNREAD;
   private long timersMade;
   private long longestCycleNanos;
-  private boolean stopped;
   private volatile boolean summoned;
   private long gatherNanos;
 
@@ -58,11 +57,11 @@ final class EventLoop implements Loop, Executor {
     this.onFailure = onFailure;
   }
 
-  /** Runs cycles until {@link #stop}. */
+  /** Runs cycles until one fails. */
   void run() {
     nowNanos = UNREAD;
     try {
-      while (!stopped) {
+      while (true) {
         cycle();
       }
     } catch (Throwable failure) {
@@ -114,10 +113,6 @@ final class EventLoop implements Loop, Executor {
       now = clock();
     }
     return now;
-  }
-
-  void stop() {
-    stopped = true;
   }
 
   /** For code that Netty calls, since Netty would log an exception and carry on. */

@@ -18,9 +18,8 @@ class EventLoopTest {
     loop.schedule(millis(1), () -> story.add("first"));
     loop.schedule(millis(1), () -> story.add("second"));
     loop.schedule(millis(2), () -> story.add("cancelled")).cancel();
-    loop.schedule(millis(3), loop::stop);
 
-    loop.run();
+    runUntilHeard("third");
 
     assertThat(story).containsExactly("first", "second", "third");
     assertThat(loop.nanos() - startNanos).isGreaterThanOrEqualTo(millis(3));
@@ -33,11 +32,10 @@ class EventLoopTest {
         () -> {
           long nowNanos = loop.nanos();
           loop.schedule(0, () -> story.add("next cycle"));
-          loop.schedule(0, loop::stop);
           loop.atCycleEnd(() -> loop.atCycleEnd(() -> story.add(loop.nanos() - nowNanos)));
         });
 
-    loop.run();
+    runUntilHeard("next cycle");
 
     assertThat(story).containsExactly(0L, "next cycle");
   }
@@ -45,11 +43,11 @@ class EventLoopTest {
   @Test
   void anotherThreadIsHeardWhileATimerKeepsRenewingItself() {
     loop.every(0, () -> {});
-    Thread.ofPlatform().start(() -> loop.execute(loop::stop));
+    Thread.ofPlatform().start(() -> loop.execute(() -> story.add("heard")));
 
-    loop.run();
+    runUntilHeard("heard");
 
-    assertThat(story).isEmpty();
+    assertThat(story).containsExactly("heard");
   }
 
   @Test
@@ -69,5 +67,11 @@ class EventLoopTest {
     loop.run();
 
     assertThat(story).containsExactly(inTask, inTimer);
+  }
+
+  private void runUntilHeard(String event) {
+    while (!story.contains(event)) {
+      loop.cycle();
+    }
   }
 }
