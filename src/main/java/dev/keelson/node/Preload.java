@@ -4,6 +4,7 @@ import dev.keelson.boot.ResidentJvm;
 import dev.keelson.kafka.Codecs;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.DefaultChannelId;
+import io.netty.channel.epoll.Epoll;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -65,6 +66,8 @@ final class Preload {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
+    // Only what is mapped by now gets locked, and the loop's thread may not have come this far.
+    var _ = Epoll.isAvailable();
     if (!ResidentJvm.lock()) {
       LOG.info(
           "The JVM's own files are not locked in memory, so a stall of their disk could pause this"
