@@ -65,9 +65,9 @@ final class CheckpointCodec {
       write(out, segment.serial(), end.position(), end.index(), end.offset(), end.maxTimeMillis());
       write(out, segment.start().position(), segment.createdMillis(), segment.writtenMillis());
     }
-    out.writeInt(log.tail().count());
-    for (int i = 0; i < log.tail().count(); i++) {
-      write(out, WalRecord.copy(log.tail().get(i)));
+    out.writeInt(log.tail().size());
+    for (ByteBuffer body : log.tail()) {
+      write(out, WalRecord.copy(body));
     }
   }
 

@@ -23,7 +23,7 @@ final class LogState {
       Snapshot snapshot,
       List<Terms.Run> terms,
       List<Segment> segments,
-      Tail.Bodies tail) {}
+      List<ByteBuffer> tail) {}
 
   private final long id;
   private final long generation;
@@ -101,7 +101,7 @@ final class LogState {
     return segments.isEmpty() ? base.index() : segments.getLast().lastIndex();
   }
 
-  long spilledOffset() {
+  private long spilledOffset() {
     return segments.isEmpty() ? base.offset() : segments.getLast().end().offset();
   }
 
@@ -124,6 +124,12 @@ final class LogState {
   @Nullable Segment segmentAt(long index) {
     int found = Search.last(segments.size(), i -> segments.get(i).firstIndex() <= index);
     return found < 0 || index > spilledIndex() ? null : segments.get(found);
+  }
+
+  /** An empty segment for the entries that are not in one yet. */
+  Segment nextSegment(long serial, long nowMillis) {
+    Point start = new Point(0, spilledIndex() + 1, spilledOffset(), Long.MIN_VALUE);
+    return new Segment(id, serial, start, start, nowMillis, nowMillis);
   }
 
   /** {@code segment} as it is now, which may be longer; null if it has been dropped. */

@@ -227,12 +227,10 @@ final class Recovery {
       if (segment == null
           || segment.serial() < firstNewSerial
           || segment.bytes() >= settings.segmentBytes()) {
-        segment = Segment.empty(log.id(), nextSerial++, from, log.spilledOffset(), serviceMillis);
+        segment = log.nextSegment(nextSerial++, serviceMillis);
       }
-      Tail.Bodies bodies = log.tail().bodies(from, log.commitIndex(), null);
-      Segment.Point end =
-          segmentFiles.write(segment, segment.end(), bodies.count(), bodies::get, buffer);
-      log.spilled(segment.endingAt(end, serviceMillis));
+      List<ByteBuffer> bodies = log.tail().bodies(from, log.commitIndex(), null);
+      log.spilled(segmentFiles.append(segment, bodies, buffer, serviceMillis));
       log.tail().dropThrough(log.commitIndex());
       unsynced.add(segment.fileName());
     }

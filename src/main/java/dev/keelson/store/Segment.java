@@ -34,11 +34,6 @@ record Segment(
     }
   }
 
-  static Segment empty(long log, long serial, long index, long offset, long nowMillis) {
-    Point start = new Point(0, index, offset, Long.MIN_VALUE);
-    return new Segment(log, serial, start, start, nowMillis, nowMillis);
-  }
-
   static boolean isFileName(String name) {
     return NAME.matcher(name).matches();
   }

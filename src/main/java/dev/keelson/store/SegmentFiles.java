@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,16 +43,19 @@ final class SegmentFiles {
     this.chunkBytes = settings.chunkBytes();
   }
 
-  /** Writes entries from {@code from} on, through {@code buffer}. Returns the point after them. */
-  Point write(
-      Segment segment, Point from, int count, IntFunction<ByteBuffer> bodies, ByteBuffer buffer)
+  /** Adds entries to a segment, through {@code buffer}, and returns it as it then is. */
+  Segment append(Segment segment, List<ByteBuffer> bodies, ByteBuffer buffer, long nowMillis)
+      throws IOException {
+    return segment.endingAt(write(segment, segment.end(), bodies, buffer), nowMillis);
+  }
+
+  private Point write(Segment segment, Point from, List<ByteBuffer> bodies, ByteBuffer buffer)
       throws IOException {
     SegmentIndex index = index(segment);
     Point at = from;
     try (Disk.File file = disk.openOrCreate(segment.fileName())) {
       buffer.clear();
-      for (int i = 0; i < count; i++) {
-        ByteBuffer body = bodies.apply(i);
+      for (ByteBuffer body : bodies) {
         int size = Segment.RECORD_HEADER_BYTES + body.limit();
         if (size > buffer.remaining()) {
           flush(file, buffer, at);
@@ -172,7 +174,7 @@ final class SegmentFiles {
       }
       bodies.add(body);
     }
-    write(segment, from, bodies.size(), bodies::get, ByteBuffer.allocate(chunkBytes / 2));
+    write(segment, from, bodies, ByteBuffer.allocate(chunkBytes / 2));
     disk.syncTogether(List.of(segment.fileName()));
     return from;
   }

@@ -20,7 +20,7 @@ final class Sweeper {
 
   /** Entries of one log on their way to the end of {@code segment}. */
   private record Spill(
-      DiskLog log, LogState state, Segment segment, Tail.Bodies bodies, long bytes) {
+      DiskLog log, LogState state, Segment segment, List<ByteBuffer> bodies, long bytes) {
     /** The segment and its index may each begin a block. */
     long diskBytes() {
       return bytes + 2 * FreeSpace.BLOCK_BYTES;
@@ -138,7 +138,7 @@ final class Sweeper {
         bytes += Segment.RECORD_HEADER_BYTES + tail.length(next++);
       } while (bytes < limit && next <= log.spillableIndex());
       budgetBytes -= bytes;
-      Tail.Bodies bodies = tail.bodies(first, next - 1, wal.memory().view());
+      List<ByteBuffer> bodies = tail.bodies(first, next - 1, wal.memory().view());
       spills.add(new Spill(log, state, segment, bodies, bytes));
       if (next <= log.spillableIndex() && tail.position(next) < targetPosition) {
         left.addFirst(log);
@@ -157,18 +157,13 @@ final class Sweeper {
         && log.retention().roomIn(last, settings.segmentBytes(), nowMillis) > 0) {
       return last;
     }
-    long serial = catalog.nextSegmentSerial++;
-    return Segment.empty(
-        log.id(), serial, state.spilledIndex() + 1, state.spilledOffset(), nowMillis);
+    return state.nextSegment(catalog.nextSegmentSerial++, nowMillis);
   }
 
   private List<Segment> write(List<Spill> spills, long nowMillis) throws IOException {
     List<Segment> grown = new ArrayList<>();
     for (Spill spill : spills) {
-      Segment segment = spill.segment();
-      Tail.Bodies bodies = spill.bodies();
-      Segment.Point end = files.write(segment, segment.end(), bodies.count(), bodies::get, buffer);
-      grown.add(segment.endingAt(end, nowMillis));
+      grown.add(files.append(spill.segment(), spill.bodies(), buffer, nowMillis));
     }
     return grown;
   }

@@ -1,6 +1,8 @@
 package dev.keelson.store;
 
 import java.nio.ByteBuffer;
+import java.util.AbstractList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -10,25 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tail {
   private static final int MIN_CAPACITY = 16;
-
-  /** Consecutive entries, which any thread may read until memory is next released. */
-  static final class Bodies {
-    private final WalMemory.@Nullable View view;
-    private final Tail entries;
-
-    private Bodies(WalMemory.@Nullable View view, Tail entries) {
-      this.view = view;
-      this.entries = entries;
-    }
-
-    int count() {
-      return entries.count;
-    }
-
-    ByteBuffer get(int i) {
-      return entries.body(entries.firstIndex + i, view);
-    }
-  }
 
   private long[] positions;
   private long[] offsets;
@@ -86,8 +69,23 @@ final class Tail {
     return found < 0 ? -1 : firstIndex + found;
   }
 
-  Bodies bodies(long fromIndex, long toIndex, WalMemory.@Nullable View view) {
-    return new Bodies(view, copy(fromIndex, (int) (toIndex - fromIndex + 1)));
+  /** The bodies of consecutive entries, which any thread may read until memory is next released. */
+  List<ByteBuffer> bodies(long fromIndex, long toIndex, WalMemory.@Nullable View view) {
+    if (toIndex < fromIndex) {
+      return List.of();
+    }
+    Tail entries = copy(fromIndex, (int) (toIndex - fromIndex + 1));
+    return new AbstractList<>() {
+      @Override
+      public int size() {
+        return entries.count;
+      }
+
+      @Override
+      public ByteBuffer get(int i) {
+        return entries.body(fromIndex + Objects.checkIndex(i, size()), view);
+      }
+    };
   }
 
   void add(long position, long offset, int length, byte @Nullable [] copy) {
