@@ -19,7 +19,7 @@ final class Catalog {
   /** As last written, likewise. */
   boolean mayBeACopy;
 
-  /** That of the checkpoint which this start wrote. */
+  /** The number of the seal that this start made. */
   final long firstSeal;
 
   /**
@@ -37,12 +37,13 @@ final class Catalog {
   final ServiceClock clock;
 
   Catalog(Loop loop, Recovery.Result start) {
-    this.clock = new ServiceClock(loop, start.serviceMillis());
-    this.notes = new TreeMap<>(start.notes());
-    this.incarnation = start.incarnation();
-    this.mayBeACopy = start.mayBeACopy();
-    this.firstSeal = start.lastSeal();
+    Checkpoint checkpoint = start.checkpoint();
+    this.clock = new ServiceClock(loop, checkpoint.serviceMillis());
+    this.notes = new TreeMap<>(checkpoint.notes());
+    this.incarnation = checkpoint.incarnation();
+    this.mayBeACopy = checkpoint.mayBeACopy();
+    this.firstSeal = start.sealNumber();
     this.firstNewSegmentSerial = start.firstNewSegmentSerial();
-    this.nextSegmentSerial = start.nextSegmentSerial();
+    this.nextSegmentSerial = checkpoint.nextSegmentSerial();
   }
 }

@@ -29,10 +29,10 @@ public final class DiskStore implements Store {
     this.loop = loop;
     this.settings = settings;
     this.workers = workers;
-    this.incarnation = start.incarnation();
-    this.mayBeACopy = start.mayBeACopy();
     this.catalog = new Catalog(loop, start);
-    this.wal = new Wal(loop, disk, settings, workers, start);
+    this.incarnation = catalog.incarnation;
+    this.mayBeACopy = catalog.mayBeACopy;
+    this.wal = new Wal(loop, disk, settings, workers, start.checkpoint());
     this.space = new FreeSpace(disk, settings, workers);
     this.sweeper = new Sweeper(loop, disk, settings, workers, wal, catalog, space);
     SegmentFiles files = new SegmentFiles(disk, settings);

@@ -20,22 +20,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Start-up: the last checkpoint plus the write-ahead log after it become a new checkpoint, and a
  * new log begins. What was read may have been only in the page cache, where a failed sync can leave
- * it for good; so it is written again and synced, not merely synced (rule 5). Until the new
+ * it for good; so it is written again and synced, not merely synced (safety rule 5). Until the new
  * checkpoint is durable nothing that the old one needs is changed, so a crash here changes nothing.
  */
 final class Recovery {
-  /** The durable state from which the store runs. */
+  /**
+   * The durable state from which the store runs: the new checkpoint, and its logs.
+   *
+   * @param firstNewSegmentSerial segments with a lower one are from before this start
+   */
   record Result(
-      int incarnation,
-      boolean mayBeACopy,
-      long lastSeal,
-      long salt,
-      Place place,
-      long firstNewSegmentSerial,
-      long nextSegmentSerial,
-      long serviceMillis,
-      Map<String, byte[]> notes,
-      List<LogState> logs) {}
+      Checkpoint checkpoint, long sealNumber, long firstNewSegmentSerial, List<LogState> logs) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
@@ -263,22 +258,20 @@ final class Recovery {
       disk.syncTogether(names.subList(i, Math.min(names.size(), i + Disk.MAX_SYNCS_TOGETHER)));
     }
 
-    long salt = loop.random().nextLong();
-    Place start = new Place(position, nextWalFile, 0);
-    List<LogState.Image> images = logs.values().stream().map(log -> log.image(null)).toList();
-    quarantine.copyIfDamaged(CheckpointFiles.copiesAmong(disk.list()));
-    checkpointFiles.draft(
+    Checkpoint checkpoint =
         new Checkpoint(
             incarnation,
             mayBeACopy,
             position,
-            salt,
+            loop.random().nextLong(),
             settings.walFileBytes(),
-            start,
+            new Place(position, nextWalFile, 0),
             nextSerial,
             serviceMillis,
             notes,
-            images));
+            logs.values().stream().map(log -> log.image(null)).toList());
+    quarantine.copyIfDamaged(CheckpointFiles.copiesAmong(disk.list()));
+    checkpointFiles.draft(checkpoint);
     checkpointFiles.adopt();
 
     for (long seal : Seal.numbers(foundFiles)) {
@@ -287,18 +280,8 @@ final class Recovery {
     discardStraySegments();
     quarantine.discard(oldWalFiles.stream().map(WalFiles::name).toList());
     quarantine.finish();
-    List<LogState> states = List.copyOf(logs.values());
     return new Result(
-        incarnation,
-        mayBeACopy,
-        checkpointFiles.lastSeal(),
-        salt,
-        start,
-        firstNewSerial,
-        nextSerial,
-        serviceMillis,
-        notes,
-        states);
+        checkpoint, checkpointFiles.lastSeal(), firstNewSerial, List.copyOf(logs.values()));
   }
 
   private void discardStraySegments() throws IOException {

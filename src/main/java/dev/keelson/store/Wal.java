@@ -58,11 +58,11 @@ final class Wal {
   private boolean publishScheduled;
   private Place durable;
 
-  Wal(Loop loop, Disk disk, StoreSettings settings, Workers workers, Recovery.Result start) {
+  Wal(Loop loop, Disk disk, StoreSettings settings, Workers workers, Checkpoint start) {
     this.loop = loop;
     this.workers = workers.wal;
     this.salt = start.salt();
-    this.durable = start.place();
+    this.durable = start.replayFrom();
     this.memory = new WalMemory(disk, settings, workers, durable.position());
     this.files = new WalFiles(disk, settings, workers, durable.file());
     this.writer = new WalWriter(disk, settings, memory, files, salt, durable);
