@@ -59,14 +59,16 @@ public final class DiskStore implements Store {
     return store;
   }
 
-  /** Writes a last checkpoint, so that the next start has little to replay, and then stops. */
+  /**
+   * Writes a last checkpoint, so that the next start has little to replay, and then stops. Its
+   * threads and open files last until the process ends.
+   */
   public void close(Runnable whenClosed) {
-    Runnable stop =
+    sweeper.checkpointNow(
         () -> {
           workers.stop();
           whenClosed.run();
-        };
-    sweeper.checkpointNow(() -> wal.close(stop));
+        });
   }
 
   @Override

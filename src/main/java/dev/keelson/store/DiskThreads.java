@@ -6,10 +6,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 
 /** Real lanes: a thread for each. The loop shares no lock with them. */
-public final class DiskThreads implements Lane.Source, AutoCloseable {
+public final class DiskThreads implements Lane.Source {
   private final Executor loop;
-  private final Queue<Thread> threads = new ConcurrentLinkedQueue<>();
-  private volatile boolean closed;
 
   /** {@code loop} is called from any thread, and runs its tasks on the loop in order. */
   public DiskThreads(Executor loop) {
@@ -20,7 +18,6 @@ public final class DiskThreads implements Lane.Source, AutoCloseable {
   public Lane open(String name) {
     Queue<Lane.Job> jobs = new ConcurrentLinkedQueue<>();
     Thread thread = Thread.ofPlatform().name("disk-" + name).daemon().start(() -> work(jobs));
-    threads.add(thread);
     return job -> {
       jobs.add(job);
       LockSupport.unpark(thread);
@@ -28,7 +25,7 @@ public final class DiskThreads implements Lane.Source, AutoCloseable {
   }
 
   private void work(Queue<Lane.Job> jobs) {
-    while (!closed) {
+    while (true) {
       Lane.Job job = jobs.poll();
       if (job == null) {
         LockSupport.park();
@@ -37,16 +34,7 @@ public final class DiskThreads implements Lane.Source, AutoCloseable {
       long startNanos = System.nanoTime();
       Lane.Completion completion = job.run();
       long tookNanos = System.nanoTime() - startNanos;
-      if (!closed) {
-        loop.execute(() -> completion.run(tookNanos));
-      }
+      loop.execute(() -> completion.run(tookNanos));
     }
-  }
-
-  /** Drops the jobs that have not begun. It does not wait for the rest: they may never return. */
-  @Override
-  public void close() {
-    closed = true;
-    threads.forEach(LockSupport::unpark);
   }
 }

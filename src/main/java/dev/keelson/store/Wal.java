@@ -129,18 +129,6 @@ final class Wal {
         : loop.nanos() - turns.getFirst().queuedAtNanos;
   }
 
-  void close(Runnable done) {
-    closeFrom(0, done);
-  }
-
-  private void closeFrom(int thread, Runnable done) {
-    if (thread == workers.size()) {
-      done.run();
-    } else {
-      workers.get(thread).run(() -> writer.close(thread), () -> closeFrom(thread + 1, done));
-    }
-  }
-
   private void schedulePublish() {
     if (!publishScheduled) {
       publishScheduled = true;

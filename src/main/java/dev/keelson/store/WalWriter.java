@@ -126,11 +126,6 @@ final class WalWriter {
     return frame;
   }
 
-  /** No turn may be under way on that thread. */
-  void close(int thread) throws IOException {
-    handles.get(thread).close();
-  }
-
   /**
    * One thread's own descriptor. The kernel reports a failed write once to each, so with a shared
    * one a sync could succeed because another had taken its error.
@@ -143,7 +138,9 @@ final class WalWriter {
     Disk.File forWriting(int wanted) throws IOException {
       if (file == null || number != wanted) {
         sync();
-        close();
+        if (file != null) {
+          file.close();
+        }
         file = disk.openOrCreate(WalFiles.name(wanted));
         number = wanted;
       }
@@ -154,13 +151,6 @@ final class WalWriter {
       if (file != null && unsynced) {
         file.sync();
         unsynced = false;
-      }
-    }
-
-    void close() throws IOException {
-      if (file != null) {
-        file.close();
-        file = null;
       }
     }
   }

@@ -31,14 +31,13 @@ class RealFilesTest {
   /** One run of a process. */
   private final class Run implements AutoCloseable {
     final DrivenLoop driver = new DrivenLoop();
-    final DiskThreads threads = new DiskThreads(driver.executor());
     final FileDisk files = FileDisk.lock(folder);
     final FaultyDisk disk = new FaultyDisk(files, 0);
     final DiskStore store =
         DiskStore.open(
             driver.loop(),
             disk,
-            threads,
+            new DiskThreads(driver.executor()),
             SETTINGS,
             failure -> {
               throw new AssertionError(failure);
@@ -58,7 +57,6 @@ class RealFilesTest {
 
     @Override
     public void close() throws IOException {
-      threads.close();
       files.close();
     }
   }
@@ -97,6 +95,7 @@ class RealFilesTest {
           }
         }
       }
+      run.shutDown();
     }
   }
 

@@ -53,11 +53,11 @@ public final class StoreBenchmark {
     }
   }
 
-  private DiskStore open(Disk disk, DiskThreads threads) throws IOException {
+  private DiskStore open(Disk disk) throws IOException {
     return DiskStore.open(
         loop,
         disk,
-        threads,
+        new DiskThreads(driver.executor()),
         SETTINGS,
         failure -> {
           throw new AssertionError(failure);
@@ -66,33 +66,31 @@ public final class StoreBenchmark {
 
   private void load(Disk disk, int logs, long rate, long measuredNanos)
       throws IOException, InterruptedException {
-    try (DiskThreads threads = new DiskThreads(driver.executor())) {
-      DiskStore store = open(disk, threads);
-      for (int id = 0; id < logs; id++) {
-        replicas.add(new Replica(store.create(id, 1)));
-      }
-      replicas.forEach(replica -> replica.log.attach(replica));
-      store.onSync(nanos -> syncMicros.recordValue(nanos / 1000));
-      // The loop's clock stands still within a cycle, and recovery has taken a while.
-      driver.runUntil(() -> store.durablePosition() == store.appendedPosition());
-      long startNanos = loop.nanos();
-      loop.every(TICK_NANOS, () -> appendWhatIsDue(store, startNanos, rate));
-      driver.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS);
-      waitMicros.reset();
-      syncMicros.reset();
-      long cpuNanos = system.getProcessCpuTime();
-      driver.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS + measuredNanos);
-      System.out.printf(
-          "%d entries/s; until durable p50 %.2f, p99 %.2f, max %.1f ms; %d syncs/s; %.0f%% of a core; least room %d MB%n",
-          waitMicros.getTotalCount() * Nanos.seconds(1) / measuredNanos,
-          waitMicros.getValueAtPercentile(50) / 1e3,
-          waitMicros.getValueAtPercentile(99) / 1e3,
-          waitMicros.getMaxValue() / 1e3,
-          syncMicros.getTotalCount() * Nanos.seconds(1) / measuredNanos,
-          100.0 * (system.getProcessCpuTime() - cpuNanos) / measuredNanos,
-          leastRoomBytes >> 20);
+    DiskStore store = open(disk);
+    for (int id = 0; id < logs; id++) {
+      replicas.add(new Replica(store.create(id, 1)));
     }
-    // Lets the jobs that had begun end, as the death of a process would.
+    replicas.forEach(replica -> replica.log.attach(replica));
+    store.onSync(nanos -> syncMicros.recordValue(nanos / 1000));
+    // The loop's clock stands still within a cycle, and recovery has taken a while.
+    driver.runUntil(() -> store.durablePosition() == store.appendedPosition());
+    long startNanos = loop.nanos();
+    loop.every(TICK_NANOS, () -> appendWhatIsDue(store, startNanos, rate));
+    driver.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS);
+    waitMicros.reset();
+    syncMicros.reset();
+    long cpuNanos = system.getProcessCpuTime();
+    driver.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS + measuredNanos);
+    System.out.printf(
+        "%d entries/s; until durable p50 %.2f, p99 %.2f, max %.1f ms; %d syncs/s; %.0f%% of a core; least room %d MB%n",
+        waitMicros.getTotalCount() * Nanos.seconds(1) / measuredNanos,
+        waitMicros.getValueAtPercentile(50) / 1e3,
+        waitMicros.getValueAtPercentile(99) / 1e3,
+        waitMicros.getMaxValue() / 1e3,
+        syncMicros.getTotalCount() * Nanos.seconds(1) / measuredNanos,
+        100.0 * (system.getProcessCpuTime() - cpuNanos) / measuredNanos,
+        leastRoomBytes >> 20);
+    // The loop has stopped, so the jobs that it gave out are the last.
     Thread.sleep(500);
   }
 
@@ -113,16 +111,14 @@ public final class StoreBenchmark {
   }
 
   private void restart(Disk disk) throws IOException {
-    try (DiskThreads threads = new DiskThreads(driver.executor())) {
-      long startNanos = System.nanoTime();
-      DiskStore store = open(disk, threads);
-      store.logs().forEach(log -> log.replay(_ -> appended++));
-      System.out.printf(
-          "restart %d ms, replaying %d entries of %d MB stored%n",
-          Nanos.toMillis(System.nanoTime() - startNanos),
-          appended,
-          store.logs().stream().mapToLong(StoredLog::sizeBytes).sum() >> 20);
-    }
+    long startNanos = System.nanoTime();
+    DiskStore store = open(disk);
+    store.logs().forEach(log -> log.replay(_ -> appended++));
+    System.out.printf(
+        "restart %d ms, replaying %d entries of %d MB stored%n",
+        Nanos.toMillis(System.nanoTime() - startNanos),
+        appended,
+        store.logs().stream().mapToLong(StoredLog::sizeBytes).sum() >> 20);
   }
 
   private final class Replica implements Owner {
