@@ -53,7 +53,7 @@ final class Checkpointer {
   private boolean running;
   private int earlySyncs;
   private long cutPosition;
-  private long durablePosition;
+  private long adoptedPosition;
   private long dueNanos;
 
   Checkpointer(
@@ -64,23 +64,23 @@ final class Checkpointer {
       Wal wal,
       Catalog catalog,
       FreeSpace space) {
-    this.space = space;
     this.loop = loop;
     this.disk = disk;
     this.settings = settings;
     this.workers = workers;
     this.wal = wal;
     this.catalog = catalog;
+    this.space = space;
     this.files = new CheckpointFiles(disk, settings, catalog.firstSeal);
     this.segmentFiles = new SegmentFiles(disk, settings);
     this.cutPosition = wal.end();
-    this.durablePosition = wal.end();
+    this.adoptedPosition = wal.end();
   }
 
   /** How much more the log may grow before a checkpoint must finish. */
   long roomBytes() {
     long maxBytes = settings.memoryBytes() + MAX_CHECKPOINTS_BEHIND * settings.checkpointBytes();
-    return maxBytes - (wal.end() - durablePosition);
+    return maxBytes - (wal.end() - adoptedPosition);
   }
 
   /** True if a checkpoint should begin without waiting for the next timed sweep. */
@@ -210,7 +210,7 @@ final class Checkpointer {
 
   private void finish(Pending pending, Runnable whenOver) {
     running = false;
-    durablePosition = pending.checkpoint().position();
+    adoptedPosition = pending.checkpoint().position();
     wal.files().recycleBefore(pending.checkpoint().replayFrom().file());
     delete(pending.discarded());
     pending.waiters().forEach(Runnable::run);

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One log: each change is made to its {@link LogState} and written to the {@link Wal} at once. */
-final class DiskLog implements StoredLog, Wal.Writer {
+final class DiskLog implements StoredLog, Wal.Watcher {
   private final Wal wal;
   private final Catalog catalog;
   private final Reads reads;

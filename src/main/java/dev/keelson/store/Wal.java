@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The write-ahead log as the loop sees it: records go in, and are durable some time later. */
 final class Wal {
   /** A log that has writes under way. */
-  interface Writer {
+  interface Watcher {
     /** Takes note of the new durable position. True while more of its writes lie beyond. */
     boolean advance(long durablePosition);
 
@@ -50,8 +50,8 @@ final class Wal {
   private final Deque<Turn> turns = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final List<LongConsumer> syncListeners = new ArrayList<>();
-  private final List<Writer> writing = new ArrayList<>();
-  private final List<Writer> advanced = new ArrayList<>();
+  private final List<Watcher> watchers = new ArrayList<>();
+  private final List<Watcher> advanced = new ArrayList<>();
   private int nextThread;
   private long nextTurnNanos;
   private long gapNanos;
@@ -105,8 +105,8 @@ final class Wal {
   }
 
   /** Tells {@code log} of each sync, for as long as it says that it has writes under way. */
-  void track(Writer log) {
-    writing.add(log);
+  void track(Watcher log) {
+    watchers.add(log);
   }
 
   /** Runs {@code task} once everything written so far is durable, and never within this call. */
@@ -176,7 +176,6 @@ final class Wal {
   }
 
   private void onTurn(WalWriter.Synced synced, long tookNanos) {
-
     long position = synced.next().position();
     if (position == durable.position()) {
       return;
@@ -184,14 +183,14 @@ final class Wal {
     durable = synced.next();
     writer.confirm(position);
     files.entered(synced.enteredFiles());
-    advanced.addAll(writing);
-    writing.clear();
-    for (Writer log : advanced) {
+    advanced.addAll(watchers);
+    watchers.clear();
+    for (Watcher log : advanced) {
       if (log.advance(position)) {
-        writing.add(log);
+        watchers.add(log);
       }
     }
-    advanced.forEach(Writer::announce);
+    advanced.forEach(Watcher::announce);
     advanced.clear();
     while (!waiters.isEmpty() && waiters.getFirst().position() <= position) {
       waiters.removeFirst().task().run();
