@@ -4,11 +4,11 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 
 /**
@@ -35,7 +35,7 @@ final class Checkpointer {
   /** A checkpoint on its way to disk, and what waits for it. */
   private record Pending(
       Checkpoint checkpoint,
-      Deque<String> unsynced,
+      SequencedMap<String, Long> unsyncedFrom,
       Queue<Segment> discarded,
       List<Runnable> waiters) {}
 
@@ -48,7 +48,7 @@ final class Checkpointer {
   private final FreeSpace space;
   private final CheckpointFiles files;
   private final SegmentFiles segmentFiles;
-  private final Map<String, Long> unsyncedBytes = new LinkedHashMap<>();
+  private final Map<String, Long> unsyncedFrom = new LinkedHashMap<>();
   private final List<Runnable> waiters = new ArrayList<>();
   private boolean running;
   private int earlySyncs;
@@ -96,13 +96,15 @@ final class Checkpointer {
   /** The lane keeps its order, so an early sync is over before any later checkpoint counts. */
   void written(Segment segment, long bytes) {
     String name = segment.fileName();
-    long waitingBytes = unsyncedBytes.merge(name, bytes, Long::sum);
+    long from = unsyncedFrom.computeIfAbsent(name, _ -> segment.bytes() - bytes);
     long limit =
-        Math.min((long) UNSYNCED_CHUNKS * settings.chunkBytes(), settings.segmentBytes() / 2);
-    if (waitingBytes >= limit && earlySyncs < MAX_EARLY_SYNCS) {
-      unsyncedBytes.remove(name);
+        Math.min(
+            Long.getLong("keelson.earlySyncBytes", (long) UNSYNCED_CHUNKS * settings.chunkBytes()),
+            settings.segmentBytes() / 2);
+    if (segment.bytes() - from >= limit && earlySyncs < MAX_EARLY_SYNCS) {
+      unsyncedFrom.remove(name);
       earlySyncs++;
-      workers.upkeep.run(() -> disk.syncTogether(List.of(name)), () -> earlySyncs--);
+      workers.upkeep.run(() -> disk.syncGently(name, from), () -> earlySyncs--);
     }
   }
 
@@ -167,7 +169,7 @@ final class Checkpointer {
     }
     cutPosition = wal.end();
     dueNanos = loop.nanos() + SWEEPS_BETWEEN_CHECKPOINTS * settings.sweepNanos();
-    catalog.discarded.forEach(segment -> unsyncedBytes.remove(segment.fileName()));
+    catalog.discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
     Pending pending =
         new Pending(
             new Checkpoint(
@@ -181,10 +183,10 @@ final class Checkpointer {
                 catalog.clock.millis(),
                 new TreeMap<>(catalog.notes),
                 images),
-            new ArrayDeque<>(unsyncedBytes.keySet()),
+            new LinkedHashMap<>(unsyncedFrom),
             new ArrayDeque<>(catalog.discarded),
             List.copyOf(waiters));
-    unsyncedBytes.clear();
+    unsyncedFrom.clear();
     catalog.discarded.clear();
     waiters.clear();
     return pending;
@@ -192,7 +194,8 @@ final class Checkpointer {
 
   /** One at a time, which the log's own syncs hardly feel, unless the log is getting ahead. */
   private void syncSegments(Pending pending, Runnable whenOver) {
-    if (pending.unsynced().isEmpty()) {
+    SequencedMap<String, Long> left = pending.unsyncedFrom();
+    if (left.isEmpty()) {
       wal.whenDurable(() -> workers.upkeep.run(files::adopt, () -> finish(pending, whenOver)));
       return;
     }
@@ -200,12 +203,15 @@ final class Checkpointer {
         wal.end() - cutPosition > settings.checkpointBytes() / 2
             || !waiters.isEmpty()
             || !pending.waiters().isEmpty();
-    int count = Math.min(pending.unsynced().size(), hurried ? Disk.MAX_SYNCS_TOGETHER : 1);
-    List<String> names = new ArrayList<>();
-    while (names.size() < count) {
-      names.add(pending.unsynced().remove());
+    Runnable next = () -> syncSegments(pending, whenOver);
+    if (hurried) {
+      List<String> names = left.keySet().stream().limit(Disk.MAX_SYNCS_TOGETHER).toList();
+      names.forEach(left::remove);
+      workers.upkeep.run(() -> disk.syncTogether(names), next);
+    } else {
+      Map.Entry<String, Long> first = left.pollFirstEntry();
+      workers.upkeep.run(() -> disk.syncGently(first.getKey(), first.getValue()), next);
     }
-    workers.upkeep.run(() -> disk.syncTogether(names), () -> syncSegments(pending, whenOver));
   }
 
   private void finish(Pending pending, Runnable whenOver) {

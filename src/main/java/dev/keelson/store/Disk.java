@@ -50,6 +50,14 @@ public interface Disk {
   void syncTogether(List<String> names) throws IOException;
 
   /**
+   * Syncs a file that has grown from {@code fromBytes}, if it exists. It takes longer than a plain
+   * sync, so as not to hold up those of other files.
+   */
+  default void syncGently(String name, long fromBytes) throws IOException {
+    syncTogether(List.of(name));
+  }
+
+  /**
    * A number that the file keeps for as long as it is left alone, and that no copy of it has.
    * Throws {@link java.nio.file.NoSuchFileException} if there is no such file.
    */

@@ -116,6 +116,12 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public void syncGently(String name, long fromBytes) throws IOException {
+    beforeSync();
+    disk.syncGently(name, fromBytes);
+  }
+
+  @Override
   public long stamp(String name) throws IOException {
     beforeCall();
     return disk.stamp(name);

@@ -30,6 +30,7 @@ public final class FileDisk implements Disk, Closeable {
   private final Path folder;
   private final FileChannel lock;
   private final FileStore fileSystem;
+  private final Trickle trickle = new Trickle();
   private final ExecutorService syncers =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-sync-", 0).daemon().factory());
 
@@ -117,11 +118,11 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void syncTogether(List<String> names) throws IOException {
     if (names.size() == 1) {
-      syncIfPresent(names.getFirst());
+      syncIfPresent(names.getFirst(), Long.MAX_VALUE);
       return;
     }
     List<Callable<Boolean>> syncs = new ArrayList<>();
-    names.forEach(name -> syncs.add(() -> syncIfPresent(name)));
+    names.forEach(name -> syncs.add(() -> syncIfPresent(name, Long.MAX_VALUE)));
     try {
       for (Future<Boolean> sync : syncers.invokeAll(syncs)) {
         sync.get();
@@ -134,8 +135,14 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
-  private boolean syncIfPresent(String name) throws IOException {
+  @Override
+  public void syncGently(String name, long fromBytes) throws IOException {
+    syncIfPresent(name, fromBytes);
+  }
+
+  private boolean syncIfPresent(String name, long trickleFromBytes) throws IOException {
     try (File file = open(name)) {
+      trickle.send(folder.resolve(name), trickleFromBytes, file.size());
       file.sync();
       return true;
     } catch (NoSuchFileException missing) {

@@ -126,7 +126,7 @@ final class WalFiles {
     upkeep.run(
         () -> {
           fill(disk, number, from, to, settings.chunkBytes());
-          disk.syncTogether(List.of(name(number)));
+          disk.syncGently(name(number), from);
         },
         () -> prepare(number, to));
   }
