@@ -62,6 +62,24 @@ class ElectionTest {
   }
 
   @Test
+  void leaderStepsDownIfItsMajorityNeedsAMemberThatNeverAnswers() {
+    group.add(Membership.NONE);
+    first.raft.changeMembership(first.raft.membership().withVoter(4), 1);
+    group.cut(3, 1, 2, 4);
+
+    group.runMillisExcept(2_000, (to, _) -> to == 4);
+
+    assertThat(first.raft.isLeader()).isFalse();
+  }
+
+  @Test
+  void leaderThatLosesItsMemoryLeadsNoLonger() {
+    first.raft.rename(9);
+
+    assertThat(first.raft.isLeader()).isFalse();
+  }
+
+  @Test
   void memberThatLacksACommittedEntryGivesWayToOneThatHasIt() {
     group.cut(2, 1, 3);
     first.propose();

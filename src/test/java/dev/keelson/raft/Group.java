@@ -79,11 +79,15 @@ final class Group {
   }
 
   String runMillis(long millis) {
+    return runMillisExcept(millis, (_, _) -> false);
+  }
+
+  String runMillisExcept(long millis, BiPredicate<Long, Message> lost) {
     var transcript = new StringBuilder();
     for (long endNanos = nanos + millis * 1_000_000; nanos < endNanos; ) {
       nanos += TICK_NANOS;
       members.forEach(member -> member.raft.tick());
-      transcript.append(deliver());
+      transcript.append(deliverExcept(lost));
     }
     return transcript.toString();
   }

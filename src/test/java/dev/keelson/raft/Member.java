@@ -9,15 +9,15 @@ final class Member implements Host, Log {
   private static final long PER_RANK_NANOS = 60_000_000;
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
-  final List<Message> sent = new ArrayList<>();
   Raft raft;
   long ceiling = Long.MAX_VALUE;
   boolean frozen;
-  boolean trusted = true;
+
   long confirmedRound;
 
   private final Group group;
   private final long id;
+  private final List<Message> sent = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
   private long baseIndex;
   private long baseTerm;
@@ -44,6 +44,13 @@ final class Member implements Host, Log {
 
   long propose() {
     return raft.propose(Entry.Kind.DATA, 1, 0, EMPTY);
+  }
+
+  /** Is given a message that the test has made up. Returns what it sends as a result. */
+  List<Message> hears(long from, Message message) {
+    sent.clear();
+    raft.receive(from, message);
+    return List.copyOf(sent);
   }
 
   Progress progressOf(long member) {
@@ -131,11 +138,6 @@ final class Member implements Host, Log {
   @Override
   public boolean canVote(long member, long term) {
     return isReachable(member) && group.member(member).ceiling >= term;
-  }
-
-  @Override
-  public boolean isTrusted() {
-    return trusted;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.keelson.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTest {
@@ -118,6 +119,27 @@ class ReplicationTest {
     group.deliver();
 
     assertThat(first.raft.membership().learners()).isEmpty();
+  }
+
+  @Test
+  void changeOfMembershipIsNotCommittedWithTheEntriesBeforeIt() {
+    long index = first.propose();
+    first.raft.changeMembership(first.raft.membership().without(3), 1);
+
+    first.hears(2, new Message.Appended(1, index, index));
+
+    assertThat(first.commitIndex()).isEqualTo(index);
+    assertThat(first.raft.committedMembership().voters()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void deposedLeaderSharesWithItsSuccessorOnlyWhatThatHasVerified() {
+    long index = first.propose();
+
+    first.hears(2, new Message.Append(2, 1, 1, 1, true, List.of()));
+
+    assertThat(first.raft.sharesWithLeader(index - 1)).isTrue();
+    assertThat(first.raft.sharesWithLeader(index)).isFalse();
   }
 
   private static void propose(Member leader, int entries) {

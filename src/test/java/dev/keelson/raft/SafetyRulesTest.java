@@ -18,7 +18,7 @@ class SafetyRulesTest {
   void acknowledgmentOfAnEarlierTermCommitsNothing() {
     Member replica = new Group().member(1);
     replica.getElected();
-    replica.raft.propose(Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(0));
+    replica.propose();
     var delayed = new Appended(1, 2, 2);
     var rivalsFirst = new Entry(1, 2, Entry.Kind.LEADER, 0, 0, ByteBuffer.allocate(0));
     replica.raft.receive(3, new Append(2, 0, 0, 0, false, List.of(rivalsFirst)));
@@ -36,7 +36,7 @@ class SafetyRulesTest {
   void leaderSendsAgainWhatAFollowerLostInACrash() {
     Member replica = new Group().member(1);
     replica.getElected();
-    replica.raft.propose(Entry.Kind.DATA, 1, 0, ByteBuffer.allocate(0));
+    replica.propose();
     replica.raft.receive(2, new Appended(1, 1, 2));
 
     replica.raft.onLinkChanged(2);
@@ -65,10 +65,8 @@ class SafetyRulesTest {
     Member replica = new Group().member(1);
     replica.restart(1_000);
 
-    replica.raft.receive(2, new AskVote(1_000, 0, 0));
-    assertThat(replica.sent).isEmpty();
+    assertThat(replica.hears(2, new AskVote(1_000, 0, 0))).isEmpty();
 
-    replica.raft.receive(2, new AskVote(1_001, 0, 0));
-    assertThat(replica.sent).containsExactly(new Vote(1_001));
+    assertThat(replica.hears(2, new AskVote(1_001, 0, 0))).containsExactly(new Vote(1_001));
   }
 }

@@ -1,6 +1,17 @@
 /**
  * The deterministic simulator: the production nodes on a simulated clock, network and disk. A whole
  * cluster runs on the calling thread, and its seed decides everything that happens.
+ *
+ * <ul>
+ *   <li>A story starts from {@code Simulation}, and acts on its {@code SimNode}s.
+ *   <li>{@code Scheduler}, {@code SimLoop}, {@code SimNetwork} and {@code store.SimDisk} stand in
+ *       for the machines.
+ *   <li>{@code WatchedStore} and {@code WatchedLog} report what each node writes. {@code Promises}
+ *       holds a restart to that, {@code StreamHistory} holds it to Raft's rules, and {@code
+ *       Answers} holds what clients are told to it. Each check names its {@code Invariant}.
+ *   <li>A {@code SeededRun} draws a {@code Plan}, lets a {@code Workload}, an {@code Administrator}
+ *       and a {@code Nemesis} loose, and then demands an {@code Ending}.
+ * </ul>
  */
 @NullMarked
 package dev.keelson.sim;

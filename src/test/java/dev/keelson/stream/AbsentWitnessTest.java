@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AbsentWitnessTest extends OneStream {
 
   static IntStream seeds() {
-    return IntStream.rangeClosed(1, Integer.getInteger("rollbacks", 150));
+    return IntStream.rangeClosed(1, 150);
   }
 
   @ParameterizedTest
@@ -159,34 +159,54 @@ class AbsentWitnessTest extends OneStream {
     assertThat(confirmations).doesNotContain(true);
   }
 
-  /** The other two save the parcel behind the leader's back. Then one is lost, and one put back. */
-  private void deposedLeaderMeetsAnOldDisk(boolean witnessIsWiped) {
-    SimNode witness = stale;
-    cluster.runFor(seconds(2));
-    suspect.host().isolate();
-    cluster.runFor(seconds(1));
-    SimDisk.Backup backup = suspect.disk().backup();
-    witness.restart(); // This takes the term above the ceiling in the backup.
-    cluster.runFor(seconds(5));
-    cluster.await("its return", () -> leader.tenure(stream()) != null);
-    leader.pause();
-    leader.host().isolate();
-    suspect.host().rejoin();
-    cluster.runFor(seconds(5));
-    saveParcelVia(witness);
-    cluster.runFor(seconds(3));
+  @Test
+  void evenWithNoWaitAWitnessWithinReachHasTimeToSpeak() {
+    form(Simulation.setup(3).witnessWaitNanos(0));
+    SimDisk.Backup backup = saveParcelBehindTheLeadersBack();
+    stale.host().setLagNanos(millis(100));
+    leader.cutFrom(stale);
+    leader.host().rejoin();
 
+    suspect.restartOnSnapshot(backup);
+    cluster.runFor(millis(20));
+    leader.resume();
+    Publish rival = cluster.publish(leader, "scans", "another message");
+    cluster.runFor(seconds(5));
+
+    assertThat(rival.isSaved()).isFalse();
+  }
+
+  private void deposedLeaderMeetsAnOldDisk(boolean witnessIsWiped) {
+    SimDisk.Backup backup = saveParcelBehindTheLeadersBack();
     if (witnessIsWiped) {
-      witness.wipe();
-      witness.start();
+      stale.wipe();
+      stale.start();
     } else {
-      witness.cutPower();
+      stale.cutPower();
     }
     suspect.restartOnCopyOf(backup);
     cluster.runFor(seconds(3));
     leader.host().rejoin();
     leader.resume();
     cluster.runFor(millis(100));
+  }
+
+  /** Leaves the leader paused and cut off. Returns a backup from before it was deposed. */
+  private SimDisk.Backup saveParcelBehindTheLeadersBack() {
+    cluster.runFor(seconds(2));
+    suspect.host().isolate();
+    cluster.runFor(seconds(1));
+    SimDisk.Backup backup = suspect.disk().backup();
+    stale.restart(); // This takes the term above the ceiling in the backup.
+    cluster.runFor(seconds(5));
+    cluster.await("its return", () -> leader.tenure(stream()) != null);
+    leader.pause();
+    leader.host().isolate();
+    suspect.host().rejoin();
+    cluster.runFor(seconds(5));
+    saveParcelVia(stale);
+    cluster.runFor(seconds(3));
+    return backup;
   }
 
   @Test
@@ -211,9 +231,7 @@ class AbsentWitnessTest extends OneStream {
     SimNode drained = leader;
     stale = cluster.followersOf("scans").getLast();
     suspect = cluster.followersOf("scans").getFirst();
-    List<SimNode> first = cluster.replicasOf("scans");
-    SimNode newcomer =
-        cluster.nodes().stream().filter(n -> !first.contains(n)).findFirst().orElseThrow();
+    SimNode newcomer = outsider();
     stale.disk().setSyncNanos(millis(500)); // This keeps it from leading.
     cluster.producer("scans").sendSteadily(10, 100);
     cluster.runFor(seconds(10));
@@ -236,5 +254,36 @@ class AbsentWitnessTest extends OneStream {
     cluster.runFor(seconds(60));
 
     assertThat(leaderNow()).isNull();
+  }
+
+  @Test
+  void nodeThatIsLeavingIsStillWaitedFor() {
+    form(Simulation.setup(4));
+    SimNode leaving = suspect;
+    SimNode newcomer = outsider();
+
+    cluster.submit(new Command.DrainNode(leaving.id()));
+    cluster.await("the move", () -> cluster.replicasOf("scans").contains(newcomer));
+    newcomer.disk().freeze(); // This keeps the move from ending.
+    cluster.runFor(seconds(2));
+    newcomer.host().isolate();
+    stale.host().isolate();
+    cluster.runFor(seconds(1));
+    SimDisk.Backup backup = leader.disk().backup();
+    saveParcelVia(leader);
+    cluster.runFor(seconds(2));
+
+    leaving.pause();
+    leader.restartOnSnapshot(backup);
+    newcomer.disk().thaw();
+    cluster.network().heal();
+    cluster.runFor(seconds(10));
+
+    assertThat(leaderNow()).isNull();
+  }
+
+  private SimNode outsider() {
+    List<SimNode> replicas = cluster.replicasOf("scans");
+    return cluster.nodes().stream().filter(n -> !replicas.contains(n)).findFirst().orElseThrow();
   }
 }

@@ -58,4 +58,51 @@ class LostDiskTest extends OneStream {
     frozen.disk().thaw();
     cluster.await("the publish", publish::isSaved);
   }
+
+  @Test
+  void witnessesRememberThroughAPowerCut() {
+    int incarnation = suspect.store().incarnation();
+    var backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    cluster.runFor(seconds(3));
+    cluster.nodes().forEach(SimNode::cutPower);
+
+    suspect.restartOnSnapshot(backup);
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+
+    assertThat(suspect.store().incarnation()).isNotEqualTo(incarnation);
+  }
+
+  @Test
+  void oldDiskIsFoundOutEvenIfAnEmptyOneCameInBetween() {
+    int incarnation = suspect.store().incarnation();
+    var backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    cluster.runFor(seconds(1));
+    suspect.wipe();
+    suspect.start();
+    cluster.runFor(seconds(5));
+
+    suspect.restartOnSnapshot(backup);
+    cluster.runFor(seconds(5));
+
+    assertThat(suspect.store().incarnation()).isNotEqualTo(incarnation);
+  }
+
+  /** A node keeps a record of only so many runs. */
+  @Test
+  void peerThatSleptThroughManyRestartsDoesNotTakeASoundDiskForAnOldOne() {
+    int incarnation = suspect.store().incarnation();
+    stale.pause();
+    for (int restarts = 0; restarts < 70; restarts++) {
+      suspect.restart();
+      cluster.runFor(millis(50));
+    }
+
+    stale.resume();
+    cluster.runFor(seconds(5));
+
+    assertThat(suspect.store().incarnation()).isEqualTo(incarnation);
+  }
 }

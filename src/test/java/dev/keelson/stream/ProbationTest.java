@@ -37,6 +37,16 @@ class ProbationTest extends OneStream {
   }
 
   @Test
+  void copiedFolderWaitsForNobodyIfTheWaitIsZero() {
+    form(Simulation.setup(3).witnessWaitNanos(0));
+    leader.cutPower();
+
+    suspect.restartOnCopyOf(suspect.disk().backup());
+
+    assertServesWithin(seconds(2));
+  }
+
+  @Test
   void peerThatSawThePortClosedAllAlongIsWitnessEnough() {
     leader.cutPower();
     cluster.runFor(seconds(1));
@@ -216,6 +226,17 @@ class ProbationTest extends OneStream {
     suspect.restartOnCopyOf(copy);
     cluster.runFor(seconds(3));
 
+    assertThat(suspect.core().awaitsWitness(stream())).isFalse();
+  }
+
+  @Test
+  void norHasAnEmptyDisk() {
+    stale.cutPower();
+    suspect.wipe();
+    suspect.start();
+    cluster.runFor(seconds(10));
+
+    assertThat(suspect.core().raftOf(stream())).isNotNull();
     assertThat(suspect.core().awaitsWitness(stream())).isFalse();
   }
 

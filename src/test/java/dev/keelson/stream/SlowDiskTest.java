@@ -178,6 +178,19 @@ class SlowDiskTest {
   }
 
   @Test
+  void nothingPilesUpBehindTheFrozenDiskOfAnIdleNode() {
+    var cluster = Simulation.ofNodes(3);
+    SimNode frozen = cluster.node(3);
+    frozen.disk().freeze();
+    cluster.runFor(seconds(10));
+    long position = frozen.store().appendedPosition();
+
+    cluster.runFor(seconds(60));
+
+    assertThat(frozen.store().appendedPosition()).isEqualTo(position);
+  }
+
+  @Test
   void electionFinishesWithEveryDiskFrozen() {
     var cluster = Simulation.ofNodes(3).withStream("scans");
     SimNode leader = cluster.leaderOf("scans");

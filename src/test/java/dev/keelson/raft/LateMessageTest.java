@@ -1,0 +1,105 @@
+package dev.keelson.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.raft.Message.Append;
+import dev.keelson.raft.Message.Install;
+import dev.keelson.raft.Message.Outdated;
+import dev.keelson.raft.Message.Rejected;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Messages that were true when they were sent, or that come from a leader long deposed. */
+class LateMessageTest {
+  private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
+
+  private final Group group = Group.ledByFirst();
+  private final Member first = group.member(1);
+  private final Member second = group.member(2);
+
+  /** It followed a leader of term 4, but remembers only its ceiling and its log. */
+  @Test
+  void restartedFollowerIgnoresALeaderThatContradictsWhatIsCommitted() {
+    second.hears(1, new Append(4, 1, 1, 2, false, List.of(entry(2, 2))));
+    second.restart(0);
+
+    assertThat(second.hears(3, new Append(3, 2, 3, 1, true, List.of()))).isEmpty();
+    assertThat(second.hears(3, new Append(3, 1, 1, 1, true, List.of(entry(2, 3))))).isEmpty();
+    assertThat(second.terms()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void restartedFollowerRefusesALeaderThatIsOlderThanItsLog() {
+    second.hears(3, new Append(2, 1, 1, 1, false, List.of(entry(2, 2))));
+    second.restart(0);
+
+    assertThat(second.hears(1, new Append(1, 1, 1, 1, false, List.of(entry(2, 1)))))
+        .containsExactly(new Outdated(2, false));
+  }
+
+  @Test
+  void installTakesAwayNothingThatAFollowerHasAcknowledged() {
+    second.hears(1, new Append(1, 1, 1, 1, false, List.of(entry(2, 1), entry(3, 1))));
+
+    second.hears(1, installAt(2));
+    assertThat(second.lastIndex()).as("it has the base").isEqualTo(3);
+
+    second.hears(1, new Append(1, 3, 1, 3, false, List.of()));
+    second.dropUpTo(3);
+    second.hears(1, installAt(2));
+    assertThat(second.lastIndex()).as("it is beyond the base").isEqualTo(3);
+  }
+
+  @Test
+  void changeThatAnInstalledStateAlreadyIncludesIsNotMadeAgain() {
+    Membership older = first.raft.membership().withLearner(4).at(6, 1);
+    Membership newer = older.without(4).at(7, 2);
+    ByteBuffer change = older.encode(ByteBuffer.allocate(older.encodedBytes())).flip();
+    second.hears(1, new Install(1, 5, 1, 7, newer, EMPTY));
+
+    second.hears(
+        1,
+        new Append(
+            1, 5, 1, 7, false, List.of(new Entry(6, 1, Entry.Kind.MEMBERSHIP, 0, 0, change))));
+
+    assertThat(second.raft.membership()).isEqualTo(newer);
+  }
+
+  @Test
+  void installUndoesAChangeThatNeverCommitted() {
+    Membership founders = first.raft.membership();
+    first.raft.changeMembership(founders.without(3), 1);
+
+    first.hears(2, new Install(2, 5, 2, 5, founders, EMPTY));
+
+    assertThat(first.raft.membership()).isEqualTo(founders);
+  }
+
+  @Test
+  void leaderStepsDownOnlyOnNewsOfALaterLeader() {
+    first.hears(2, new Outdated(1, true));
+    assertThat(first.raft.isLeader()).isTrue();
+
+    first.hears(2, new Outdated(2, true));
+    assertThat(first.raft.isLeader()).isFalse();
+  }
+
+  @Test
+  void rejectionOfAnEarlierProbeIsNotAnsweredAgain() {
+    first.propose();
+    first.raft.onLinkChanged(2);
+    var rejection = new Rejected(1, 2, 1, 1);
+
+    assertThat(first.hears(2, rejection)).hasSize(1);
+    assertThat(first.hears(2, rejection)).isEmpty();
+  }
+
+  private Install installAt(long baseIndex) {
+    return new Install(1, baseIndex, 1, baseIndex, first.raft.membership(), EMPTY);
+  }
+
+  private static Entry entry(long index, long term) {
+    return new Entry(index, term, Entry.Kind.DATA, 1, 0, EMPTY);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.keelson.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.raft.Message.Append;
+import dev.keelson.raft.Message.AskPreVote;
+import dev.keelson.raft.Message.AskVote;
+import dev.keelson.raft.Message.Install;
+import dev.keelson.raft.Message.Outdated;
+import dev.keelson.raft.Message.PreVote;
+import dev.keelson.raft.Message.TakeOver;
+import dev.keelson.raft.Message.Vote;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When a member votes, and when it stands. All start with one entry, of term 1. */
+class VotingTest {
+  private final Group group = Group.ledByFirst();
+  private final Member first = group.member(1);
+  private final Member second = group.member(2);
+  private final Member third = group.member(3);
+
+  @Test
+  void memberNeitherVotesNorOffersToAboveItsCeiling() {
+    second.ceiling = 5;
+    second.raft.stepDown();
+
+    assertThat(second.hears(3, new AskPreVote(6, 1, 1))).containsExactly(new PreVote(6, false, 1));
+    assertThat(second.hears(3, new AskVote(6, 1, 1))).isEmpty();
+  }
+
+  @Test
+  void memberVotesOnceInATermAndOnlyForALogAsNewAsItsOwn() {
+    assertThat(second.hears(1, new AskVote(2, 0, 0))).isEmpty();
+    assertThat(second.hears(3, new AskVote(2, 1, 1))).containsExactly(new Vote(2));
+    assertThat(second.hears(1, new AskVote(2, 1, 1))).isEmpty();
+  }
+
+  @Test
+  void neitherCandidateNorVoterHelpsToStartAnotherElectionAtOnce() {
+    third.raft.election.stand();
+    second.hears(3, new AskVote(2, 1, 1));
+
+    assertThat(List.of(second, third))
+        .flatMap(member -> member.hears(1, new AskPreVote(3, 1, 1)))
+        .containsExactly(new PreVote(3, false, 2), new PreVote(3, false, 2));
+  }
+
+  @Test
+  void memberOffersNoVoteInATermThatItHasReached() {
+    second.restart(1_000);
+
+    assertThat(second.hears(3, new AskPreVote(1_000, 1, 1)))
+        .containsExactly(new PreVote(1_000, false, 1_000));
+  }
+
+  @Test
+  void preVoteForAnotherTermDoesNotCount() {
+    second.raft.election.canvass();
+
+    assertThat(second.hears(3, new PreVote(1, true, 0))).isEmpty();
+    assertThat(second.hears(3, new PreVote(2, true, 1))).contains(new AskVote(2, 1, 1));
+  }
+
+  @Test
+  void memberThatOffersItsVoteStopsCanvassing() {
+    second.raft.election.canvass();
+
+    second.hears(3, new AskPreVote(2, 2, 1));
+
+    assertThat(second.hears(1, new PreVote(2, true, 1))).isEmpty();
+  }
+
+  @Test
+  void leaderOfAnIdleGroupAnswersACanvassByShowingItself() {
+    second.raft.stepDown();
+
+    group.runMillis(500);
+
+    assertThat(second.raft.leader()).isEqualTo(1);
+  }
+
+  @Test
+  void leaderThatAbdicatesStaysOutOfTheNextElection() {
+    first.raft.abdicate();
+
+    group.runMillis(500);
+
+    assertThat(second.raft.isEstablished()).isTrue();
+  }
+
+  @Test
+  void replicaThatIsStillBeingFilledDoesNotStand() {
+    second.hears(1, new Install(1, 5, 1, 7, second.raft.membership(), ByteBuffer.allocate(0)));
+    group.cut(1, 2, 3);
+
+    assertThat(group.runMillis(500)).doesNotContain("2>3 AskPreVote");
+  }
+
+  @Test
+  void replicaThatItsOwnLogDoesNotNameDoesNotStand() {
+    Member stranger = group.add(first.raft.membership());
+    var entry = new Entry(1, 1, Entry.Kind.LEADER, 0, 0, ByteBuffer.allocate(0));
+    stranger.hears(1, new Append(1, 0, 0, 0, false, List.of(entry)));
+    stranger.raft.stepDown();
+
+    assertThat(stranger.hears(2, new AskPreVote(2, 0, 0)))
+        .containsExactly(new PreVote(2, false, 1));
+  }
+
+  @Test
+  void successorStandsOnlyWithTheWholeLogAndAboveEveryTermThatItsLeaderHasSeen() {
+    assertThat(second.hears(1, new TakeOver(1, 2, 1_000))).isEmpty();
+    assertThat(second.hears(1, new TakeOver(1, 1, 1_000))).contains(new AskVote(1_001, 1, 1));
+  }
+
+  @Test
+  void leaderHandsOverOnlyToAVoterThatCouldWin() {
+    group.add(Membership.NONE);
+    first.raft.changeMembership(first.raft.membership().withLearner(4), 1);
+    group.runMillis(500);
+    third.ceiling = 1;
+
+    assertThat(first.raft.followers())
+        .filteredOn(first.raft::canTransferTo)
+        .containsExactly(first.progressOf(2));
+  }
+
+  @Test
+  void leaderThatIsHandingOverDoesNotStandAgainstItsSuccessor() {
+    first.hears(3, new Outdated(1_000, false));
+    group.runMillis(125);
+    first.raft.transferTo(first.progressOf(2));
+
+    String whileTheOrderIsOnItsWay = group.runMillisExcept(50, (to, _) -> to == 2);
+
+    assertThat(whileTheOrderIsOnItsWay).doesNotContain("AskVote");
+  }
+}

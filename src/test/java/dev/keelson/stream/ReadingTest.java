@@ -1,0 +1,63 @@
+package dev.keelson.stream;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.store.SimDisk;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Reads that a follower carries to the leader. */
+class ReadingTest {
+  private final Simulation cluster =
+      Simulation.setup(3)
+          .store(node -> SimDisk.settings(node, 16 << 20))
+          .start()
+          .withStream("scans");
+  private final long stream = cluster.streamOf("scans");
+  private final SimNode follower = cluster.followersOf("scans").getFirst();
+  private final List<ReadResult> results = new ArrayList<>();
+
+  @Test
+  void crowdThatOneMessageWakesIsServedInParts() {
+    for (int reader = 0; reader < 100; reader++) {
+      cluster.read(follower, stream, 0, 1, seconds(10), results::add);
+    }
+    cluster.runFor(millis(10));
+
+    cluster.publish("scans", "x".repeat(100_000));
+    cluster.runFor(millis(100));
+
+    assertThat(results).hasSize(100);
+    assertThat(results).filteredOn(ReadResult.Batches.class::isInstance).hasSizeBetween(40, 45);
+  }
+
+  @Test
+  void replyIsOfBoundedSizeHoweverMuchIsAskedFor() {
+    var producer = cluster.producer("scans");
+    for (int message = 0; message < 30; message++) {
+      producer.send("x".repeat(100_000));
+    }
+    cluster.await("all to be saved", () -> producer.unsaved() == 0);
+
+    cluster.read(follower, stream, 0, Integer.MAX_VALUE, 0, results::add);
+    cluster.runFor(seconds(1));
+
+    assertThat(((ReadResult.Batches) results.getFirst()).batches()).hasSizeBetween(1, 10);
+  }
+
+  /** The leader cannot tell that the reader has gone. */
+  @Test
+  void leaderWaitsTwoMinutesAtMost() {
+    Streams streams = follower.core().streams();
+    follower.loop().execute(() -> streams.read(stream, 0, 1, seconds(3_600), results::add));
+
+    cluster.runFor(seconds(121));
+
+    assertThat(results).containsExactly(new ReadResult.Batches(List.of(), 0, 0));
+  }
+}
