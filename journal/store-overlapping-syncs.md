@@ -26,5 +26,8 @@ doubles. An added delay overlaps perfectly, which a real device's flushes may no
 **End to end, and the choice.** Under the referee (`node-bottlenecks.md` has the runs), with the loop's
 cycles 0.4 ms apart, a second sync took p50 from 5.3 to 4.6 ms and p99 from 7.5 to 6.7 ms, and cost 9% of
 the messages per CPU-second (5,573 to 5,045). One run each. The wait is the number that matters most, and
-the CPU has room to spare, so N is 2 (commit 41799b3). N stays a setting of the store because the
-simulator varies it.
+the CPU has room to spare, so N is 2 (commit 41799b3).
+
+**The setting went later.** N had been kept "because the simulator varies it". It drew 1 or 3, and most
+stories used 1, so the number that ships was the one least tested, and the log had two branches that only
+tests took. With 2 everywhere all tests still passed, and N is now a constant.

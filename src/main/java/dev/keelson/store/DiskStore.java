@@ -51,8 +51,7 @@ public final class DiskStore implements Store {
       Loop loop, Disk disk, Lane.Source lanes, StoreSettings settings, Consumer<Throwable> onFatal)
       throws IOException {
     Recovery.Result start = new Recovery(loop, disk, settings).run();
-    DiskStore store =
-        new DiskStore(loop, disk, settings, new Workers(lanes, settings, onFatal), start);
+    DiskStore store = new DiskStore(loop, disk, settings, new Workers(lanes, onFatal), start);
     start.logs().forEach(store::add);
     store.sweeper.start();
     store.scrubber.start();

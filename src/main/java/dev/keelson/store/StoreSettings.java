@@ -12,7 +12,6 @@ import dev.keelson.loop.Nanos;
  * @param reserveBytes the free space below which the disk counts as full
  * @param sweepNanos the longest that entries wait to be moved to segments. The other background
  *     work is timed in multiples of it.
- * @param overlappingSyncs how many syncs of the write-ahead log may be under way at once
  */
 public record StoreSettings(
     int nodeId,
@@ -23,8 +22,7 @@ public record StoreSettings(
     int indexStrideBytes,
     long checkpointBytes,
     long reserveBytes,
-    long sweepNanos,
-    int overlappingSyncs) {
+    long sweepNanos) {
 
   public StoreSettings {
     if (Integer.bitCount(chunkBytes) != 1 || chunkBytes < 256 || memoryBytes < 8L * chunkBytes) {
@@ -45,7 +43,6 @@ public record StoreSettings(
         32 << 10,
         64 << 20,
         2 * memoryBytes + (128 << 20),
-        Nanos.seconds(2),
-        2);
+        Nanos.seconds(2));
   }
 }

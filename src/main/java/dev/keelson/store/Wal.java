@@ -161,9 +161,7 @@ final class Wal {
             (synced, tookNanos) -> {
               turn.synced = synced;
               turn.tookNanos = tookNanos / synced.syncs();
-              if (workers.size() > 1) {
-                gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / workers.size()) - gapNanos) / 8;
-              }
+              gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / workers.size()) - gapNanos) / 8;
               acceptInOrder();
             });
   }

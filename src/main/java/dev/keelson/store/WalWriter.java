@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * published.
  */
 final class WalWriter {
+  /** With two syncs under way, half a sync apart, an entry waits a quarter of one for its turn. */
+  static final int THREADS = 2;
+
   /**
    * What one turn made durable, and the files that it moved on to.
    *
@@ -27,10 +30,10 @@ final class WalWriter {
   private final int frameBytes;
   private final long rollOffset;
   private final ByteBuffer buffer;
+  private final List<Handle> handles = new ArrayList<>();
   private volatile boolean turnQueued;
   private volatile long published;
   private volatile long confirmed;
-  private final List<Handle> handles = new ArrayList<>();
   private Place place;
 
   WalWriter(
@@ -46,7 +49,7 @@ final class WalWriter {
     this.published = start.position();
     this.confirmed = start.position();
     this.place = start;
-    while (handles.size() < settings.overlappingSyncs()) {
+    while (handles.size() < THREADS) {
       handles.add(new Handle());
     }
   }
@@ -86,9 +89,8 @@ final class WalWriter {
     int syncs = 1;
     while (place.position() < end) {
       Disk.File file = handle.forWriting(place.file());
-      long durable = handles.size() == 1 && !handle.unsynced ? place.position() : confirmed;
       handle.unsynced = true;
-      WalFrame frame = writeFrame(file, view, frameLength(view, end), durable);
+      WalFrame frame = writeFrame(file, view, frameLength(view, end));
       place = frame.placeOfNext(place, sectors.size(frame.length()));
       if (frame.nextFile() != WalFrame.SAME_FILE) {
         entered.add(place.file());
@@ -115,12 +117,11 @@ final class WalWriter {
   }
 
   /** The frame that fills a file names the next, so moving on costs no write or sync of its own. */
-  private WalFrame writeFrame(Disk.File into, WalMemory.View view, int length, long durable)
-      throws IOException {
+  private WalFrame writeFrame(Disk.File into, WalMemory.View view, int length) throws IOException {
     int size = sectors.size(length);
     ByteBuffer bytes = length <= frameBytes ? buffer : ByteBuffer.allocate(size);
     int nextFile = place.offset() + size >= rollOffset ? files.take() : WalFrame.SAME_FILE;
-    WalFrame frame = new WalFrame(salt, durable, length, nextFile);
+    WalFrame frame = new WalFrame(salt, confirmed, length, nextFile);
     sectors.encode(frame, place.position(), view, bytes);
     into.write(bytes, place.offset());
     return frame;

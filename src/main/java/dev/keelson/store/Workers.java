@@ -43,9 +43,9 @@ final class Workers {
   private volatile boolean stopped;
   private boolean reported;
 
-  Workers(Lane.Source lanes, StoreSettings settings, Consumer<Throwable> onFatal) {
+  Workers(Lane.Source lanes, Consumer<Throwable> onFatal) {
     this.onFatal = onFatal;
-    while (wal.size() < settings.overlappingSyncs()) {
+    while (wal.size() < WalWriter.THREADS) {
       wal.add(new Worker(lanes.open("wal" + wal.size())));
     }
     this.spill = new Worker(lanes.open("spill"));

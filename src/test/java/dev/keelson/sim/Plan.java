@@ -81,8 +81,7 @@ record Plan(
         (int) dice.scaled(128, 2 << 10),
         dice.scaled(8 << 10, 128 << 10),
         2 * memoryBytes + (128 << 10),
-        dice.scaled(millis(80), millis(600)),
-        dice.pick(List.of(1, 1, 3)));
+        dice.scaled(millis(80), millis(600)));
   }
 
   boolean disksLie() {
@@ -111,7 +110,6 @@ record Plan(
         store.indexStrideBytes(),
         store.checkpointBytes(),
         store.reserveBytes(),
-        store.sweepNanos(),
-        store.overlappingSyncs());
+        store.sweepNanos());
   }
 }

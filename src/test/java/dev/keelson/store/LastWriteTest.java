@@ -46,7 +46,7 @@ class LastWriteTest {
   @BeforeEach
   void writeAndLosePower() throws IOException {
     rig.settings =
-        new StoreSettings(1, 1 << 14, 1 << 10, 1 << 12, 1 << 13, 512, 1 << 12, 0, 100_000_000, 1);
+        new StoreSettings(1, 1 << 14, 1 << 10, 1 << 12, 1 << 13, 512, 1 << 12, 0, 100_000_000);
     rig.cutPowerAndStart();
     StoredLog log = rig.store.create(1, 7);
     log.attach(new SilentOwner(log));

@@ -128,7 +128,7 @@ public class RecoveryFuzzTest {
   private static SimDisk.Backup usedFolder() {
     StoreRig rig = new StoreRig(1);
     rig.settings =
-        new StoreSettings(1, 1 << 16, 256, 1 << 10, 1 << 10, 256, 1 << 16, 0, Nanos.seconds(1), 1);
+        new StoreSettings(1, 1 << 16, 256, 1 << 10, 1 << 10, 256, 1 << 16, 0, Nanos.seconds(1));
     rig.cutPowerAndStart();
     List<StoredLog> logs = LongStream.range(0, 3).mapToObj(id -> rig.store.create(id, 1)).toList();
     for (StoredLog log : logs) {

@@ -63,10 +63,6 @@ public final class SimDisk implements Disk {
 
   /** Sizes so small that files roll, and checkpoints and retention happen, all the time. */
   public static StoreSettings settings(int nodeId, long memoryBytes) {
-    return settings(nodeId, memoryBytes, 1);
-  }
-
-  static StoreSettings settings(int nodeId, long memoryBytes, int overlappingSyncs) {
     return new StoreSettings(
         nodeId,
         memoryBytes,
@@ -76,8 +72,7 @@ public final class SimDisk implements Disk {
         512,
         Math.max(32 << 10, memoryBytes / 8),
         2 * memoryBytes + (128 << 10),
-        Nanos.millis(200),
-        overlappingSyncs);
+        Nanos.millis(200));
   }
 
   /** Lanes for one process, whose completions run on {@code node}. */

@@ -6,10 +6,10 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.SimDisk.Kind;
 import dev.keelson.store.StoredLog.Snapshot;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -40,14 +40,14 @@ class StoreModelTest {
     private final boolean damagesSegments;
     private boolean vouched;
     private StoreModel model = new StoreModel();
-    private final Deque<Long> lastDurable = new ArrayDeque<>();
+
+    /** What the loop has known to be durable, by how much had been appended when it knew. */
+    private final NavigableMap<Long, Long> durableByAppended = new TreeMap<>();
 
     Run(long seed) {
       rig = new StoreRig(seed);
       random = rig.scheduler.newRandom();
       damagesSegments = random.nextInt(3) == 0;
-      rig.settings = SimDisk.settings(1, StoreRig.MEMORY_BYTES, 1 + (int) (seed % 3));
-      rig.cutPowerAndStart();
     }
 
     void run() {
@@ -67,17 +67,10 @@ class StoreModelTest {
     }
 
     private void work(RandomWorkload workload) {
-      lastDurable.clear();
-      lastDurable.add(rig.store.durablePosition());
-      // A write vouches only for what the loop knew to be durable, and turns may await the loop.
-      int unvouched = rig.settings.overlappingSyncs() == 1 ? 1 : 64;
+      durableByAppended.clear();
+      durableByAppended.put(-1L, rig.store.durablePosition());
       rig.store.onSync(
-          _ -> {
-            if (lastDurable.size() > unvouched) {
-              lastDurable.removeFirst();
-            }
-            lastDurable.add(rig.store.durablePosition());
-          });
+          _ -> durableByAppended.put(rig.store.appendedPosition(), rig.store.durablePosition()));
       long syncNanos = Nanos.micros(50L << random.nextInt(10));
       rig.disk.setSyncNanos(() -> random.nextLong(2 * syncNanos));
       long gapNanos = Nanos.micros(20L << random.nextInt(9));
@@ -123,6 +116,9 @@ class StoreModelTest {
     private void restart(List<RandomWorkload.Change> changes) {
       int incarnation = rig.store.incarnation();
       long appended = rig.store.appendedPosition();
+      long durable = rig.store.durablePosition();
+      // A durable write proves what the loop knew to be durable before it was appended.
+      long proven = durableByAppended.lowerEntry(durable).getValue();
       boolean wasInDoubt = rig.store.mayBeACopy();
       stop();
       boolean damagesWal = random.nextInt(4) == 0;
@@ -147,8 +143,7 @@ class StoreModelTest {
         assertThat(damagesWal || damagesSegments).as("a reason for a new incarnation").isTrue();
       } else {
         // A file that a large last write had grown, cut short again, looks torn.
-        assertThat(recovered)
-            .isGreaterThanOrEqualTo(cutsWal ? lastDurable.getFirst() : lastDurable.getLast());
+        assertThat(recovered).isGreaterThanOrEqualTo(cutsWal ? proven : durable);
       }
       boolean inDoubt = copied || (wasInDoubt && !vouched);
       // A vouching that was under way may or may not count, and damage may undo one.

@@ -83,6 +83,6 @@ class CatchUpTest {
 
   private static StoreSettings store(int node) {
     return new StoreSettings(
-        node, 8 << 20, 64 << 10, 1 << 20, 8 << 20, 4 << 10, 4 << 20, 24 << 20, seconds(2), 2);
+        node, 8 << 20, 64 << 10, 1 << 20, 8 << 20, 4 << 10, 4 << 20, 24 << 20, seconds(2));
   }
 }

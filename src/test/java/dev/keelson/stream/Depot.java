@@ -43,7 +43,7 @@ final class Depot {
   /** A real node's store at a thirty-second of its size, since the load is scaled down too. */
   private static StoreSettings store(int node) {
     return new StoreSettings(
-        node, STORE_BYTES, 16 << 10, 512 << 10, 4 << 20, 4 << 10, 2 << 20, 12 << 20, seconds(2), 2);
+        node, STORE_BYTES, 16 << 10, 512 << 10, 4 << 20, 4 << 10, 2 << 20, 12 << 20, seconds(2));
   }
 
   List<String> ledBy(SimNode node) {

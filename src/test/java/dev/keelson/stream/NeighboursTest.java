@@ -104,7 +104,7 @@ class NeighboursTest {
 
   private static StoreSettings store(int node) {
     return new StoreSettings(
-        node, STORE_BYTES, 16 << 10, 4 << 20, 4 << 20, 4 << 10, 4 << 20, 12 << 20, seconds(2), 2);
+        node, STORE_BYTES, 16 << 10, 4 << 20, 4 << 20, 4 << 10, 4 << 20, 12 << 20, seconds(2));
   }
 
   private List<String> streams(Predicate<String> which) {

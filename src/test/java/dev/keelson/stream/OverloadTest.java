@@ -57,6 +57,6 @@ class OverloadTest {
   /** Each new log file costs syncs, so the usual tiny ones would be all that these tests saw. */
   private static StoreSettings store(int node) {
     return new StoreSettings(
-        node, 4 << 20, 16 << 10, 4 << 20, 4 << 20, 4 << 10, 4 << 20, 12 << 20, seconds(2), 2);
+        node, 4 << 20, 16 << 10, 4 << 20, 4 << 20, 4 << 10, 4 << 20, 12 << 20, seconds(2));
   }
 }
