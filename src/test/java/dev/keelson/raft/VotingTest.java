@@ -82,6 +82,17 @@ class VotingTest {
   }
 
   @Test
+  void eachElectionAfterAJumpInTheTermWaitsAfreshForEveryVoter() {
+    second.hears(3, new Outdated(1_000, false));
+
+    for (int elections = 0; elections < 2; elections++) {
+      second.raft.election.canvass();
+      assertThat(second.hears(3, new PreVote(1_001, true, 1))).isEmpty();
+      group.runMillis(1_000);
+    }
+  }
+
+  @Test
   void leaderThatAbdicatesStaysOutOfTheNextElection() {
     first.raft.abdicate();
 

@@ -282,6 +282,32 @@ class AbsentWitnessTest extends OneStream {
     assertThat(leaderNow()).isNull();
   }
 
+  @Test
+  void soIsAVoterThatOnlyTheLogKnowsOf() {
+    form(Simulation.setup(4));
+    SimNode drained = suspect;
+    SimNode newcomer = outsider();
+    Assignment beforeTheMove = Plans.of(cluster, "scans");
+    cluster.submit(new Command.DrainNode(drained.id()));
+    cluster.runFor(seconds(10));
+    drained.host().isolate();
+    stale.host().isolate();
+    cluster.runFor(seconds(1));
+    SimDisk.Backup backup = leader.disk().backup();
+    saveParcelVia(leader);
+    cluster.runFor(seconds(2));
+
+    newcomer.pause();
+    leader.restartOnSnapshot(backup);
+    cluster.network().heal();
+    for (int tick = 0; tick < 500; tick++) {
+      Plans.giveTo(leader, beforeTheMove);
+      cluster.runFor(millis(20));
+    }
+
+    assertThat(leaderNow()).isNull();
+  }
+
   private SimNode outsider() {
     List<SimNode> replicas = cluster.replicasOf("scans");
     return cluster.nodes().stream().filter(n -> !replicas.contains(n)).findFirst().orElseThrow();

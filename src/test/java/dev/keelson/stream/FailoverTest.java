@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.sim.Publish;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
@@ -73,6 +74,29 @@ class FailoverTest {
 
     assertThat(producer.errors()).isZero();
     assertThat(producer.timings()).allMatch(timing -> timing.waitNanos() < millis(200));
+  }
+
+  /** It wakes to find its successor's state in place of its log, with that very index committed. */
+  @Test
+  void deposedLeaderThatIsRefilledDoesNotAcknowledgeWhatItHeld() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode deposed = cluster.leaderOf("scans");
+    deposed.host().isolate();
+    Publish lost = cluster.publish(deposed, "scans", "parcel 7 left the depot");
+    cluster.runFor(millis(1));
+    deposed.pause();
+    cluster.runFor(seconds(1));
+    cluster.producer("scans").sendSteadily(100, 1_000);
+    cluster.runFor(seconds(3));
+    cluster.trimBefore(cluster.streamOf("scans"), 200);
+    cluster.followersOf("scans").forEach(deposed::cutFrom);
+    deposed.host().rejoin();
+    cluster.runFor(seconds(5));
+
+    deposed.resume();
+    cluster.runFor(seconds(1));
+
+    assertThat(lost.outcome()).isEqualTo(new Outcome.Unknown());
   }
 
   @Test

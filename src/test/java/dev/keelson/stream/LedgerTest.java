@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.raft.Entry;
 import dev.keelson.stream.Ledger.Standing;
 import java.nio.ByteBuffer;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 /** What takes too many messages or producers for a story, or what no simulated client sends. */
 class LedgerTest {
-  private static final int LAST_OFFSET_DELTA_AT = 23;
+
   private static final int BILLION = 1_000_000_000;
 
   private final Ledger ledger = new Ledger();
@@ -116,12 +113,7 @@ class LedgerTest {
     ledger.appended(new Entry(++lastIndex, 1, kind, records, 0, payload));
   }
 
-  /** Only the header says how many records there are. */
   private static ByteBuffer batch(long producer, int epoch, int sequence, int records) {
-    ByteBuffer batch =
-        MemoryRecords.withIdempotentRecords(
-                Compression.NONE, producer, (short) epoch, sequence, new SimpleRecord(new byte[0]))
-            .buffer();
-    return Payload.of(producer, batch.putInt(LAST_OFFSET_DELTA_AT, records - 1));
+    return Payload.of(producer, Headers.batch(producer, epoch, sequence, records));
   }
 }

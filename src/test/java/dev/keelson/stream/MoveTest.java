@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.raft.Membership;
+import dev.keelson.raft.Raft;
+import dev.keelson.sim.Moment;
 import dev.keelson.sim.Producer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -68,6 +70,50 @@ class MoveTest {
     lose(newcomer);
 
     assertRecovers();
+  }
+
+  @Test
+  void swapIsCalledOffIfTheNewcomerDies() {
+    cluster.submit(new Command.DrainNode(leaving.id()));
+    cluster.await("the promotion", () -> votes(newcomer));
+
+    newcomer.crash();
+    cluster.runFor(millis(500));
+
+    assertThat(votes(leaving)).isTrue();
+    assertThat(votes(newcomer)).isFalse();
+  }
+
+  @Test
+  void leaderWhosePlanIsOutOfDateDoesNotUndoAMove() {
+    Assignment before = Plans.of(cluster, "scans");
+    cluster.submit(new Command.DrainNode(leaving.id()));
+    cluster.runFor(seconds(10));
+    Membership after = membership();
+
+    Plans.giveTo(leader, before);
+    cluster.runFor(seconds(2));
+
+    assertThat(membership()).isEqualTo(after);
+  }
+
+  @Test
+  void changeThatNeverCommittedDoesNotBecomeCommittedInACheckpoint() {
+    long stream = cluster.streamOf("scans");
+    cluster.onMoment(
+        (moment, node, changed) -> {
+          if (moment == Moment.MEMBERSHIP_CHANGE && changed == stream && node.equals(leader)) {
+            cluster.after(0, node.host()::isolate);
+          }
+        });
+    cluster.submit(new Command.DrainNode(leaving.id()));
+    cluster.runFor(seconds(30));
+
+    leader.restart();
+
+    Raft raft = Objects.requireNonNull(leader.core().raftOf(stream));
+    assertThat(raft.membership().learners()).hasSize(1);
+    assertThat(raft.committedMembership().learners()).isEmpty();
   }
 
   private void assertRecovers() {

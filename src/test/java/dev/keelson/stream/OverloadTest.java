@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.sim.Producer;
 import dev.keelson.sim.Simulation;
+import dev.keelson.store.Store;
 import dev.keelson.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,25 @@ class OverloadTest {
   @Test
   void largeMessagesStarveNoStream() {
     assertOnlyWaiting(millis(300), 100_000);
+  }
+
+  @Test
+  void oneStreamFillsAnEighthOfAFrozenStoreAndAllTogetherNoMoreThanAllOfIt() {
+    var cluster = Simulation.setup(1).unansweredBytes(64 << 20).start().withStreams("s", STREAMS);
+    Store store = cluster.node(1).store();
+    cluster.node(1).disk().freeze();
+
+    for (int stream = 0; stream < STREAMS; stream++) {
+      long before = store.appendedPosition();
+      for (int message = 0; message < 30; message++) {
+        cluster.publish("s" + stream, "x".repeat(10_000));
+      }
+      cluster.runFor(millis(1));
+      assertThat(store.appendedPosition() - before).isLessThan(store.capacityBytes() / 7);
+    }
+
+    assertThat(store.appendedPosition() - store.durablePosition())
+        .isLessThan(store.capacityBytes() + 20_000);
   }
 
   private static void assertOnlyWaiting(long syncNanos, int messageBytes) {

@@ -26,15 +26,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
  * Two production nodes whose connections can be listened to and written into. The simulator's
@@ -182,8 +179,7 @@ final class PeerRig {
   }
 
   static ByteBuffer batch() {
-    var record = new SimpleRecord(1, new byte[4]);
-    return MemoryRecords.withIdempotentRecords(Compression.NONE, 1, (short) 0, 0, record).buffer();
+    return Headers.batch(1, 0, 0, 1);
   }
 
   static byte[] bytesOf(ByteBuffer buffer) {

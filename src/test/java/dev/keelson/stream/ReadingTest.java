@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Reads that a follower carries to the leader. */
+/** Reads through a node that does not lead. */
 class ReadingTest {
   private final Simulation cluster =
       Simulation.setup(3)
@@ -21,6 +21,17 @@ class ReadingTest {
   private final long stream = cluster.streamOf("scans");
   private final SimNode follower = cluster.followersOf("scans").getFirst();
   private final List<ReadResult> results = new ArrayList<>();
+
+  @Test
+  void offsetThatIsReachedWhileTheLeaderMakesSureIsNotOutOfRange() {
+    cluster.followersOf("scans").forEach(node -> node.host().setLagNanos(millis(10)));
+    cluster.publish("scans", "parcel 7 left the depot");
+
+    cluster.read(follower, stream, 1, 1, 0, results::add);
+    cluster.runFor(millis(100));
+
+    assertThat(results).containsExactly(new ReadResult.Batches(List.of(), 0, 1));
+  }
 
   @Test
   void crowdThatOneMessageWakesIsServedInParts() {

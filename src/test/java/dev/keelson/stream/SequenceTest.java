@@ -1,5 +1,6 @@
 package dev.keelson.stream;
 
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,14 +8,20 @@ import dev.keelson.sim.Publish;
 import dev.keelson.sim.Publish.Sequence;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a stream makes of its producers' sequence numbers. */
 class SequenceTest {
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimNode leader = cluster.leaderOf("scans");
+  private final List<Outcome> outcomes = new ArrayList<>();
+
   @Test
   void batchThatOvertakesItsPredecessorWaitsForIt() {
-    var cluster = Simulation.ofNodes(3).withStream("scans");
-    SimNode leader = cluster.leaderOf("scans");
+
     SimNode other = cluster.followersOf("scans").getFirst();
 
     Publish second = cluster.publish(leader, "scans", new Sequence(9, 0, 1), "second");
@@ -25,5 +32,43 @@ class SequenceTest {
     assertThat(first.outcome()).isEqualTo(new Outcome.Saved(0));
     assertThat(second.outcome()).isEqualTo(new Outcome.Saved(1));
     assertThat(gap.outcome()).isEqualTo(new Outcome.OutOfSequence(2));
+  }
+
+  @Test
+  void newLeaderSaysWhatComesNextOnlyOnceAllBeforeThatIsSaved() {
+    SimNode follower = cluster.followersOf("scans").getFirst();
+    cluster.nodes().forEach(node -> node.disk().freeze());
+    send(leader, 0, 2);
+    cluster.runFor(millis(10));
+    leader.crash();
+    cluster.runFor(millis(500));
+
+    send(follower, 1, 2);
+    send(follower, 5, 1);
+    cluster.runFor(millis(500));
+    assertThat(outcomes).containsExactly(new Outcome.Unknown());
+
+    cluster.nodes().forEach(node -> node.disk().thaw());
+    cluster.runFor(seconds(1));
+    assertThat(outcomes).endsWith(new Outcome.OutOfSequence(2), new Outcome.OutOfSequence(2));
+  }
+
+  @Test
+  void onlySoManyBatchesWaitForTheirPredecessors() {
+
+    for (int sequence = 1; sequence <= 1_025; sequence++) {
+      send(leader, sequence, 1);
+    }
+    cluster.runFor(millis(10));
+
+    assertThat(outcomes).containsExactly(new Outcome.Refused(Outcome.Reason.OVERLOADED));
+  }
+
+  private void send(SimNode via, int sequence, int records) {
+    ByteBuffer batch = Headers.batch(9, 0, sequence, records);
+    via.<Outcome>request(
+        (core, reply) -> core.streams().publish(cluster.streamOf("scans"), 9, batch, reply),
+        new Outcome.Unknown(),
+        outcomes::add);
   }
 }
