@@ -30,7 +30,9 @@ An earlier run of the last row restarted in 1,328 ms. Restarts were in a warm JV
 **Wrong guesses.** Timing each task on the loop showed that taking a new 512 KB chunk cost about 2 ms of
 page faults, every 54 ms while memory grew. That is just when a stalled leader must stay quick, so chunks are
 now made ahead on a thread that touches no file. Releasing memory walked every entry, in tasks of 1.1 to
-1.5 ms; it now moves one cursor. The loop's tasks were not timed again after these two changes.
+1.5 ms; it now moves one cursor. Two tasks still visit every log in one cycle. Timed much later, roughly, with
+`StoreBenchmark FOLDER LOGS 20000 20 2`, and leaving out their first runs: with 150 logs a release took 0.2 to 0.5 ms and a checkpoint's cut 0.2 to
+0.6 ms; with 2,000 logs, 1.2 to 2.6 ms and 2.8 to 6.1 ms. They were left as they are.
 
 ## What the tests found
 
