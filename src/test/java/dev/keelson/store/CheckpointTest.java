@@ -33,8 +33,7 @@ class CheckpointTest {
 
   private static StoreRig committedButNotSpilled(long seed) {
     StoreRig rig = new StoreRig(seed);
-    StoredLog log = rig.store.create(1, 7);
-    log.attach(new SilentOwner(log));
+    StoredLog log = rig.newLog(1);
     entries(1, 25).forEach(log::append);
     rig.sync();
     log.commit(25);

@@ -1,6 +1,5 @@
 package dev.keelson.store;
 
-import static dev.keelson.store.StoreRig.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -16,13 +15,7 @@ class CopiedFolderTest {
   }
 
   private void writeSomeCheckpoints() {
-    StoredLog log = rig.store.create(rig.store.logs().size(), 7);
-    log.attach(new SilentOwner(log));
-    for (int index = 1; index <= 500; index++) {
-      log.append(entry(index, 1));
-      rig.sync();
-      log.commit(index);
-    }
+    rig.save(rig.newLog(1), 500);
   }
 
   @Test

@@ -48,8 +48,7 @@ class LastWriteTest {
     rig.settings =
         new StoreSettings(1, 1 << 14, 1 << 10, 1 << 12, 1 << 13, 512, 1 << 12, 0, 100_000_000);
     rig.cutPowerAndStart();
-    StoredLog log = rig.store.create(1, 7);
-    log.attach(new SilentOwner(log));
+    StoredLog log = rig.newLog(1);
     do {
       rig.runMillis(200);
       writeOne(log);
@@ -63,14 +62,12 @@ class LastWriteTest {
   private void writeOne(StoredLog log) throws IOException {
     Map<String, byte[]> old = new HashMap<>();
     for (String file : rig.disk.files(Kind.WAL)) {
-      old.put(file, contents(file));
+      old.put(file, rig.contents(file).array());
     }
-    log.append(entry(log.lastIndex() + 1, 1));
-    rig.sync();
-    log.commit(log.lastIndex());
+    rig.save(log, 1);
     end = Integer.MAX_VALUE / 2;
     for (Map.Entry<String, byte[]> file : old.entrySet()) {
-      byte[] now = contents(file.getKey());
+      byte[] now = rig.contents(file.getKey()).array();
       int changed = Arrays.mismatch(file.getValue(), now);
       if (changed >= 0 && log.lastIndex() > 1) {
         name = file.getKey();
@@ -79,14 +76,6 @@ class LastWriteTest {
         start = changed - changed % SECTOR_BYTES;
         end = start + 3 * SECTOR_BYTES;
       }
-    }
-  }
-
-  private byte[] contents(String file) throws IOException {
-    try (Disk.File open = rig.disk.open(file)) {
-      ByteBuffer bytes = ByteBuffer.allocate((int) open.size());
-      open.read(bytes, 0);
-      return bytes.array();
     }
   }
 

@@ -73,7 +73,7 @@ class RealFilesTest {
     try (Run run = new Run()) {
       List<StoredLog> logs =
           LongStream.range(0, LOGS).mapToObj(id -> run.store.create(id, 1)).toList();
-      logs.forEach(log -> log.attach(new SilentOwner(log)));
+      logs.forEach(log -> log.attach(new StatelessOwner(log, new ArrayList<>())));
       for (long index = 1; index <= 1_000; index++) {
         run.driver.runUntil(() -> run.store.roomBytes() > 16 << 20);
         for (StoredLog log : logs) {

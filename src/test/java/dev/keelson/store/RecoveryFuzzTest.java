@@ -106,7 +106,7 @@ public class RecoveryFuzzTest {
   private static void use(StoreRig rig) {
     for (StoredLog log : rig.store.logs()) {
       log.replay(entry -> log.termAt(entry.index()));
-      log.attach(new SilentOwner(log));
+      rig.owned(log);
       rig.read(log, log.baseIndex() + 1, 1_000);
       rig.await(done -> log.readFromOffset(log.endOffset() - 1, 1_000, Priority.URGENT, done));
       rig.await(done -> log.findByTime(5, 0, done));
@@ -132,7 +132,7 @@ public class RecoveryFuzzTest {
     rig.cutPowerAndStart();
     List<StoredLog> logs = LongStream.range(0, 3).mapToObj(id -> rig.store.create(id, 1)).toList();
     for (StoredLog log : logs) {
-      log.attach(new SilentOwner(log));
+      rig.owned(log);
       append(log, 12);
     }
     rig.store.putNote("before", new byte[3], () -> {});

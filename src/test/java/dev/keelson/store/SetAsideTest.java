@@ -1,7 +1,6 @@
 package dev.keelson.store;
 
 import static dev.keelson.store.StoreRig.entries;
-import static dev.keelson.store.StoreRig.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.store.SimDisk.Kind;
@@ -16,13 +15,7 @@ import org.junit.jupiter.api.Test;
 class SetAsideTest {
   private static StoreRig stoppedWith(long seed, int entries) {
     var rig = new StoreRig(seed);
-    StoredLog log = rig.store.create(1, 7);
-    log.attach(new SilentOwner(log));
-    for (int index = 1; index <= entries; index++) {
-      log.append(entry(index, 1));
-      rig.sync();
-      log.commit(index);
-    }
+    rig.save(rig.newLog(1), entries);
     rig.disk.crash();
     return rig;
   }
@@ -65,7 +58,7 @@ class SetAsideTest {
   @Test
   void filesThatWereUnreadableOnlyForAWhileCanBePutBack() throws IOException {
     StoreRig rig = stoppedWith(1, 300);
-    byte[] sound = contents(rig.disk, "a.checkpoint").array();
+    byte[] sound = rig.contents("a.checkpoint").array();
     damageBothCheckpoints(rig);
     rig.start();
     rig.disk.crash();
@@ -102,7 +95,7 @@ class SetAsideTest {
       List<ByteBuffer> precious = new ArrayList<>();
       for (Kind kind : kinds) {
         for (String name : rig.disk.files(kind)) {
-          precious.add(contents(rig.disk, name));
+          precious.add(rig.contents(name));
         }
       }
       precious.removeIf(bytes -> bytes.equals(ByteBuffer.allocate(bytes.limit())));
@@ -120,18 +113,10 @@ class SetAsideTest {
 
       List<ByteBuffer> kept = new ArrayList<>();
       for (String name : rig.disk.list()) {
-        kept.add(contents(rig.disk, name));
+        kept.add(rig.contents(name));
       }
       assertThat(kept).as("cut short after %d calls", calls).isNotEmpty().containsAll(precious);
       assertThat(precious).isNotEmpty();
-    }
-  }
-
-  private static ByteBuffer contents(Disk disk, String name) throws IOException {
-    try (Disk.File file = disk.open(name)) {
-      ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
-      file.read(bytes, 0);
-      return bytes.flip();
     }
   }
 }

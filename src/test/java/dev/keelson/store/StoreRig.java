@@ -25,6 +25,7 @@ final class StoreRig {
   final Scheduler scheduler;
   final SimDisk disk;
   final List<Throwable> failures = new ArrayList<>();
+  final List<Long> damageReports = new ArrayList<>();
   StoreSettings settings = SimDisk.settings(1, MEMORY_BYTES);
   SimLoop loop;
   DiskStore store;
@@ -86,6 +87,42 @@ final class StoreRig {
 
   StoredLog log(long id) {
     return store.logs().stream().filter(log -> log.id() == id).findFirst().orElseThrow();
+  }
+
+  /** Gives {@code log} an owner that has no state, and only notes any damage. */
+  StoredLog owned(StoredLog log) {
+    log.attach(new StatelessOwner(log, damageReports));
+    return log;
+  }
+
+  StoredLog newLog(long id) {
+    return owned(store.create(id, 7));
+  }
+
+  /** Appends, syncs and commits one entry after another. */
+  void save(StoredLog log, int count) {
+    for (int i = 0; i < count; i++) {
+      log.append(entry(log.lastIndex() + 1, 1));
+      sync();
+      log.commit(log.lastIndex());
+    }
+  }
+
+  /** Log 1, with 300 entries, most of which have left memory. */
+  StoredLog logInSegments() {
+    StoredLog log = newLog(1);
+    save(log, 300);
+    runMillis(1_000);
+    assertThat(log.cached(200)).isNull();
+    return log;
+  }
+
+  ByteBuffer contents(String name) throws IOException {
+    try (Disk.File file = disk.open(name)) {
+      ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+      file.read(bytes, 0);
+      return bytes.flip();
+    }
   }
 
   Read await(Consumer<Consumer<Read>> call) {
