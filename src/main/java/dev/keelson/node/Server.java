@@ -54,11 +54,7 @@ public final class Server {
             faults == null ? disk : faults,
             new DiskThreads(loop),
             StoreSettings.of(settings.id(), settings.memory().storeBytes()),
-            failure ->
-                quit(
-                    "the disk failed ("
-                        + failure
-                        + "). Make room on it, or replace it, then start again."));
+            Server::onStoreFailure);
     Preload.await(preloaded);
 
     var network = new TcpNetwork(loop, settings.listen().peer(), wire);
@@ -145,6 +141,14 @@ public final class Server {
       LockSupport.parkNanos(deadlineNanos - System.nanoTime());
     }
     quit("the loop did not answer the request to stop.");
+  }
+
+  private static void onStoreFailure(Throwable failure) {
+    if (failure instanceof IOException) {
+      quit("the disk failed (" + failure + "). Make room on it, or replace it, then start again.");
+    } else {
+      crash(failure);
+    }
   }
 
   private static void quit(String reason) {
