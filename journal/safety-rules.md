@@ -49,3 +49,38 @@ The defences against disks that lie were tried in the same way.
   situation, and not that data would have been lost in them.
 - `NO_FALSE_AMNESIA` means that recovery found the damage that the breach had caused, and took the
   disk for one that lies. After a power cut of every node, that would leave no voters.
+
+## One condition at a time
+
+The rules above are the ones that had names. Later, 217 conditions of 1fa3482 were picked by hand,
+with a bias toward those that looked untested, and each was alone forced true or false, or deleted.
+Each mutant faced the 200 seeds, the unit tests of `raft` and `stream`, and the stories of `peer`,
+`stream`, `cluster`, `group` and `http`, less those of crowds and large clusters. Tests of real processes
+were left out. To make that quick, all mutants were compiled into one build behind switches, and a
+test ran only against the mutants that it had been seen to reach.
+
+| where | mutants | survived | survive the new tests too |
+|---|---|---|---|
+| `raft` | 91 | 38 | 2 |
+| `Witness`, `Hearing`, `TermCeiling` | 34 | 13 | 5 |
+| `Probation`, `Replica` | 19 | 12 | 6 |
+| `Ledger`, `Producers` | 30 | 13 | 2 |
+| `Reading`, `Receipts`, `Ramp`, `Succession` | 14 | 9 | 4 |
+| `Writer`, `Leadership`, `Reseating` | 29 | 20 | 12 |
+| all | 217 | 105 | 31 |
+
+No bug was found. But nothing had noticed a witness that never saved its marks, a vote above the
+ceiling, or a deposed leader that acknowledged what an install had replaced. Random runs seldom
+reach such moments, so each now has a story. At 0b4ec3c, the 180 caught mutants whose lines were unchanged
+were run again, and all were caught. The new tests take about a second in all.
+
+The last 31 were only reasoned about. Twelve look dead, or guard against a peer that lies. Nine have
+another condition behind them, such as the checks that keep a write within its tenure. Ten do
+something, and no test holds them:
+
+- `Witness`: a mark only rises. `Replica`: a message for a former name is dropped.
+- `Probation`: a deleted replica stops waiting, and one with no plan keeps the disk in doubt.
+- `Reading`: a poll that ends stops watching. `Writer`: parked batches wait out a hand-off, and the end
+  of a tenure refuses only its own writes.
+- `Reseating`: a move's version goes in the log even if no member changes; a voter is removed only if
+  the rest are level; a learner is not promoted beside its node's former self.
