@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -40,7 +41,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       Workers workers,
       Turnstile congestion,
       Budget bodies,
-      Budget answers) {}
+      Budget answers,
+      BooleanSupplier keepsAlive) {}
 
   private sealed interface State {}
 
@@ -249,7 +251,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (headOnly) {
       message = message.replace(Unpooled.EMPTY_BUFFER);
     }
-    boolean last = !keepAlive || bodyUnread;
+    boolean last = !keepAlive || bodyUnread || !shared.keepsAlive().getAsBoolean();
     HttpUtil.setKeepAlive(message, !last);
     send(message, message.content().readableBytes(), last ? this::finish : this::awaitHead);
   }

@@ -42,6 +42,7 @@ public final class HttpDoor {
   private final List<Route> routes = new ArrayList<>();
   private final HttpConnection.Shared shared;
   private int connections;
+  private boolean keepsAlive = true;
 
   /**
    * Makes a door with every route.
@@ -79,7 +80,8 @@ public final class HttpDoor {
             new Workers(background, onLoop),
             new Turnstile(loop, node.streams()::isCongested),
             bodies,
-            answers);
+            answers,
+            () -> keepsAlive);
 
     NodeMetrics.register(metrics, monitor);
     metrics.gauge("http_connections", "Open connections to the HTTP port.", () -> connections);
@@ -117,6 +119,11 @@ public final class HttpDoor {
       channel.closeFuture().addListener(_ -> channel.releaseOutbound());
       channel.writeInbound(Unpooled.copiedBuffer(request, US_ASCII));
     }
+  }
+
+  /** For a node that no longer listens: each client is told to reconnect, and so goes elsewhere. */
+  public void stopKeepingAlive() {
+    keepsAlive = false;
   }
 
   List<Route> routes() {

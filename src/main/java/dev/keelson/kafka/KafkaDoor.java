@@ -104,6 +104,11 @@ public final class KafkaDoor {
     produce.redirect();
   }
 
+  /** For its last moments: stores nothing more, so that no outcome need be left unknown. */
+  public void refusePublishes() {
+    produce.refuseAll();
+  }
+
   /** Answers what is pending and closes every connection, so that clients look elsewhere. */
   public void dismissClients() {
     List.copyOf(connections).forEach(Connection::dismiss);

@@ -44,6 +44,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
   private final MessageDigest sha256;
   private PublishListener listener = (_, _, _, _) -> {};
   private boolean redirecting;
+  private boolean refusing;
 
   ProduceApi(Loop loop, Streams streams, Routing routing, News news, Unpacker unpacker) {
     this.loop = loop;
@@ -60,6 +61,10 @@ final class ProduceApi implements Api<ProduceRequestData> {
 
   void redirect() {
     redirecting = true;
+  }
+
+  void refuseAll() {
+    refusing = true;
   }
 
   void onPublish(PublishListener listener) {
@@ -270,7 +275,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
       void publish(DefaultRecordBatch batch, RecordScan.Result scan) {
         switch (scan) {
           case RecordScan.Unsound(Refusal refusal) -> refuse(refusal);
-          case RecordScan.Sound _ when shouldGoElsewhere(batch) -> {
+          case RecordScan.Sound _ when refusing || shouldGoElsewhere(batch) -> {
             refuse(Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER));
             hintAtLeader(stream, answer);
           }

@@ -4,7 +4,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.store.DiskStore;
 import dev.keelson.stream.Hosting;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,69 +20,68 @@ record Departure(
     DiskStore store) {
   private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
 
-  private static final long HAND_OFF_NANOS = Nanos.seconds(10);
-  private static final long DRAIN_NANOS = Nanos.seconds(3);
-  private static final long CHECKPOINT_NANOS = Nanos.seconds(3);
-  static final long MAX_NANOS = HAND_OFF_NANOS + DRAIN_NANOS + CHECKPOINT_NANOS;
-
   /**
-   * Publishes are forwarded until their clients have found the new leaders, and so fall silent. A
-   * client finds out only when it next publishes, and backs off if this node has gone by then.
+   * A client hears that it should go elsewhere only when it next publishes, and backs off if this
+   * node has gone by then.
    */
-  private static final long SILENCE_NANOS = Nanos.seconds(1);
+  private static final long NOTICE_NANOS = Nanos.seconds(1);
 
+  private static final long ANSWER_NANOS = Nanos.seconds(2);
+  private static final long CHECKPOINT_NANOS = Nanos.seconds(3);
   private static final long POLL_NANOS = Nanos.millis(1);
 
+  static final long MAX_NANOS =
+      Hosting.LEAVE_WITHIN_NANOS + NOTICE_NANOS + ANSWER_NANOS + CHECKPOINT_NANOS;
+
+  /** {@code exit} ends the process. */
   void begin(Runnable exit) {
     LOG.info("Stopping: handing off streams");
     doors.redirectClients();
-    step("hand off every stream", HAND_OFF_NANOS, hosting::leave, () -> drain(exit));
+    hosting.leave(() -> giveNotice(exit));
   }
 
-  private void drain(Runnable exit) {
+  private void giveNotice(Runnable exit) {
+    long kept = hosting.replicas().stream().filter(r -> !r.followers().isEmpty()).count();
+    if (kept > 0) {
+      LOG.warn(
+          "Could not hand off {} of its streams: their other replicas are down, behind or stopping"
+              + " too. They have no leader until a majority of their replicas is up.",
+          kept);
+    }
     ports.stopListening();
-    Consumer<Runnable> awaitSilence = done -> awaitSilence(loop.nanos(), done);
-    step("see every client off", DRAIN_NANOS, awaitSilence, () -> close(exit));
+    doors.stopKeepingAlive();
+    loop.schedule(
+        NOTICE_NANOS,
+        () -> {
+          doors.refusePublishes();
+          awaitAnswers(loop.nanos() + ANSWER_NANOS, exit);
+        });
+  }
+
+  private void awaitAnswers(long deadlineNanos, Runnable exit) {
+    if (hosting.unansweredBytes() == 0) {
+      close(exit);
+    } else if (loop.nanos() < deadlineNanos) {
+      loop.schedule(POLL_NANOS, () -> awaitAnswers(deadlineNanos, exit));
+    } else {
+      LOG.warn(
+          "Publishes of {} bytes still wait for a majority, so their clients will not learn whether"
+              + " they are saved. `keelson status` on another node says what holds them up.",
+          hosting.unansweredBytes());
+      close(exit);
+    }
   }
 
   private void close(Runnable exit) {
     doors.dismissClients();
     ports.closeClients();
     network.close();
-    step("write a last checkpoint", CHECKPOINT_NANOS, store::close, exit);
-  }
-
-  private void awaitSilence(long sinceNanos, Runnable done) {
-    long silentSinceNanos = hosting.unansweredBytes() > 0 ? loop.nanos() : sinceNanos;
-    if (loop.nanos() - silentSinceNanos >= SILENCE_NANOS) {
-      done.run();
-    } else {
-      loop.schedule(POLL_NANOS, () -> awaitSilence(silentSinceNanos, done));
-    }
-  }
-
-  /** Runs {@code next} once: when the work says that it is done, or else at the limit. */
-  private void step(String aim, long limitNanos, Consumer<Runnable> work, Runnable next) {
-    var once =
-        new Runnable() {
-          boolean over;
-
-          @Override
-          public void run() {
-            if (!over) {
-              over = true;
-              loop.schedule(0, next);
-            }
-          }
-        };
     loop.schedule(
-        limitNanos,
+        CHECKPOINT_NANOS,
         () -> {
-          if (!once.over) {
-            LOG.warn("Could not {} in {} ms; going on", aim, Nanos.toMillis(limitNanos));
-            once.run();
-          }
+          LOG.warn("The disk is too slow for a last checkpoint. The next start replays the log.");
+          exit.run();
         });
-    work.accept(once);
+    store.close(exit);
   }
 }

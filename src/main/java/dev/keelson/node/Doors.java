@@ -93,6 +93,15 @@ final class Doors {
     kafka.redirectProducers();
   }
 
+  void stopKeepingAlive() {
+    http.stopKeepingAlive();
+  }
+
+  /** The HTTP door needs no telling: each of its connections ends with its next answer. */
+  void refusePublishes() {
+    kafka.refusePublishes();
+  }
+
   void dismissClients() {
     kafka.dismissClients();
   }

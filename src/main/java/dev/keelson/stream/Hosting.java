@@ -1,5 +1,6 @@
 package dev.keelson.stream;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.peer.DiskReport;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,8 @@ import java.util.function.Consumer;
 
 /** How the cluster layer tells a node which replicas to hold, and learns how they are doing. */
 public interface Hosting {
+  long LEAVE_WITHIN_NANOS = Nanos.seconds(3);
+
   /** The stream in which the cluster layer keeps its own decisions. */
   long CONTROLLER_STREAM = 0;
 
@@ -42,7 +45,7 @@ public interface Hosting {
    */
   List<Long> deleteUnseated(long version, Map<Long, Long> generations);
 
-  /** Hands off every stream and takes no more. Calls back when done, or when no more can move. */
+  /** Hands off every stream and takes no more. Calls back by {@link #LEAVE_WITHIN_NANOS}. */
   void leave(Runnable done);
 
   /** What this node tells its peers of its disk. */

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class Replicas implements Hosting {
   private static final int TICKS_PER_REVIEW = 8;
   private static final int TICKS_PER_SETTLED = 40;
-  private static final long LEAVE_WITHIN_NANOS = Nanos.seconds(3);
 
   private final List<Replica> all = new ArrayList<>();
   final Rota rota = new Rota(all);

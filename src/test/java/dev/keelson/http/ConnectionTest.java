@@ -39,6 +39,17 @@ class ConnectionTest {
   }
 
   @Test
+  void aNodeThatIsStoppingAnswersAndThenHasTheClientReconnect() {
+    client.call(PUBLISH, "a");
+    doors.doorOf(node).stopKeepingAlive();
+
+    client.send(request(PUBLISH, "b")).awaitText("connection: close");
+
+    assertThat(client.answer().text("/offset")).isEqualTo("1");
+    assertThat(client.isOpen()).isFalse();
+  }
+
+  @Test
   void aClientThatDoesNotReadIsNotReadEitherAndInTheEndIsClosed() {
     client.stopReading();
     client.send(request("GET /openapi.yaml", "").repeat(100));

@@ -61,6 +61,21 @@ class ProduceTest {
   }
 
   @Test
+  void aNodeThatIsStoppingAnswersWhatItHasTakenAndTakesNoMore() {
+    node.streams.savesAtOnce = false;
+    client.send(12, produce("scans", batch("a")));
+
+    node.door.refusePublishes();
+    client.send(12, produce("scans", batch("b")));
+    node.streams.publishes.getFirst().done().accept(new Outcome.Saved(0));
+
+    assertThat(errorOf(client.answer(ProduceResponseData.class))).isEqualTo(Errors.NONE);
+    assertThat(errorOf(client.answer(ProduceResponseData.class)))
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(node.streams.publishes).hasSize(1);
+  }
+
+  @Test
   void refusesEachKindOfBadBatchAndStoresNone() {
     ByteBuffer twice = ByteBuffer.allocate(2 * batch("a").limit()).put(batch("a")).put(batch("b"));
 

@@ -12,6 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.net.ConnectException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -112,6 +116,28 @@ class ServerIT {
       assertThat(cluster.node(1).stop()).isZero();
 
       cluster.startAll();
+    }
+  }
+
+  @Test
+  void aDeviceThatNeverPausesDoesNotHoldUpAStopAndKnowsWhatWasSaved() throws Exception {
+    try (var cluster = LocalCluster.ofNodes(3).start()) {
+      var device = new ApiClient(cluster.node(1).httpUri("/"));
+      device.send("PUT", "/v1/streams/scans", null);
+      var scan = Map.of("messages", List.of(Map.of("value", "parcel 7 left the depot")));
+      device.send("POST", "/v1/streams/scans/batches", scan);
+
+      var exitStatus = CompletableFuture.supplyAsync(cluster.node(1)::stop);
+
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  device.send("POST", "/v1/streams/scans/batches", scan);
+                }
+              })
+          .as("refused, rather than cut off")
+          .isInstanceOf(ConnectException.class);
+      assertThat(exitStatus.get()).isZero();
     }
   }
 
