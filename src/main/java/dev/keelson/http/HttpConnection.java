@@ -190,7 +190,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             case Gate.Unidentified() -> refused.accept(Problem.unidentified());
             case Gate.Forbidden(String user) -> refused.accept(Problem.forbidden(user, needed));
             case Gate.Busy() ->
-                refused.accept(Problem.unavailable("Signing in is not possible now."));
+                refused.accept(Problem.cannotSignIn());
           }
         };
     gate.admit(authorization, needed, decided);

@@ -66,6 +66,12 @@ final class Problem extends RuntimeException {
         .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Keelson\", charset=\"UTF-8\"");
   }
 
+  static Problem cannotSignIn() {
+    return unavailable(
+        "This node cannot check a password now: it has yet to join the cluster (see its log), or"
+            + " too many are signing in. Try again, or ask another.");
+  }
+
   static Problem forbidden(String user, Permission needed) {
     String what =
         switch (needed) {

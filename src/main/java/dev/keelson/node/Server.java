@@ -24,6 +24,7 @@ public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
   private static final long READY_POLL_NANOS = Nanos.millis(10);
+  private static final long USUAL_START_NANOS = Nanos.seconds(15);
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
 
   /** A little more, and peers take the node for dead. The log then tells a stall from a network. */
@@ -98,6 +99,7 @@ public final class Server {
         settings.listen().peer(),
         settings.listen().http());
     announceWhenReady();
+    loop.schedule(USUAL_START_NANOS, this::explainUnlessReady);
     loop.run();
   }
 
@@ -117,6 +119,16 @@ public final class Server {
       LOG.info("Node {} is ready", settings.id());
     } else {
       loop.schedule(READY_POLL_NANOS, this::announceWhenReady);
+    }
+  }
+
+  private void explainUnlessReady() {
+    if (!core.cluster().isReady()) {
+      LOG.warn(
+          "Node {} is still waiting to join. A new cluster forms once every seed is up. Check that"
+              + " {} run, can be reached from here, and have the same --seeds and --security.",
+          settings.id(),
+          settings.seeds());
     }
   }
 
