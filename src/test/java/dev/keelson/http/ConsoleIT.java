@@ -126,6 +126,17 @@ class ConsoleIT {
   }
 
   @Test
+  void aPhoneNeedsNoScrollingSideways() {
+    page.setViewportSize(390, 800);
+    page.navigate(HOME);
+    assertThat(page.locator("#map .card")).hasCount(3);
+    assertThat(page.locator("#stream-rows tr")).hasCount(8);
+
+    Assertions.assertThat(page.evaluate("document.documentElement.scrollWidth")).isEqualTo(390);
+    photograph("phone");
+  }
+
+  @Test
   void aPageThatHasLostItsNodeSaysSo() {
     page.navigate(HOME);
     assertThat(page.locator("#map .card")).hasCount(3);

@@ -7,7 +7,7 @@ const MAX_CARDS = 6;
 const MAX_TILES = 200;
 const MAX_OUTLIERS = 6;
 const HEAT_BOUNDS_MILLIS = [5, 20, 100, 1000];
-const HEAT_LABELS = ['under 5 ms', '20 ms', '100 ms', '1 s', 'more'];
+const HEAT_LABELS = ['< 5 ms', '< 20 ms', '< 100 ms', '< 1 s', '≥ 1 s'];
 const SLOW_SYNC_MILLIS = 2000;
 
 let status;

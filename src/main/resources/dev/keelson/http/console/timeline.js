@@ -6,8 +6,8 @@ const TOGETHER_MILLIS = 3000;
 const MAX_LINES = 60;
 const DAY_MILLIS = 86_400_000;
 
-const to = ({ other }) => (other < 0 ? '' : ` to node ${other}`);
-const on = ({ other }) => (other < 0 ? '' : ` on node ${other}`);
+const to = ({ other }) => (other < 0 ? '' : ` to node\u00a0${other}`);
+const on = ({ other }) => (other < 0 ? '' : ` on node\u00a0${other}`);
 const streams = event => count(event.count, 'stream');
 const replicas = event => count(event.count, 'replica');
 
