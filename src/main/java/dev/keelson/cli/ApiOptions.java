@@ -17,6 +17,8 @@ import picocli.CommandLine.Option;
 
 /** What the commands that call a node's HTTP port have in common. */
 final class ApiOptions extends Output {
+  static final String USUAL_SERVER = "127.0.0.1:8080";
+
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -24,8 +26,8 @@ final class ApiOptions extends Output {
       names = {"-s", "--server"},
       paramLabel = "HOST:PORT",
       split = ",",
-      description = "The HTTP port of any node, or of several (default: 127.0.0.1:8080).")
-  List<String> servers = List.of("127.0.0.1:8080");
+      description = "The HTTP port of any node, or of several (default: " + USUAL_SERVER + ").")
+  List<String> servers = List.of(USUAL_SERVER);
 
   @Mixin AccessOptions signIn = new AccessOptions();
 

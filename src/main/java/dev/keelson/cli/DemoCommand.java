@@ -17,7 +17,7 @@ final class DemoCommand implements Callable<Integer> {
   @Option(names = "--plot", paramLabel = "FILE", description = "Also draw the run, as SVG.")
   @Nullable Path plot;
 
-  @Option(names = "--rate", description = "Messages a second (default: 2000).")
+  @Option(names = "--rate", paramLabel = "N", description = "Messages a second (default: 2000).")
   double rate = 2000;
 
   @Option(names = "--brief", description = "Take 15 s, and end before leadership returns.")

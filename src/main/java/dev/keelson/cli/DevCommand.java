@@ -81,15 +81,19 @@ final class DevCommand implements Callable<Integer> {
   }
 
   private static String hints(LocalNode node) {
+    boolean usual = node.http().toString().equals(ApiOptions.USUAL_SERVER);
     return """
-          Watch it:       open http://%2$s/ in a browser
-          Make a stream:  bin/keelson stream create scans -s %2$s
-          Publish:        bin/keelson publish scans 'parcel 7 left the depot' -s %2$s
-          Read:           bin/keelson tail scans -s %2$s
-            or by Kafka:  kcat -C -e -b %1$s -t scans
-          Slow a disk:    bin/keelson fault slow 1 --delay 2s -s %2$s
-          See its effect: bin/keelson status -s %2$s
+          Watch it:       open http://%1$s/ in a browser
+          Make a stream:  bin/keelson stream create scans%2$s
+          Publish:        bin/keelson publish scans 'parcel 7 left the depot'%2$s
+          Read:           bin/keelson tail scans%2$s
+          Add a load:     bin/keelson bench --create --rate 500 --warmup 5 --seconds 120%3$s
+          Slow a disk:    bin/keelson fault slow 1 --delay 2s%2$s
+          See its effect: bin/keelson status%2$s
         """
-        .formatted(node.kafka(), node.http());
+        .formatted(
+            node.http(),
+            usual ? "" : " -s " + node.http(),
+            usual ? "" : " --bootstrap " + node.kafka());
   }
 }

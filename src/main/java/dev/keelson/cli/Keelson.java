@@ -44,6 +44,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       AutoComplete.GenerateCompletion.class,
     })
 public final class Keelson {
+  private static final String NO_COMMAND = "Missing required subcommand";
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -86,7 +88,7 @@ public final class Keelson {
 
   private static int explainMisuse(ParameterException misuse) {
     CommandLine command = misuse.getCommandLine();
-    if (command.getParent() == null && command.getParseResult().originalArgs().isEmpty()) {
+    if (misuse.getMessage().equals(NO_COMMAND)) {
       command.usage(command.getErr());
     } else {
       String name = command.getCommandSpec().qualifiedName();

@@ -73,6 +73,6 @@ final class Catalog {
 
   static Problem noSuchStream(String name) {
     return new Problem(
-        Problem.Kind.NO_SUCH_STREAM, "There is no stream named '" + name + "'. Create it first.");
+        Problem.Kind.NO_SUCH_STREAM, "There is no stream named '" + name + "'.");
   }
 }

@@ -42,10 +42,11 @@ class OperatorIT {
 
     keelson("stream delete scans").output();
     assertThat(piped("tail scans", ""))
-        .isEqualTo(new Ran(1, "", "keelson: There is no stream named 'scans'. Create it first.\n"));
+        .isEqualTo(new Ran(1, "", "keelson: There is no stream named 'scans'.\n"));
     assertThat(keelson("stream create scans --retention soon").exitCode()).isEqualTo(2);
     assertThat(keelson("stream create scans --max-message-size 20G").err()).contains("8 MiB");
     assertThat(Ran.keelson("stauts").err()).contains("Did you mean 'status'?");
+    assertThat(Ran.keelson("stream").err()).contains("Commands:", "describe");
   }
 
   @Test
