@@ -41,15 +41,24 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--create", description = "First create the streams that do not exist.")
   boolean create;
 
-  @Option(names = "--producers", paramLabel = "N", description = "Each has its own connection (default: 1000).")
+  @Option(
+      names = "--producers",
+      paramLabel = "N",
+      description = "Each has its own connection (default: 1000).")
   int producers = 1000;
 
   @Mixin BenchRun run = new BenchRun();
 
-  @Option(names = "--skew", paramLabel = "X", description = "Zipf exponent of the streams' rates (default: 0.6).")
+  @Option(
+      names = "--skew",
+      paramLabel = "X",
+      description = "Zipf exponent of the streams' rates (default: 0.6).")
   double skew = 0.6;
 
-  @Option(names = "--size-sigma", paramLabel = "X", description = "Log-normal spread of sizes (default: 0.5).")
+  @Option(
+      names = "--size-sigma",
+      paramLabel = "X",
+      description = "Log-normal spread of sizes (default: 0.5).")
   double sizeSigma = Sizes.USUAL.sigma();
 
   @Option(names = "--size-max", paramLabel = "BYTES", description = "Default: 65536.")
@@ -61,7 +70,10 @@ final class BenchCommand implements Callable<Integer> {
       description = "Multiply the rate for the last LENGTH of every EVERY seconds.")
   @Nullable String burst;
 
-  @Option(names = "--consumers", paramLabel = "N", description = "Live, each reading everything (default: 1).")
+  @Option(
+      names = "--consumers",
+      paramLabel = "N",
+      description = "Live, each reading everything (default: 1).")
   int consumers = 1;
 
   @Option(names = "--replay-at", paramLabel = "SECOND", description = "Add one far behind.")

@@ -26,13 +26,19 @@ final class BenchRun {
   @SuppressWarnings("NullAway.Init")
   CommandSpec spec;
 
-  @Option(names = "--rate", paramLabel = "N", description = "Messages a second, over all shards (default: 5000).")
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Messages a second, over all shards (default: 5000).")
   double rate = 5000;
 
   @Option(names = "--seconds", paramLabel = "N", description = "How long to measure (default: 30).")
   int seconds = 30;
 
-  @Option(names = "--warmup", paramLabel = "SECONDS", description = "Seconds of rising load before that (default: 20).")
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      description = "Seconds of rising load before that (default: 20).")
   int warmupSeconds = 20;
 
   @Option(names = "--size", paramLabel = "BYTES", description = "Mean size (default: 1024).")
@@ -50,7 +56,10 @@ final class BenchRun {
       description = "The Unix time, in seconds, at which the warm-up begins.")
   @Nullable Long startEpochSeconds;
 
-  @Option(names = "--threads", paramLabel = "N", description = "Default: one for each 20,000 messages a second.")
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Default: one for each 20,000 messages a second.")
   @Nullable Integer threads;
 
   @Option(
@@ -66,7 +75,10 @@ final class BenchRun {
       description = "Stop waiting for answers after this long with none (default: 45).")
   int patienceSeconds = 45;
 
-  @Option(names = "--seed", paramLabel = "N", description = "Of arrivals, sizes and bytes. Default: a new one.")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Of arrivals, sizes and bytes. Default: a new one.")
   long seed = RandomGenerator.getDefault().nextLong();
 
   int shardIndex() {

@@ -20,10 +20,16 @@ final class BenchStreams {
   @Option(names = "--streams", paramLabel = "N", description = "How many streams (default: 100).")
   int count = 100;
 
-  @Option(names = "--prefix", paramLabel = "PREFIX", description = "They are named PREFIX-0 and so on (default: bench).")
+  @Option(
+      names = "--prefix",
+      paramLabel = "PREFIX",
+      description = "They are named PREFIX-0 and so on (default: bench).")
   String prefix = "bench";
 
-  @Option(names = "--replicas", paramLabel = "N", description = "Of each stream created (default: 3).")
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Of each stream created (default: 3).")
   int replicas = 3;
 
   @Option(

@@ -72,7 +72,6 @@ final class Catalog {
   }
 
   static Problem noSuchStream(String name) {
-    return new Problem(
-        Problem.Kind.NO_SUCH_STREAM, "There is no stream named '" + name + "'.");
+    return new Problem(Problem.Kind.NO_SUCH_STREAM, "There is no stream named '" + name + "'.");
   }
 }

@@ -189,8 +189,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             case Gate.Admitted(String user) -> admitted.accept(user);
             case Gate.Unidentified() -> refused.accept(Problem.unidentified());
             case Gate.Forbidden(String user) -> refused.accept(Problem.forbidden(user, needed));
-            case Gate.Busy() ->
-                refused.accept(Problem.cannotSignIn());
+            case Gate.Busy() -> refused.accept(Problem.cannotSignIn());
           }
         };
     gate.admit(authorization, needed, decided);

@@ -4,7 +4,6 @@ import static dev.keelson.stream.Assignment.Seat.nodeOf;
 import static java.util.stream.Collectors.toSet;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
 import dev.keelson.peer.DiskReport;
 import dev.keelson.peer.DiskReport.Fitness;
 import dev.keelson.peer.Links;

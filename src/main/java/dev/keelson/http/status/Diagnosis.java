@@ -127,7 +127,9 @@ final class Diagnosis {
                 find(
                     Health.HEALTHY,
                     "its %s moved %s ago"
-                        .formatted(moved.count() == 1 ? "one stream" : count(moved.count(), "stream"), Words.span(moved.ageMillis()))));
+                        .formatted(
+                            moved.count() == 1 ? "one stream" : count(moved.count(), "stream"),
+                            Words.span(moved.ageMillis()))));
   }
 
   private void findNodes(Health effect, Predicate<NodeView> test, String one, String several) {
