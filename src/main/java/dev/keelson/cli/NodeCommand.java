@@ -109,7 +109,10 @@ final class NodeCommand {
 
   private static String stateOf(NodeView node) {
     String liveness = node.disk() != null ? "up" : node.up() ? "silent" : "down";
-    return node.state() == Node.State.ACTIVE ? liveness : liveness + ", " + lower(node.state());
+    if (node.state() == Node.State.ACTIVE) {
+      return liveness;
+    }
+    return liveness + (node.replicas() == 0 ? ", drained" : ", draining");
   }
 
   private static String lower(Enum<?> value) {

@@ -178,7 +178,9 @@ final class PublishRoutes {
       case OVERLOADED ->
           Problem.unavailable("Not stored: the stream has too much waiting for its disks.");
       case DISK_FULL ->
-          new Problem(Problem.Kind.DISK_FULL, "Shorten retention, delete streams or add nodes.");
+          new Problem(
+              Problem.Kind.DISK_FULL,
+              "Not stored: the stream's disks are full. Shorten retention, or add a node.");
       case FENCED ->
           new Problem(Problem.Kind.CONFLICT, "Not stored: another producer has this Producer-Id.");
     };

@@ -126,7 +126,8 @@ public final class Server {
     if (!core.cluster().isReady()) {
       LOG.warn(
           "Node {} is still waiting to join. A new cluster forms once every seed is up. Check that"
-              + " {} run, can be reached from here, and have the same --seeds and --security.",
+              + " {} run, can be reached from here, and have the same --seeds and --security; and"
+              + " that this node has not been removed.",
           settings.id(),
           settings.seeds());
     }

@@ -162,7 +162,9 @@ class PublishingTest {
     }
     assertThat(last.status()).isEqualTo(507);
     cluster.runFor(seconds(2));
-    assertThat(device.get("/v1/status").text("/reason")).contains("full disk");
+    Answer status = device.get("/v1/status");
+    assertThat(status.text("/health")).isEqualTo("unavailable");
+    assertThat(status.text("/reason")).contains("no room for messages", "full disk");
 
     assertThat(device.call("PATCH /v1/streams/scans", "{\"retentionBytes\":100000}").status())
         .isEqualTo(204);

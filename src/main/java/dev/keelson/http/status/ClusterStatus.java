@@ -1,11 +1,15 @@
 package dev.keelson.http.status;
 
 import dev.keelson.cluster.Node;
+import dev.keelson.cluster.Placement;
+import dev.keelson.peer.DiskReport.Fitness;
 import dev.keelson.stream.Holdups;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +74,9 @@ public record ClusterStatus(
   /** {@code obstacle} is why it is not ready, if it is not. */
   record Asker(int node, @Nullable String obstacle, boolean faults) {}
 
-  static ClusterStatus of(Asker asker, List<Member> members, int streams, List<Report> reports) {
+  static ClusterStatus of(
+      Asker asker, List<Member> members, List<Placement> placements, List<Report> reports) {
+    int streams = placements.size();
     var heard = new TreeMap<Integer, NodeStatus>();
     var latencies = new Latencies();
     var lag = new HashMap<Integer, Long>();
@@ -108,7 +114,15 @@ public record ClusterStatus(
             .flatMap(status -> status.events().stream())
             .sorted(Comparator.comparingLong(Event::ageMillis))
             .toList();
-    var diagnosis = new Diagnosis(asker, nodes, counts, awaitedDisks, controller != null, events);
+    var diagnosis =
+        new Diagnosis(
+            asker,
+            nodes,
+            counts,
+            withoutRoom(placements, nodes),
+            awaitedDisks,
+            controller != null,
+            events);
     return new ClusterStatus(
         diagnosis.health(),
         diagnosis.reason(),
@@ -134,6 +148,27 @@ public record ClusterStatus(
     boolean replicasDown = nodes.stream().anyMatch(node -> !node.up() && node.replicas() > 0);
     return (int)
         (replicasDown ? unclaimed : Math.min(unclaimed, sum(heard, NodeStatus::leaderless)));
+  }
+
+  /** The streams that would have a majority, but for full disks. */
+  private static int withoutRoom(List<Placement> placements, List<NodeView> nodes) {
+    var up = new HashSet<Integer>();
+    var withRoom = new HashSet<Integer>();
+    for (NodeView node : nodes) {
+      if (node.up()) {
+        up.add(node.id());
+        if (node.disk() == null || node.disk().fitness() != Fitness.FULL) {
+          withRoom.add(node.id());
+        }
+      }
+    }
+    return (int)
+        placements.stream().filter(p -> hasMajority(p, up) && !hasMajority(p, withRoom)).count();
+  }
+
+  private static boolean hasMajority(Placement placement, Set<Integer> nodes) {
+    long among = placement.holders().stream().filter(seat -> nodes.contains(seat.node())).count();
+    return 2 * among > placement.seats().size();
   }
 
   private static NodeView view(Member member, @Nullable NodeStatus status, long lagEntries) {

@@ -26,6 +26,7 @@ final class Diagnosis {
       ClusterStatus.Asker asker,
       List<NodeView> nodes,
       StreamCounts streams,
+      int streamsWithoutRoom,
       List<Integer> awaitedDisks,
       boolean hasController,
       List<Event> events) {
@@ -42,6 +43,9 @@ final class Diagnosis {
     if (streams.stuck() > 0) {
       String are = streams.stuck() == 1 ? " is" : " are";
       find(Health.UNAVAILABLE, count(streams.stuck(), "stream") + are + " saving nothing");
+    }
+    if (streamsWithoutRoom > 0) {
+      find(Health.UNAVAILABLE, have(streamsWithoutRoom, "stream") + " no room for messages");
     }
     findNodes(Health.DEGRADED, node -> !node.up() && node.replicas() > 0, "is down", "are down");
     findNodes(

@@ -180,6 +180,12 @@ public final class Monitor {
     if (now != diskState) {
       diskState = now;
       timeline.add(now, -1, loop.nanos());
+      if (now == Event.OfNode.DISK_FULL) {
+        LOG.warn(
+            "With {} free, this disk is down to its reserve and takes no more messages. It resumes"
+                + " at a quarter more than the reserve: shorten retention, or delete streams.",
+            Words.size(store.freeBytes()));
+      }
     }
   }
 

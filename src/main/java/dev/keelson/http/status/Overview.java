@@ -28,7 +28,8 @@ public final class Overview {
   private final Survey survey;
   private final boolean faults;
   private List<Topic> topics = List.of();
-  private long topicsVersion = -1;
+  private List<Placement> placements = List.of();
+  private long copiedVersion = -1;
 
   /** {@code faults} says whether this node has the fault endpoint, and nothing of its state. */
   public Overview(Loop loop, Peers peers, Cluster cluster, Monitor monitor, boolean faults) {
@@ -39,11 +40,16 @@ public final class Overview {
   }
 
   public List<Topic> topics() {
-    if (topicsVersion != cluster.metadata().version()) {
-      topicsVersion = cluster.metadata().version();
-      topics = List.copyOf(cluster.metadata().topics());
-    }
+    copyMetadata();
     return topics;
+  }
+
+  private void copyMetadata() {
+    if (copiedVersion != cluster.metadata().version()) {
+      copiedVersion = cluster.metadata().version();
+      topics = List.copyOf(cluster.metadata().topics());
+      placements = cluster.metadata().placements();
+    }
   }
 
   public List<Member> members() {
@@ -69,26 +75,27 @@ public final class Overview {
         answers -> {
           var asker = new ClusterStatus.Asker(cluster.self(), monitor.whyNotReady(), faults);
           List<Member> members = members();
-          List<Topic> all = topics();
+          copyMetadata();
+          List<Placement> all = placements;
           done.accept(
               () ->
                   ClusterStatus.of(
                       asker,
                       members,
-                      all.stream().mapToInt(Topic::partitions).sum(),
+                      all.stream().filter(p -> p.stream() != Cluster.CONTROLLER_STREAM).toList(),
                       Survey.split(answers).stream().map(Report::decode).toList()));
         });
   }
 
   public void describe(
       List<Topic> wanted, BooleanSupplier abandoned, Consumer<Supplier<List<StreamView>>> done) {
-    var placements = new HashMap<Long, Placement>();
+    var placed = new HashMap<Long, Placement>();
     var question = ByteBuffer.allocate(1 + 8 * wanted.stream().mapToInt(Topic::partitions).sum());
     question.put(STREAMS);
     for (Topic topic : wanted) {
       for (long stream : topic.streams()) {
         question.putLong(stream);
-        placements.put(stream, cluster.metadata().placement(stream));
+        placed.put(stream, cluster.metadata().placement(stream));
       }
     }
     Set<Integer> down = monitor.nodesDown();
@@ -100,7 +107,7 @@ public final class Overview {
                 () -> {
                   var led = LedStreams.decode(Survey.split(answers));
                   return wanted.stream()
-                      .map(each -> StreamView.of(each, placements, down, led))
+                      .map(each -> StreamView.of(each, placed, down, led))
                       .toList();
                 }));
   }
