@@ -9,7 +9,7 @@ tests:
       - {series: 'keelson_disk_pending_seconds{job="keelson", instance="n2"}', values: 0 2x10}
       - {series: 'keelson_streams_under_replicated{job="keelson", instance="n1"}', values: 0x11}
     promql_expr_test:
-      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+      - expr: &firing count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="KeelsonDiskIsSlow", severity="ticket"}', value: 1}
@@ -20,11 +20,139 @@ tests:
       - {series: 'keelson_streams_stuck{job="keelson", instance="n1"}', values: 0 1x10}
       - {series: 'keelson_streams_slowed{job="keelson", instance="n1"}', values: 0 1x10}
     promql_expr_test:
-      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+      - expr: *firing
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="KeelsonStreamsSaveNothing", severity="page"}', value: 1}
           - {labels: '{alertname="KeelsonStreamsDependOnASlowDisk", severity="page"}', value: 1}
+
+  - name: a restart alerts nobody
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelson", instance="n1"}', values: 1 1 0 1x10}
+      - {series: 'up{job="keelson", instance="n2"}', values: 1x12}
+      - {series: 'keelson_controller_leader{job="keelson", instance="n2"}', values: 0 0 1x10}
+      - {series: 'keelson_streams_under_replicated{job="keelson", instance="n2"}', values: 0 0 9 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+
+  - name: a dead node is a ticket, and pages if its replicas are not rebuilt
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelson", instance="n1"}', values: 1 0x40}
+      - {series: 'up{job="keelson", instance="n2"}', values: 1x41}
+      - {series: 'keelson_streams_under_replicated{job="keelson", instance="n2"}', values: 0 9x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="KeelsonNodeIsDown", severity="ticket"}', value: 1}
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="KeelsonNodeIsDown", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonStreamsHaveTooFewReplicas", severity="page"}', value: 1}
+
+  - name: a cluster of which no node answers pages
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelson", instance="n1"}', values: 1 0x10}
+      - {series: 'up{job="keelson", instance="n2"}', values: 1 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KeelsonIsDown", severity="page"}', value: 1}
+          - {labels: '{alertname="KeelsonNodeIsDown", severity="ticket"}', value: 2}
+
+  - name: a lost majority pages
+    interval: 1m
+    input_series:
+      - {series: 'keelson_streams_leaderless{job="keelson", instance="n1"}', values: 0 9x10}
+      - {series: 'keelson_controller_leader{job="keelson", instance="n1"}', values: 1 0x10}
+      - {series: 'keelson_publishes_total{job="keelson", instance="n1", outcome="refused"}', values: 0+50x10}
+      - {series: 'keelson_publishes_total{job="keelson", instance="n1", outcome="duplicate"}', values: 0+50x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="KeelsonStreamsHaveNoLeader", severity="page"}', value: 1}
+          - {labels: '{alertname="KeelsonHasNoController", severity="page"}', value: 1}
+          - {labels: '{alertname="KeelsonPublishesFail", severity="page"}', value: 1}
+
+  - name: a stream with no replica up pages
+    interval: 1m
+    input_series:
+      - {series: 'keelson_streams_offline{job="keelson", instance="n1"}', values: 0 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KeelsonStreamsAreOffline", severity="page"}', value: 1}
+
+  - name: slow publishes through one node page, however quick the others are
+    interval: 1m
+    input_series:
+      - {series: 'keelson_publish_duration_seconds_bucket{job="keelson", instance="n1", le="0.01"}', values: 0+9000x10}
+      - {series: 'keelson_publish_duration_seconds_bucket{job="keelson", instance="n1", le="0.1"}', values: 0+9000x10}
+      - {series: 'keelson_publish_duration_seconds_bucket{job="keelson", instance="n1", le="+Inf"}', values: 0+9000x10}
+      - {series: 'keelson_publish_duration_seconds_bucket{job="keelson", instance="n2", le="0.01"}', values: 0+90x10}
+      - {series: 'keelson_publish_duration_seconds_bucket{job="keelson", instance="n2", le="0.1"}', values: 0+100x10}
+      - {series: 'keelson_publish_duration_seconds_bucket{job="keelson", instance="n2", le="+Inf"}', values: 0+100x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="KeelsonPublishesAreSlow", severity="page"}', value: 1}
+
+  - name: a disk that is filling is a ticket, and a full one pages
+    interval: 1m
+    input_series:
+      - {series: 'keelson_disk_free_bytes{job="keelson", instance="n1"}', values: 9000-100x60}
+      - {series: 'keelson_disk_free_bytes{job="keelson", instance="n2"}', values: 9000-1x60}
+      - {series: 'keelson_disk_fitness{job="keelson", instance="n1", fitness="full"}', values: 0x50 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="KeelsonDiskIsFilling", severity="ticket"}', value: 1}
+      - expr: *firing
+        eval_time: 55m
+        exp_samples:
+          - {labels: '{alertname="KeelsonDiskIsFilling", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonDiskIsFull", severity="page"}', value: 1}
+
+  - name: damage, a full buffer and a stalling loop are tickets
+    interval: 1m
+    input_series:
+      - {series: 'keelson_damage_found_total{job="keelson", instance="n1"}', values: 0 0 1x20}
+      - {series: 'keelson_buffer_used_bytes{job="keelson", instance="n1", buffer="store"}', values: 95x20}
+      - {series: 'keelson_buffer_capacity_bytes{job="keelson", instance="n1", buffer="store"}', values: 100x20}
+      - {series: 'keelson_loop_longest_cycle_seconds{job="keelson", instance="n1"}', values: 0.3x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeelsonFoundDamage", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonBufferIsFull", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonLoopStalls", severity="ticket"}', value: 1}
+
+  - name: a consumer that falls behind is a ticket, and one that is catching up is not
+    interval: 1m
+    input_series:
+      - {series: 'keelson_stream_end_offset{job="keelson", instance="n1", stream="scans", partition="0"}', values: 900000+1000x30}
+      - {series: 'keelson_group_committed_offset{job="keelson", instance="n2", group="stuck", stream="scans", partition="0"}', values: 0x30}
+      - {series: 'keelson_group_committed_offset{job="keelson", instance="n2", group="replay", stream="scans", partition="0"}', values: 0+5000x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="KeelsonConsumerFallsBehind", severity="ticket"}', value: 1}
 
   - name: lag joins the coordinator's half to the leaders'
     interval: 1m

@@ -16,6 +16,13 @@ groups:
 
   - name: keelson-clients
     rules:
+      # Every other page needs a node to report it.
+      - alert: KeelsonIsDown
+        expr: sum by (job) (up{job=~"keelson.*"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node of {{ $labels.job }} answers."
       - alert: KeelsonStreamsHaveNoLeader
         expr: sum by (job) (keelson_streams_leaderless) > 0
         for: 30s

@@ -58,6 +58,14 @@ class MonitoringIT {
     Ran.program("", "promtool", "test", "rules", "deploy/prometheus/rules-test.yml").output();
   }
 
+  @Test
+  void everyAlertFiresInSomeTest() throws IOException {
+    var alerts = Pattern.compile("alert: (\\w+)").matcher(Files.readString(RULES)).results();
+
+    assertThat(Files.readString(RULES.resolveSibling("rules-test.yml")))
+        .contains(alerts.map(alert -> '"' + alert.group(1) + '"').toList());
+  }
+
   /** promtool has no check for a lone query, so each is dressed up as a rule. */
   @Test
   void promtoolAcceptsEveryQueryOfTheDashboard(@TempDir Path scratch) throws IOException {
