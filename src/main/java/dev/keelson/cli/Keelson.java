@@ -88,7 +88,7 @@ public final class Keelson {
 
   private static int explainMisuse(ParameterException misuse) {
     CommandLine command = misuse.getCommandLine();
-    if (misuse.getMessage().equals(NO_COMMAND)) {
+    if (NO_COMMAND.equals(misuse.getMessage())) {
       command.usage(command.getErr());
     } else {
       String name = command.getCommandSpec().qualifiedName();

@@ -112,7 +112,8 @@ final class NodeCommand {
     if (node.state() == Node.State.ACTIVE) {
       return liveness;
     }
-    return liveness + (node.replicas() == 0 ? ", drained" : ", draining");
+    boolean drained = node.state() == Node.State.DRAINING && node.replicas() == 0;
+    return liveness + ", " + (drained ? "drained" : lower(node.state()));
   }
 
   private static String lower(Enum<?> value) {

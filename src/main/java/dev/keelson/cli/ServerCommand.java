@@ -26,6 +26,7 @@ import picocli.CommandLine.Option;
     abbreviateSynopsis = true)
 final class ServerCommand implements Callable<Integer> {
   private static final Pattern SIZE = Pattern.compile("(\\d{1,7})([mMgG])(i?B)?");
+  private static final long NO_ROOM_BYTES = 1 << 20;
   private static final Set<String> EVERY_ADDRESS = Set.of("0.0.0.0", "::", "[::]");
 
   @Option(
@@ -142,6 +143,14 @@ final class ServerCommand implements Callable<Integer> {
       Server.run(settings());
     } catch (CannotStartException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);
+    } catch (IOException e) {
+      if (data.toFile().isDirectory() && data.toFile().getUsableSpace() < NO_ROOM_BYTES) {
+        throw new CommandFailure(
+            "the disk of %s is full (%s). Make room, but delete nothing in that folder."
+                .formatted(data, e.getMessage()),
+            e);
+      }
+      throw e;
     }
     return 0;
   }
