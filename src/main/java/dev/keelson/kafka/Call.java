@@ -101,6 +101,12 @@ public final class Call {
     connection.finish(this);
   }
 
+  /** Ends the call by closing its connection, with no answer. */
+  void disconnect() {
+    finishSilently();
+    client().disconnect();
+  }
+
   /** Undoes {@link #holdLaterRequests}. */
   void releaseLaterRequests() {
     connection.release(this);

@@ -124,7 +124,7 @@ final class FetchSession {
     }
     List<FetchCursor> listed = update(request, full);
     if (listed == null) {
-      call.client().disconnect();
+      call.disconnect();
       return;
     }
     long waitNanos = Math.min(Nanos.millis(request.maxWaitMs()), MAX_WAIT_NANOS);
@@ -321,7 +321,10 @@ final class FetchSession {
 
   private void close() {
     closed = true;
-    fetch = null;
+    if (fetch != null) {
+      fetch.call().finishSilently();
+      fetch = null;
+    }
     deadline.cancel();
     pace.cancel();
     cursors.values().forEach(this::forget);

@@ -173,8 +173,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
         call.reply(response);
       } else if (parts.stream().anyMatch(part -> part.answer.errorCode() != 0)) {
         // The only way to tell a client that reads no answers.
-        call.finishSilently();
-        call.client().disconnect();
+        call.disconnect();
       }
     }
 

@@ -240,6 +240,16 @@ class FetchTest {
     assertThat(node.door.stats().responseBytes()).isZero();
   }
 
+  /** Such a client's connection outlives it, for as long as it has requests to start. */
+  @Test
+  void fetchEndsWithAClientThatAlsoPublishedWithoutAcknowledgments() {
+    consumer.send(12, Requests.produce("scans", batch("a")).setAcks((short) 0), fetch("scans", 1));
+
+    consumer.hangUp();
+
+    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
+  }
+
   @Test
   void offsetBeyondTheStreamIsOutOfRange() {
     consumer.send(12, fetch("scans", 9));
