@@ -165,6 +165,11 @@ public final class Metadata {
     return stream < nextStream && !placements.containsKey(stream);
   }
 
+  /** How many streams have ever been deleted. */
+  public long deletedStreams() {
+    return nextStream - placements.size();
+  }
+
   /** About what the topics and values take up in a snapshot. */
   long sizeBytes() {
     return sizeBytes;

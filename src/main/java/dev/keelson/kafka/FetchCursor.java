@@ -35,6 +35,7 @@ final class FetchCursor {
   private int clientEpoch = -1;
   private int maxBytes;
 
+  private long stream = -1;
   private @Nullable Tenure tenure;
   private String topicName;
   private long unservedSinceNanos = SERVED;
@@ -73,6 +74,19 @@ final class FetchCursor {
         unstage();
       }
       clientEpoch = asked.currentLeaderEpoch();
+      session.revisit(this);
+    }
+  }
+
+  /**
+   * A deleted stream's tenure lasts until this node has saved the news, and by then its name may
+   * belong to another.
+   */
+  void leaveIfDeleted() {
+    if (stream >= 0 && shared.routing.metadata().isDeleted(stream)) {
+      stream = -1;
+      unstage();
+      unwatch();
       session.revisit(this);
     }
   }
@@ -130,6 +144,7 @@ final class FetchCursor {
       case null -> {}
       case Routing.Here here -> {
         tenure = here.tenure();
+        stream = tenure.stream();
         tenure.watch(watcher);
       }
       case Routing.Elsewhere(Leader leader) -> {
@@ -148,10 +163,10 @@ final class FetchCursor {
       return new Routing.Unsettled(shared.routing.unknownTopic(key.topicId()));
     }
     topicName = topic.name();
-    long stream = topic.stream(key.partition());
-    return stream < 0
+    long named = topic.stream(key.partition());
+    return named < 0
         ? new Routing.Unsettled(shared.routing.unknownPartition())
-        : shared.routing.route(stream, clientEpoch);
+        : shared.routing.route(named, clientEpoch);
   }
 
   private void holdOrFail(Errors ifItLasts) {
@@ -199,7 +214,7 @@ final class FetchCursor {
 
   private void accept(long offset, ReadResult result) {
     session.revisit(this);
-    if (offset != nextOffset) {
+    if (offset != nextOffset || stream < 0) {
       return;
     }
     switch (result) {

@@ -87,6 +87,7 @@ final class FetchSession {
   private int nextEpoch;
   private boolean usesTopicIds;
   private long fetches;
+  private long deletedStreams;
   private @Nullable Fetch fetch;
   private long notBeforeNanos;
   private int stagedBytes;
@@ -127,6 +128,7 @@ final class FetchSession {
       call.disconnect();
       return;
     }
+    leaveDeletedStreams();
     long waitNanos = Math.min(Nanos.millis(request.maxWaitMs()), MAX_WAIT_NANOS);
     fetch =
         new Fetch(
@@ -199,6 +201,14 @@ final class FetchSession {
       toReport.removeIf(FetchCursor::isClosed);
     }
     return listed;
+  }
+
+  private void leaveDeletedStreams() {
+    long deletedNow = shared.routing.metadata().deletedStreams();
+    if (deletedStreams != deletedNow) {
+      deletedStreams = deletedNow;
+      cursors.values().forEach(FetchCursor::leaveIfDeleted);
+    }
   }
 
   private @Nullable FetchCursor cursorFor(FetchCursor.Key key) {

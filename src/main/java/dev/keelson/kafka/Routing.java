@@ -2,6 +2,7 @@ package dev.keelson.kafka;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Leader;
+import dev.keelson.cluster.Metadata;
 import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Topic;
 import dev.keelson.loop.Loop;
@@ -73,6 +74,10 @@ final class Routing {
     return cluster
         .metadata()
         .topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()));
+  }
+
+  Metadata metadata() {
+    return cluster.metadata();
   }
 
   List<Node> liveNodes() {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -50,6 +51,10 @@ public final class ScriptedCluster implements Cluster {
     var topic = new Topic(name, new UUID(7, streams.getFirst()), streams, settings);
     apply(new Change.TopicPut(topic));
     return topic;
+  }
+
+  public void deleteTopic(String name) {
+    apply(new Change.TopicDeleted(Objects.requireNonNull(metadata.topic(name)).id()));
   }
 
   public void announce(long stream, Leader leader) {

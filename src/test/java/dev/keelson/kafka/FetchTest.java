@@ -250,6 +250,35 @@ class FetchTest {
     assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
   }
 
+  /** A deleted stream's tenure lasts until the node has saved the news, which a slow disk delays. */
+  @Test
+  void sessionFollowsANameToItsNewTopicWhileTheDeletedOneIsStillLed() {
+    openSession();
+    first.save(batch("deleted"));
+    node.cluster.deleteTopic("scans");
+    node.lead("scans", 100).getFirst().save(batch("new"));
+
+    consumer.send(12, next());
+
+    assertThat(answeredValues()).containsExactly("new");
+  }
+
+  @Test
+  void readOfADeletedTopicIsNotServedAsItsNamesakes() {
+    first.save(batch("deleted"));
+    first.onDisk = true;
+    consumer.send(12, fetch("scans", 0).setMaxWaitMs(0));
+    node.runMillis(600);
+    answer();
+    node.cluster.deleteTopic("scans");
+    node.lead("scans").save(batch("new"));
+
+    consumer.send(12, fetch("scans", 0));
+    first.finishDiskReads();
+
+    assertThat(answeredValues()).containsExactly("new");
+  }
+
   @Test
   void offsetBeyondTheStreamIsOutOfRange() {
     consumer.send(12, fetch("scans", 9));
