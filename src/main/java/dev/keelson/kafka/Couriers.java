@@ -40,7 +40,12 @@ final class Couriers {
   /** Returns when each letter has been tried once. No two may be for the same socket. */
   @SuppressWarnings("ThreadPriorityCheck") // The courier that is awaited may need this very core.
   void deliver(List<Letter> letters) {
-    var round = new Round(letters);
+    if (letters.size() < MIN_LETTERS) {
+      letters.forEach(Letter::send);
+      return;
+    }
+    // A copy, because a courier may turn up after the caller has filled its list again.
+    var round = new Round(List.copyOf(letters));
     int wanted = Math.min(THREADS, letters.size() / MIN_LETTERS);
     for (int free = wanted - summoned.get(); free > 0; free--) {
       summoned.incrementAndGet();

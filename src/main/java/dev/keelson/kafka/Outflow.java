@@ -5,6 +5,7 @@ import dev.keelson.loop.Nanos;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
@@ -17,6 +18,7 @@ final class Outflow {
   private final Loop loop;
   private final long limitBytes;
   private final Queue<Connection> due = new ArrayDeque<>();
+  private final List<Couriers.Letter> letters = new ArrayList<>();
   private final Runnable flushAll = this::flushAll;
 
   /** Connections whose sockets are full, and since when. */
@@ -71,7 +73,6 @@ final class Outflow {
   }
 
   private void flushAll() {
-    var letters = new ArrayList<Couriers.Letter>(due.size());
     for (Connection connection : due) {
       Couriers.Letter letter = connection.nextLetter();
       if (letter != null) {
@@ -79,6 +80,7 @@ final class Outflow {
       }
     }
     couriers.deliver(letters);
+    letters.clear();
     for (Connection connection = due.poll(); connection != null; connection = due.poll()) {
       connection.flush();
       evictStalled();
