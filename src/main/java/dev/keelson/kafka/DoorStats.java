@@ -4,8 +4,8 @@ package dev.keelson.kafka;
  * The Kafka door at one moment.
  *
  * @param waitingConnections those that are not being read because the node is short of memory
- * @param requestBytes what is in use of {@link DoorSettings#requestBytes}
- * @param responseBytes what is in use of {@link DoorSettings#responseBytes}
+ * @param requestBytes held for requests that have not fully arrived, or cannot go on yet
+ * @param responseBytes held for answers that clients have not read
  * @param failures connections dropped, since the start, because of a fault in Keelson itself
  */
 public record DoorStats(

@@ -14,8 +14,8 @@ final class FetchApi implements Api<FetchRequestData> {
 
   private final FetchSession.Shared shared;
 
-  FetchApi(Loop loop, Routing routing, News news, Outflow outflow, long intervalNanos) {
-    this.shared = new FetchSession.Shared(loop, routing, news, outflow, intervalNanos);
+  FetchApi(Loop loop, Routing routing, News news, Outflow outflow) {
+    this.shared = new FetchSession.Shared(loop, routing, news, outflow);
   }
 
   @Override

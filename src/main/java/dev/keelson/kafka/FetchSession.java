@@ -29,6 +29,9 @@ final class FetchSession {
   private static final long DISK_PATIENCE_NANOS = Nanos.millis(500);
   private static final long UNCLAIMED_NANOS = Nanos.seconds(1);
 
+  /** Bounds what a busy consumer costs: a longer one puts more messages in each answer. */
+  private static final long INTERVAL_NANOS = Nanos.millis(2);
+
   /** Beyond this many reads from disk, only cursors that have been keeping up try a small one. */
   private static final int LARGE_DISK_READS = 2;
 
@@ -52,15 +55,13 @@ final class FetchSession {
     final Routing routing;
     private final News news;
     private final Outflow outflow;
-    private final long intervalNanos;
     private int cursors;
 
-    Shared(Loop loop, Routing routing, News news, Outflow outflow, long intervalNanos) {
+    Shared(Loop loop, Routing routing, News news, Outflow outflow) {
       this.loop = loop;
       this.routing = routing;
       this.news = news;
       this.outflow = outflow;
-      this.intervalNanos = intervalNanos;
     }
   }
 
@@ -296,7 +297,7 @@ final class FetchSession {
     fetch = null;
     urgent = false;
     if (!toReport.isEmpty()) {
-      notBeforeNanos = loop.nanos() + shared.intervalNanos;
+      notBeforeNanos = loop.nanos() + INTERVAL_NANOS;
     }
     List<FetchCursor> reported = toReport;
     toReport = new ArrayList<>();

@@ -30,22 +30,26 @@ public final class KafkaDoor {
   /**
    * Makes a door that serves topics. {@link Codecs#load} must have been called.
    *
+   * @param limitBytes memory for requests that have not fully arrived or cannot start yet, and as
+   *     much again for answers that clients have not read. Connections are bounded by the caller.
    * @param background for large batches and answers. It gets at most one task a connection.
+   * @param senders two threads that help a busy loop to write answers
    * @param onLoop runs a task on the loop, from any thread
    */
   public KafkaDoor(
       Loop loop,
       Streams streams,
       Cluster cluster,
-      DoorSettings settings,
+      long limitBytes,
       Executor background,
+      Executor senders,
       Executor onLoop) {
     this.loop = loop;
     this.streams = streams;
     this.cluster = cluster;
 
-    this.inflow = new Inflow(loop, streams, settings.requestBytes());
-    this.outflow = new Outflow(loop, settings.responseBytes());
+    this.inflow = new Inflow(loop, streams, limitBytes);
+    this.outflow = new Outflow(loop, limitBytes, senders);
 
     var news = new News(loop, streams, cluster);
     var routing = new Routing(loop, streams, cluster, news);
@@ -53,7 +57,7 @@ public final class KafkaDoor {
     this.produce = new ProduceApi(loop, streams, routing, news, unpacker);
     register(produce);
     register(new InitProducerIdApi(loop));
-    register(new FetchApi(loop, routing, news, outflow, settings.fetchIntervalNanos()));
+    register(new FetchApi(loop, routing, news, outflow));
     register(new ListOffsetsApi(loop, routing, unpacker));
     register(new OffsetForLeaderEpochApi(routing));
     register(new DeleteRecordsApi(routing));
@@ -74,11 +78,6 @@ public final class KafkaDoor {
   /** Replaces {@link Guard#OPEN}. */
   public void guard(Guard guard) {
     dispatcher.guard(guard);
-  }
-
-  /** Gives the door two threads of its own, which help to write answers when the loop is busy. */
-  public void sendWith(Executor threads) {
-    outflow.sendWith(threads);
   }
 
   public void onPublish(PublishListener listener) {

@@ -17,6 +17,7 @@ final class Outflow {
 
   private final Loop loop;
   private final long limitBytes;
+  private final Couriers couriers;
   private final Queue<Connection> due = new ArrayDeque<>();
   private final List<Couriers.Letter> letters = new ArrayList<>();
   private final Runnable flushAll = this::flushAll;
@@ -24,17 +25,13 @@ final class Outflow {
   /** Connections whose sockets are full, and since when. */
   private final SequencedMap<Connection, Long> backedUp = new LinkedHashMap<>();
 
-  private Couriers couriers = new Couriers(Runnable::run);
   private long heldBytes;
   private boolean flushScheduled;
 
-  Outflow(Loop loop, long limitBytes) {
+  Outflow(Loop loop, long limitBytes, Executor senders) {
     this.loop = loop;
     this.limitBytes = limitBytes;
-  }
-
-  void sendWith(Executor threads) {
-    couriers = new Couriers(threads);
+    this.couriers = new Couriers(senders);
   }
 
   long heldBytes() {

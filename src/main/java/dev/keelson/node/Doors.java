@@ -6,7 +6,6 @@ import dev.keelson.http.HttpDoor;
 import dev.keelson.http.PasswordGate;
 import dev.keelson.http.status.LagMetrics;
 import dev.keelson.http.status.Metrics;
-import dev.keelson.kafka.DoorSettings;
 import dev.keelson.kafka.KafkaDoor;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.security.SecureGuard;
@@ -34,13 +33,9 @@ final class Doors {
       @Nullable FaultyDisk faults) {
     // Apart from the HTTP door's, whose readers could otherwise delay a large publish.
     Executor workers = threads("keelson-work-", 2);
-    var limits =
-        new DoorSettings(
-            memory.kafkaDoorBytes(),
-            memory.kafkaDoorBytes(),
-            DoorSettings.DEFAULTS.fetchIntervalNanos());
-    kafka = new KafkaDoor(loop, core.streams(), core.cluster(), limits, workers, loop);
-    kafka.sendWith(threads("keelson-send-", 2));
+    Executor senders = threads("keelson-send-", 2);
+    long kafkaBytes = memory.kafkaDoorBytes();
+    kafka = new KafkaDoor(loop, core.streams(), core.cluster(), kafkaBytes, workers, senders, loop);
     var groups = new Groups(loop, core.peers(), core.streams(), core.cluster());
     GroupApis.register(kafka, groups);
 
@@ -67,8 +62,8 @@ final class Doors {
         "kafka_connections",
         "Open connections to the Kafka port.",
         () -> kafka.stats().connections());
-    metrics.buffer("kafka_requests", () -> kafka.stats().requestBytes(), limits.requestBytes());
-    metrics.buffer("kafka_responses", () -> kafka.stats().responseBytes(), limits.responseBytes());
+    metrics.buffer("kafka_requests", () -> kafka.stats().requestBytes(), kafkaBytes);
+    metrics.buffer("kafka_responses", () -> kafka.stats().responseBytes(), kafkaBytes);
     metrics.buffer(
         "unanswered_publishes", core.hosting()::unansweredBytes, memory.unansweredBytes());
     metrics.buffer("store", () -> store.capacityBytes() - store.roomBytes(), store.capacityBytes());

@@ -6,7 +6,6 @@ import static dev.keelson.loop.Nanos.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.kafka.Client;
-import dev.keelson.kafka.DoorSettings;
 import dev.keelson.kafka.Guard;
 import dev.keelson.kafka.KafkaDoor;
 import dev.keelson.kafka.groups.GroupApis;
@@ -83,7 +82,8 @@ class GroupApisTest {
             node.loop(),
             core.streams(),
             core.cluster(),
-            DoorSettings.DEFAULTS,
+            48 << 20,
+            Runnable::run,
             Runnable::run,
             node.loop());
     GroupApis.register(door, depot.groupsOn(node));

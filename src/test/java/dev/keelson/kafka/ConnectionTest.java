@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class ConnectionTest {
   private static final int LIMIT_BYTES = 4 << 20;
 
-  private final TestDoor node = new TestDoor(new DoorSettings(LIMIT_BYTES, LIMIT_BYTES, 0));
+  private final TestDoor node = new TestDoor(LIMIT_BYTES);
   private final MemoryStreams.Led scans = node.lead("scans");
   private final TestDoor.Wire client = node.connect();
 

@@ -37,11 +37,11 @@ final class TestDoor {
   final KafkaDoor door;
 
   TestDoor() {
-    this(DoorSettings.DEFAULTS);
+    this(48 << 20);
   }
 
-  TestDoor(DoorSettings settings) {
-    door = new KafkaDoor(loop, streams, cluster, settings, background::add, loop);
+  TestDoor(long limitBytes) {
+    door = new KafkaDoor(loop, streams, cluster, limitBytes, background::add, Runnable::run, loop);
   }
 
   /** Adds a topic whose partitions this node leads at epoch 1. */
