@@ -27,7 +27,7 @@ final class FetchCursor {
   private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
   final Key key;
-  private final FetchSession session;
+  private final LongPoll poll;
   private final FetchSession.Shared shared;
   private final Runnable watcher = this::streamChanged;
 
@@ -52,14 +52,14 @@ final class FetchCursor {
   private long startOffset = -1;
   private long endOffset = -1;
 
-  // The session's own bookkeeping.
+  // The bookkeeping of the poll, and of the session.
   boolean awaitsVisit;
   boolean awaitsReport;
   long lastListedIn;
 
-  FetchCursor(Key key, FetchSession session, FetchSession.Shared shared) {
+  FetchCursor(Key key, LongPoll poll, FetchSession.Shared shared) {
     this.key = key;
-    this.session = session;
+    this.poll = poll;
     this.shared = shared;
     this.topicName = key.topic();
   }
@@ -74,7 +74,7 @@ final class FetchCursor {
         unstage();
       }
       clientEpoch = asked.currentLeaderEpoch();
-      session.revisit(this);
+      poll.revisit(this);
     }
   }
 
@@ -87,7 +87,7 @@ final class FetchCursor {
       stream = -1;
       unstage();
       unwatch();
-      session.revisit(this);
+      poll.revisit(this);
     }
   }
 
@@ -120,13 +120,13 @@ final class FetchCursor {
     if (serving.endOffset() != endOffset || serving.startOffset() != startOffset) {
       endOffset = serving.endOffset();
       startOffset = serving.startOffset();
-      session.report(this);
+      poll.report(this);
     }
     if (nextOffset == endOffset) {
       unservedSinceNanos = SERVED;
       cold = false;
     } else if (stagedBytes() > 0 && stagedBytes() >= maxBytes) {
-      session.revisit(this);
+      poll.revisit(this);
     } else {
       read(serving, Math.clamp(maxBytes - (long) stagedBytes(), 1, roomBytes));
     }
@@ -174,7 +174,7 @@ final class FetchCursor {
       unservedSinceNanos = shared.loop.nanos();
     }
     if (shared.loop.nanos() - unservedSinceNanos < Routing.LEADER_PATIENCE_NANOS) {
-      session.revisitOnNews(this);
+      poll.revisitOnNews(this);
     } else {
       fail(ifItLasts);
     }
@@ -185,9 +185,9 @@ final class FetchCursor {
     if (stagedBytes() == 0) {
       error = failure;
       unservedSinceNanos = SERVED;
-      session.report(this);
+      poll.report(this);
     }
-    session.answerSoon();
+    poll.answerSoon();
   }
 
   private void read(Tenure serving, int bytes) {
@@ -203,17 +203,17 @@ final class FetchCursor {
             accept(offset, result);
           }
           if (cold) {
-            session.diskReadEnded(bytes);
+            poll.diskReadEnded(bytes);
           }
         });
     if (reading) {
       cold = true;
-      session.diskReadBegan(bytes);
+      poll.diskReadBegan(bytes);
     }
   }
 
   private void accept(long offset, ReadResult result) {
-    session.revisit(this);
+    poll.revisit(this);
     if (offset != nextOffset || stream < 0) {
       return;
     }
@@ -245,8 +245,8 @@ final class FetchCursor {
       staged.position(staged.position() + batch.remaining());
     }
     nextOffset = Batches.offsetAfter(batches.getLast());
-    session.staged(bytes);
-    session.report(this);
+    poll.staged(bytes);
+    poll.report(this);
   }
 
   /** This partition's part of an answer. Whatever it leaves unfinished is visited again. */
@@ -264,7 +264,7 @@ final class FetchCursor {
           .setLogStartOffset(startOffset);
     }
     if (error != Errors.NONE || stagedBytes() > 0) {
-      session.revisit(this);
+      poll.revisit(this);
     }
     if (withBatches && stagedBytes() > 0) {
       answer.setRecords(MemoryRecords.readableRecords(staged.slice(0, stagedBytes())));
@@ -278,7 +278,7 @@ final class FetchCursor {
 
   /** Forgets what has been read, and any error in reading it. */
   void unstage() {
-    session.staged(-stagedBytes());
+    poll.staged(-stagedBytes());
     staged = NOTHING;
     nextOffset = clientOffset;
     error = Errors.NONE;
@@ -298,7 +298,7 @@ final class FetchCursor {
   }
 
   private void streamChanged() {
-    session.revisit(this);
-    session.wake();
+    poll.revisit(this);
+    poll.wake();
   }
 }
