@@ -22,7 +22,6 @@ public final class Call {
   final int frameBytes;
   @Nullable Call next;
   @Nullable ByteBuf answer;
-  boolean closesConnection;
 
   Call(Connection connection, RequestHeaderData header, int frameBytes) {
     this.connection = connection;
@@ -55,8 +54,8 @@ public final class Call {
 
   /** Answers, starts no further request, and closes the connection once the answer has gone. */
   public void replyAndClose(ApiMessage response) {
-    closesConnection = true;
     reply(response);
+    connection.closeAfterAnswers();
   }
 
   /** Starts no later request on this connection until this one is answered. */
@@ -74,7 +73,7 @@ public final class Call {
     onInterrupt = task;
   }
 
-  public boolean isAnswered() {
+  boolean isAnswered() {
     return answered;
   }
 

@@ -222,24 +222,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
     outlivesClient = true;
   }
 
+  private boolean isHeard() {
+    return state == State.OPEN || state == State.CLOSING;
+  }
+
   void answer(Call call, ApiMessage response, short version) {
-    if (state == State.OPEN || state == State.CLOSING) {
+    if (isHeard()) {
       try {
-        ByteBuf frame = Frames.encode(channel.alloc(), call.correlationId(), response, version);
-        call.answer = frame;
-        chargeUnsent(frame.readableBytes());
+        answer(call, Frames.encode(channel.alloc(), call.correlationId(), response, version));
+        return;
       } catch (RuntimeException e) {
         fail(e);
       }
-    }
-    if (call.closesConnection) {
-      closeAfterAnswers();
     }
     finish(call);
   }
 
   void answer(Call call, ByteBuf frame) {
-    if (state == State.OPEN || state == State.CLOSING) {
+    if (isHeard()) {
       call.answer = frame;
       chargeUnsent(frame.readableBytes());
     } else {
@@ -335,7 +335,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void closeAfterAnswers() {
+  void closeAfterAnswers() {
     if (state == State.OPEN) {
       state = State.CLOSING;
       inflow.forget(this);

@@ -26,7 +26,7 @@ final class DescribeClusterApi implements Api<DescribeClusterRequestData> {
   public void handle(Call call, DescribeClusterRequestData request) {
     var response =
         new DescribeClusterResponseData()
-            .setClusterId(MetadataApi.clusterIdOf(cluster))
+            .setClusterId(routing.clusterId())
             .setControllerId(cluster.self());
     for (Node node : routing.liveNodes()) {
       response
@@ -36,7 +36,7 @@ final class DescribeClusterApi implements Api<DescribeClusterRequestData> {
                   .setBrokerId(node.id())
                   .setHost(node.kafka().host())
                   .setPort(node.kafka().port())
-                  .setRack(MetadataApi.rackOf(node)));
+                  .setRack(Routing.rackOf(node)));
     }
     call.reply(response);
   }

@@ -70,7 +70,7 @@ final class FetchAnswer {
                   .setNodeId(node.id())
                   .setHost(node.kafka().host())
                   .setPort(node.kafka().port())
-                  .setRack(MetadataApi.rackOf(node)));
+                  .setRack(Routing.rackOf(node)));
     }
   }
 }

@@ -42,14 +42,6 @@ final class MetadataApi implements Api<MetadataRequestData> {
     this.answers = answers;
   }
 
-  static @Nullable String rackOf(Node node) {
-    return node.rack().isEmpty() ? null : node.rack();
-  }
-
-  static String clusterIdOf(Cluster cluster) {
-    return "%016x".formatted(cluster.metadata().clusterId());
-  }
-
   @Override
   public Signature<MetadataRequestData> signature() {
     return new Signature<>(ApiKeys.METADATA, 0, 13, MetadataRequestData::new);
@@ -114,7 +106,7 @@ final class MetadataApi implements Api<MetadataRequestData> {
   private MetadataResponseData describeNodes() {
     var response =
         new MetadataResponseData()
-            .setClusterId(clusterIdOf(cluster))
+            .setClusterId(routing.clusterId())
             .setControllerId(cluster.self());
     for (Node node : routing.liveNodes()) {
       response
@@ -124,7 +116,7 @@ final class MetadataApi implements Api<MetadataRequestData> {
                   .setNodeId(node.id())
                   .setHost(node.kafka().host())
                   .setPort(node.kafka().port())
-                  .setRack(rackOf(node)));
+                  .setRack(Routing.rackOf(node)));
     }
     return response;
   }

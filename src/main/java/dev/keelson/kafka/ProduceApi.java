@@ -192,7 +192,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
                     .setNodeId(node.id())
                     .setHost(node.kafka().host())
                     .setPort(node.kafka().port())
-                    .setRack(MetadataApi.rackOf(node)));
+                    .setRack(Routing.rackOf(node)));
       }
     }
 

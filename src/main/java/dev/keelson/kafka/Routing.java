@@ -50,6 +50,14 @@ final class Routing {
     return new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
   }
 
+  static @Nullable String rackOf(Node node) {
+    return node.rack().isEmpty() ? null : node.rack();
+  }
+
+  String clusterId() {
+    return "%016x".formatted(metadata().clusterId());
+  }
+
   /** For a topic that the metadata lacks, which proves nothing until that has been checked. */
   Errors unknownTopic(Uuid id) {
     if (!cluster.isChecked()) {
@@ -63,7 +71,7 @@ final class Routing {
   }
 
   @Nullable Topic topic(String name) {
-    return cluster.metadata().topic(name);
+    return metadata().topic(name);
   }
 
   /** Newer requests give a topic's ID, and older ones its name. */
@@ -71,9 +79,7 @@ final class Routing {
     if (id.equals(Uuid.ZERO_UUID)) {
       return name == null ? null : topic(name);
     }
-    return cluster
-        .metadata()
-        .topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()));
+    return metadata().topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()));
   }
 
   Metadata metadata() {
@@ -81,11 +87,11 @@ final class Routing {
   }
 
   List<Node> liveNodes() {
-    return cluster.metadata().nodes().stream().filter(node -> isUp(node.id())).toList();
+    return metadata().nodes().stream().filter(node -> isUp(node.id())).toList();
   }
 
   @Nullable Node node(int id) {
-    return cluster.metadata().node(id);
+    return metadata().node(id);
   }
 
   boolean isUp(int node) {

@@ -1,6 +1,16 @@
 /**
- * The Kafka front door: it owns client connections, and has a class for each API. Everything runs
- * on the node's loop, except the unpacking of large batches.
+ * The Kafka front door, which owns client connections.
+ *
+ * <ul>
+ *   <li>A {@code Connection} cuts requests from its {@code Inbox}, and the {@code Dispatcher} gives
+ *       each, as a {@code Call}, to the class for its {@code Api}.
+ *   <li>{@code Inflow} and {@code Outflow} bound what all connections hold together.
+ *   <li>{@code Routing} finds a partition's stream and leader, and {@code News} waits for word of
+ *       either.
+ * </ul>
+ *
+ * <p>It runs on the loop. Only {@code Unpacker}, {@code LongAnswers} and {@code Couriers} give work
+ * to other threads.
  */
 @NullMarked
 package dev.keelson.kafka;
