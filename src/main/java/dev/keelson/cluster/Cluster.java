@@ -1,6 +1,5 @@
 package dev.keelson.cluster;
 
-import dev.keelson.peer.DiskReport.Fitness;
 import dev.keelson.stream.Hosting;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,9 +41,6 @@ public interface Cluster {
    * node that is itself cut off believes its neighbours dead.
    */
   boolean isUp(int node);
-
-  /** What the node last said of its disk. */
-  Fitness fitnessOf(int node);
 
   /** The few nodes that this one gossips with, while their links are up. Together they span all. */
   List<Integer> neighbours();

@@ -106,8 +106,8 @@ public final class ClusterMember implements Cluster {
     return gossip.health.isUp(node);
   }
 
-  @Override
-  public Fitness fitnessOf(int node) {
+  /** What the node last said of its disk. */
+  Fitness fitnessOf(int node) {
     return gossip.health.fitnessOf(node);
   }
 

@@ -2,7 +2,6 @@ package dev.keelson.cluster;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.Address;
-import dev.keelson.peer.DiskReport.Fitness;
 import dev.keelson.stream.Assignment.Seat;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -100,11 +99,6 @@ public final class ScriptedCluster implements Cluster {
   @Override
   public List<Integer> neighbours() {
     return List.of(2, 3);
-  }
-
-  @Override
-  public Fitness fitnessOf(int node) {
-    return Fitness.values()[0];
   }
 
   @Override

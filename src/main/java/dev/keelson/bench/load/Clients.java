@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * How the generator's clients connect and behave.
  *
  * @param patienceSeconds how long to wait, once the load has ended, for answers and for reads
- * @param sourceAddresses local addresses to connect from, in turn; empty to let the system choose
+ * @param sourceAddresses local addresses to connect from, at random; empty to let the system choose
  * @param access turns on TLS and signing in
  */
 public record Clients(
