@@ -28,6 +28,26 @@ its stream. The loop unpacks at most 256 KiB in a cycle; beyond that a batch goe
 connection waits so that order is kept. Snappy's stream allocates the length that a block claims, so
 we check the claim against the block's size first.
 
+## Equal keys
+
+Kafka's message classes keep topics in hash tables with linear probing. We knew that equal names cost
+quadratic time there, and had rationed a publish's fields for that. But such a table grows by removing
+its entries one at a time, and each removal reseats the rest of their run, so the cost is cubic. We
+found out by trying to time the quadratic case: two OffsetForLeaderEpoch requests, of 10,000 and 99,000
+empty names, were stopped after ten minutes. The fuzzer's inputs are too short to show it.
+
+Honest clients could meet it too. An answer about a topic that was asked for by ID may have no name,
+so deleting 15,000 topics by ID, or describing as many unknown IDs, had not ended after a minute.
+Those tables are now sized before they are filled, and the reader refuses a publish, and five other
+kinds of request, that keeps repeating names (`RepeatedKeysTest`).
+
+That does not stop an attacker, who can choose distinct names that collide, or repeat the keys that the reader
+does not watch: CreateTopics and IncrementalAlterConfigs repeat the names of settings honestly, and
+partition numbers look like any other. These were only reasoned about: a limit of 1,000 names would
+refuse honest consumers and still allow requests of a good part of a second, one after another; and
+decoding off the loop would only move the stall to the workers. It needs tables that are not Kafka's,
+and quotas. [The security page](../docs/security.md#not-provided) says so.
+
 ## Fuzzing
 
     bin/fuzz kafka.RequestFuzzTest 600

@@ -34,6 +34,7 @@ final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     for (var topic : request.topics()) {
       var answers = new DeleteRecordsTopicResult().setName(topic.name());
       response.topics().add(answers);
+      Frames.presize(answers.partitions(), topic.partitions().size());
       for (var partition : topic.partitions()) {
         int index = partition.partitionIndex();
         var answer =

@@ -56,6 +56,7 @@ final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
 
   private void delete(Call call, List<DeleteTopicState> asked) {
     var response = new DeleteTopicsResponseData();
+    Frames.presize(response.responses(), asked.size());
     List<UUID> doomed = new ArrayList<>();
     List<DeletableTopicResult> answers = new ArrayList<>();
     for (DeleteTopicState one : asked) {

@@ -7,7 +7,6 @@ import java.util.Map;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.Readable;
 
 /** Decodes requests, and hands each to its API. */
 final class Dispatcher {
@@ -27,7 +26,7 @@ final class Dispatcher {
 
     void start(Connection connection, short version, ByteBuffer frame) throws BadRequestException {
       int frameBytes = frame.remaining();
-      Readable in = Frames.reader(signature.key(), frame);
+      var in = new RationedReader(signature.key(), frame);
       var header = new RequestHeaderData();
       R request = signature.blank().get();
       try {

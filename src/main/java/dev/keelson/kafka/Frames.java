@@ -2,13 +2,12 @@ package dev.keelson.kafka;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
-import org.apache.kafka.common.protocol.Readable;
+import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
 
 /** Kafka's framing: a length, a header and a message. */
 final class Frames {
@@ -20,22 +19,14 @@ final class Frames {
   /** Twice the largest batch, so that one too large gets an error that says so. */
   static final int MAX_REQUEST_BYTES = 16 << 20;
 
-  /** Enough to fetch from 16,000 topics at once. */
-  private static final int MAX_FIELDS = 200_000;
-
-  /** A produce request's topics go into a hash table, where equal names cost quadratic time. */
-  private static final int MAX_PRODUCE_FIELDS = 20_000;
-
-  /** Each group that a request names is a call to its coordinator, all made in one cycle. */
-  private static final int MAX_GROUPS = 5_000;
-
   private Frames() {}
 
-  /** Reads one request, of which it rations the fields: two bytes can decode to a whole object. */
-  static Readable reader(ApiKeys api, ByteBuffer frame) {
-    boolean namesGroups = api == ApiKeys.DESCRIBE_GROUPS || api == ApiKeys.DELETE_GROUPS;
-    return new RationedReader(
-        frame, api == ApiKeys.PRODUCE ? MAX_PRODUCE_FIELDS : namesGroups ? MAX_GROUPS : MAX_FIELDS);
+  /**
+   * For an empty table in an answer whose keys may be equal, as those of topics asked for by ID
+   * are. Growing it would take cubic time, and it grows when it becomes full.
+   */
+  static void presize(ImplicitLinkedHashCollection<?> table, int entries) {
+    table.clear(entries + 1);
   }
 
   static ByteBuf encode(
@@ -55,51 +46,6 @@ final class Frames {
     } catch (RuntimeException e) {
       frame.release();
       throw e;
-    }
-  }
-
-  private static final class RationedReader extends ByteBufferAccessor {
-    private int fieldsLeft;
-
-    RationedReader(ByteBuffer frame, int maxFields) {
-      super(frame);
-      fieldsLeft = maxFields;
-    }
-
-    private void spend() {
-      if (--fieldsLeft < 0) {
-        throw new IllegalArgumentException("the request has too many fields; split it");
-      }
-    }
-
-    @Override
-    public byte readByte() {
-      spend();
-      return super.readByte();
-    }
-
-    @Override
-    public short readShort() {
-      spend();
-      return super.readShort();
-    }
-
-    @Override
-    public int readInt() {
-      spend();
-      return super.readInt();
-    }
-
-    @Override
-    public long readLong() {
-      spend();
-      return super.readLong();
-    }
-
-    @Override
-    public int readUnsignedVarint() {
-      spend();
-      return super.readUnsignedVarint();
     }
   }
 }

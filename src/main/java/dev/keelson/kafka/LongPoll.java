@@ -149,7 +149,9 @@ final class LongPoll {
     List<FetchCursor> reported = toReport;
     toReport = new ArrayList<>();
     reported.forEach(cursor -> cursor.awaitsReport = false);
-    var built = new FetchAnswer(shared.routing, current.call().version(), current.sessionId(), current.maxBytes());
+    var built =
+        new FetchAnswer(
+            shared.routing, current.call().version(), current.sessionId(), current.maxBytes());
     (current.listed() == null ? reported : current.listed()).forEach(built::add);
     for (FetchCursor cursor : reported) {
       if (cursor.stagedBytes() > 0) {

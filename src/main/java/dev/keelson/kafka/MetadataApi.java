@@ -81,6 +81,7 @@ final class MetadataApi implements Api<MetadataRequestData> {
   private <T> LongAnswers.Work plan(
       Collection<T> topics, Function<T, @Nullable MetadataResponseTopic> describer) {
     MetadataResponseData response = describeNodes();
+    Frames.presize(response.topics(), topics.size());
     Function<T, IntSupplier> step =
         topic ->
             () -> {

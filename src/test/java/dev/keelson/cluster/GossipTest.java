@@ -92,7 +92,8 @@ class GossipTest {
 
     cluster.runFor(seconds(4));
 
-    assertThat(views()).allMatch(view -> ((ClusterMember) view).fitnessOf(victim.id()) == Fitness.SLOW);
+    assertThat(views())
+        .allMatch(view -> ((ClusterMember) view).fitnessOf(victim.id()) == Fitness.SLOW);
   }
 
   @Test

@@ -250,7 +250,9 @@ class FetchTest {
     assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
   }
 
-  /** A deleted stream's tenure lasts until the node has saved the news, which a slow disk delays. */
+  /**
+   * A deleted stream's tenure lasts until the node has saved the news, which a slow disk delays.
+   */
   @Test
   void sessionFollowsANameToItsNewTopicWhileTheDeletedOneIsStillLed() {
     openSession();

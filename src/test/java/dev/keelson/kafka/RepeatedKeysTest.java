@@ -1,0 +1,88 @@
+package dev.keelson.kafka;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.TopicSettings;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * Kafka's messages keep topics in tables that take cubic time to grow if many keys are equal. One
+ * request could then hold the loop for minutes. The test does not decode the answers, for that
+ * reason.
+ */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RepeatedKeysTest {
+  private static final int TOPICS = 15_000;
+
+  private final TestDoor node = new TestDoor();
+  private final TestDoor.Wire client = node.connect();
+
+  @Test
+  void manyTopicsAreDeletedById() {
+    List<DeleteTopicState> topics =
+        IntStream.range(0, TOPICS)
+            .mapToObj(i -> node.cluster.addTopic("s" + i, 1, TopicSettings.DEFAULT))
+            .map(topic -> new DeleteTopicState().setTopicId(Routing.idOf(topic)))
+            .toList();
+
+    client.send(6, new DeleteTopicsRequestData().setTopics(topics));
+
+    assertThat(client.answerBytes().remaining()).isGreaterThan(16 * TOPICS);
+  }
+
+  @Test
+  void manyUnknownIdsAreDescribed() {
+    List<MetadataRequestTopic> topics =
+        IntStream.range(0, TOPICS)
+            .mapToObj(i -> new MetadataRequestTopic().setTopicId(new Uuid(9, i)))
+            .toList();
+
+    client.send(12, new MetadataRequestData().setTopics(topics));
+    node.runMillis(300);
+    node.runBackground();
+
+    assertThat(client.answerBytes().remaining()).isGreaterThan(16 * TOPICS);
+  }
+
+  @Test
+  void requestThatKeepsNamingOneTopicIsRefused() {
+    var request = ByteBuffer.allocate(18 + 11 * TOPICS);
+    request.putInt(request.capacity() - 4).putShort(ApiKeys.OFFSET_FOR_LEADER_EPOCH.id);
+    request.putShort((short) 2).putInt(1).putShort((short) 0).putInt(TOPICS);
+    while (request.hasRemaining()) {
+      request.putShort((short) 5).put("scans".getBytes(US_ASCII)).putInt(0);
+    }
+
+    client.sendBytes(request.array());
+
+    assertThat(client.isOpen()).isFalse();
+  }
+
+  @Test
+  void onePublishMayStillNameThousandsOfTopics() {
+    var request = Requests.produce("scans", Requests.batch("a"));
+    node.lead("scans");
+    for (int i = 0; i < 2_500; i++) {
+      long stream = node.lead("s" + i).stream();
+      var topic = Requests.produce("s" + i, Requests.batch("a")).topicData().iterator().next();
+      request.topicData().add(topic.duplicate().setTopicId(new Uuid(7, stream)));
+    }
+
+    client.send(12, request);
+    client.send(13, request);
+    node.runMillis(300);
+
+    assertThat(node.streams.publishes).hasSize(2_501 + 2_500);
+  }
+}
