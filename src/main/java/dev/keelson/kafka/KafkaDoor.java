@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 
 /** Speaks Kafka's protocol on the connections that it is given. Use it only on the loop. */
 public final class KafkaDoor {
+  public static final int SENDERS = Couriers.THREADS;
+
   private static final long PATROL_NANOS = Nanos.millis(50);
 
   private final Loop loop;
@@ -33,7 +35,7 @@ public final class KafkaDoor {
    * @param limitBytes memory for requests that have not fully arrived or cannot start yet, and as
    *     much again for answers that clients have not read. Connections are bounded by the caller.
    * @param background for large batches and answers. It gets at most one task a connection.
-   * @param senders two threads that help a busy loop to write answers
+   * @param senders {@link #SENDERS} threads that help a busy loop to write answers
    * @param onLoop runs a task on the loop, from any thread
    */
   public KafkaDoor(

@@ -33,7 +33,7 @@ final class Doors {
       @Nullable FaultyDisk faults) {
     // Apart from the HTTP door's, whose readers could otherwise delay a large publish.
     Executor workers = threads("keelson-work-", 2);
-    Executor senders = threads("keelson-send-", 2);
+    Executor senders = threads("keelson-send-", KafkaDoor.SENDERS);
     long kafkaBytes = memory.kafkaDoorBytes();
     kafka = new KafkaDoor(loop, core.streams(), core.cluster(), kafkaBytes, workers, senders, loop);
     var groups = new Groups(loop, core.peers(), core.streams(), core.cluster());
