@@ -53,3 +53,4 @@ would not grant more than 20,000 files or 8 MB of locked memory, so **those two 
 that have an ID, so anyone else kept it from ever falling silent, and was then cut off in the middle of a publish. Now
 it gives notice for one second, in which HTTP answers close their connections. Then it refuses Kafka publishes as not stored,
 and waits only for those it has taken. A shorter limit on the old wait was only reasoned about: it would still have left outcomes unknown.
+With kcat publishing 24,000 messages and no producer ID, a stop took 3.1 s before and 1.1 s after, in one run each. Both stored every message once.
