@@ -28,4 +28,20 @@ sealed interface Change {
 
   /** What was decided on a request, so that it gets the same answer if it is sent again. */
   record Receipt(long request, long version, List<Verdict> verdicts) implements Change {}
+
+  /**
+   * One of the {@link Remnants}. Only snapshots name it: in a delta it follows from the deletion.
+   *
+   * @param version at which the topic was deleted
+   * @param nodes that may still hold a replica
+   * @param enough how many of them could save a message
+   */
+  record Remnant(String name, long version, List<Integer> nodes, int enough) implements Change {
+    Remnant without(int node) {
+      return new Remnant(name, version, nodes.stream().filter(n -> n != node).toList(), enough);
+    }
+  }
+
+  /** The node has this version on its disk, so no replica that was deleted by then can return. */
+  record Saved(int node, long version) implements Change {}
 }

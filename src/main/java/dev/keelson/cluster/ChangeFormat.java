@@ -13,7 +13,9 @@ final class ChangeFormat {
     VALUE_PUT,
     VALUE_DELETED,
     COPYSETS,
-    RECEIPT
+    RECEIPT,
+    REMNANT,
+    SAVED
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -39,6 +41,12 @@ final class ChangeFormat {
       }
       case Change.Receipt(long request, long version, var verdicts) ->
           out.constant(Kind.RECEIPT).bits(request).number(version).list(verdicts, out::constant);
+      case Change.Remnant(var name, long version, var nodes, int enough) -> {
+        out.constant(Kind.REMNANT).text(name).number(version);
+        out.list(nodes, node -> out.number(node)).number(enough);
+      }
+      case Change.Saved(int node, long version) ->
+          out.constant(Kind.SAVED).number(node).number(version);
     }
   }
 
@@ -72,6 +80,9 @@ final class ChangeFormat {
       case COPYSETS ->
           new Change.Copysets(in.integer(), in.bits(), in.list(() -> in.list(in::integer)));
       case RECEIPT -> new Change.Receipt(in.bits(), in.number(), readVerdicts(in));
+      case REMNANT ->
+          new Change.Remnant(in.text(), in.number(), in.list(in::integer), in.integer());
+      case SAVED -> new Change.Saved(in.integer(), in.number());
     };
   }
 

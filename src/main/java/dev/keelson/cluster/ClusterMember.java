@@ -57,8 +57,8 @@ public final class ClusterMember implements Cluster {
     relink = new Paced(loop, RELINK_GAP_NANOS, this::chooseNeighbours);
     copy.onChange(touched -> touched.nodes().forEach(this::locate));
     gossip = new Gossip(loop, peers, copy);
-    holdings = new Holdings(peers.self(), loop, store, hosting, copy, relink::ask);
     client = new ControllerClient(loop, peers, copy, gossip.leaders);
+    holdings = new Holdings(peers.self(), loop, store, hosting, copy, client, relink::ask);
     registration = new Registration(loop, peers, settings, copy, gossip.leaders);
     var introductions = new Introductions(loop, copy, client);
     peers.visits().respond((_, request, reply) -> introductions.visited(request, reply));

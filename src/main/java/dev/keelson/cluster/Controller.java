@@ -27,6 +27,7 @@ final class Controller {
   private final Loop loop;
   private final Tenure tenure;
   private final LocalCopy copy;
+  private final Health health;
   private final ControllerLog log;
   private final Placer placer;
   private final Mover mover;
@@ -38,6 +39,7 @@ final class Controller {
     this.loop = loop;
     this.tenure = tenure;
     this.copy = copy;
+    this.health = health;
     log = new ControllerLog(loop, tenure, copy);
     placer = new Placer(health::canTakeReplicas);
     mover = new Mover(loop, health, placer, rebuildAfterNanos);
@@ -85,7 +87,7 @@ final class Controller {
 
   private void decide() {
     var draft = new Draft(copy.metadata(), log.nextVersion());
-    var decider = new Decider(draft, placer, loop.random());
+    var decider = new Decider(draft, placer, health::isUp, loop.random());
     var answers = new ArrayList<Answer>();
     while (!waiting.isEmpty() && !draft.isLarge()) {
       Waiting next = waiting.remove();

@@ -10,7 +10,9 @@ import dev.keelson.stream.Assignment.Seat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /** The controller's rules: what each request comes to, given the draft so far. */
@@ -24,11 +26,13 @@ final class Decider {
 
   private final Draft draft;
   private final Placer placer;
+  private final IntPredicate isUp;
   private final RandomGenerator random;
   private int nodesInService = UNCOUNTED;
   private int widestCreated;
 
-  Decider(Draft draft, Placer placer, RandomGenerator random) {
+  Decider(Draft draft, Placer placer, IntPredicate isUp, RandomGenerator random) {
+    this.isUp = isUp;
     this.draft = draft;
     this.placer = placer;
     this.random = random;
@@ -41,6 +45,11 @@ final class Decider {
       }
       case Request.Register(var nodes) -> nodes.forEach(this::register);
       case Request.Settled(var arrivals) -> arrivals.forEach(this::settle);
+      case Request.Saved(int node, long version) -> {
+        if (draft.committed().remnants().awaits(node, version)) {
+          draft.add(new Change.Saved(node, version));
+        }
+      }
     }
     return new Reply.Decided(draft.versionSoFar(), List.of(Verdict.DONE));
   }
@@ -53,7 +62,9 @@ final class Decider {
     if (submit.repeated() && draft.committed().receiptsForgottenUpTo() > submit.sinceVersion()) {
       return new Reply.Forgotten();
     }
-    if (submit.command() instanceof Command.CreateTopics && awaitsFounders()) {
+    if (submit.command() instanceof Command.CreateTopics create
+        && (awaitsFounders()
+            || create.topics().stream().map(NewTopic::name).anyMatch(this::isAboutToBeFree))) {
       return new Reply.NotNow();
     }
     int changesBefore = draft.changes().size();
@@ -71,6 +82,23 @@ final class Decider {
     Metadata committed = draft.committed();
     return nodesInService() < USUAL_REPLICAS
         && controller.replicas().stream().anyMatch(node -> committed.node(node) == null);
+  }
+
+  private boolean isHeld(String name) {
+    return draft.topic(name) == null
+        && (draft.committed().topic(name) != null || !remnantsOf(name).isEmpty());
+  }
+
+  /** Nodes that are up will soon say that they have dropped their replicas. */
+  private boolean isAboutToBeFree(String name) {
+    return isHeld(name)
+        && remnantsOf(name).stream()
+            .allMatch(
+                r -> r.nodes().stream().filter(node -> !isUp.test(node)).count() < r.enough());
+  }
+
+  private Set<Change.Remnant> remnantsOf(String name) {
+    return draft.committed().remnants().of(name);
   }
 
   private List<Verdict> carryOut(Command command) {
@@ -99,6 +127,8 @@ final class Decider {
       return Verdict.INVALID_NAME;
     } else if (draft.topic(topic.name()) != null) {
       return Verdict.ALREADY_EXISTS;
+    } else if (isHeld(topic.name())) {
+      return Verdict.BEING_DELETED;
     } else if (!topic.settings().isValid()) {
       return Verdict.INVALID_SETTINGS;
     }

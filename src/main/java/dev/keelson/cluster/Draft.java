@@ -151,6 +151,7 @@ final class Draft {
         receipts.put(receipt.request(), receipt);
         addedBytes += receipt.verdicts().size();
       }
+      case Change.Remnant _, Change.Saved _ -> {} // A name is free only once that has committed.
     }
   }
 }

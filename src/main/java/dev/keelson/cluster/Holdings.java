@@ -1,6 +1,7 @@
 package dev.keelson.cluster;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.store.Store;
 import dev.keelson.stream.Assignment;
 import dev.keelson.stream.Assignment.Seat;
@@ -19,14 +20,21 @@ import org.jspecify.annotations.Nullable;
 final class Holdings {
   private record Holding(Assignment assignment, long generation) {}
 
+  private static final long REPORT_GAP_NANOS = Nanos.millis(20);
+
   private final int self;
   private final MetadataNote note;
   private final Hosting hosting;
   private final LocalCopy copy;
+  private final ControllerClient client;
+  private final Paced report;
   private final Runnable coReplicasChanged;
 
   /** What the metadata gives this node. */
   private final Map<Long, Holding> wanted = new TreeMap<>();
+
+  private long savedVersion;
+  private boolean reporting;
 
   Holdings(
       int self,
@@ -34,11 +42,14 @@ final class Holdings {
       Store store,
       Hosting hosting,
       LocalCopy copy,
+      ControllerClient client,
       Runnable coReplicasChanged) {
     this.self = self;
     this.hosting = hosting;
     this.copy = copy;
+    this.client = client;
     this.coReplicasChanged = coReplicasChanged;
+    report = new Paced(loop, REPORT_GAP_NANOS, this::reportDeletions);
     note = new MetadataNote(loop, store, copy, this::deletionAsOfNow);
     copy.onChange(
         touched -> {
@@ -99,7 +110,24 @@ final class Holdings {
     var generations = new HashMap<Long, Long>();
     wanted.forEach((stream, holding) -> generations.put(stream, holding.generation()));
     long version = copy.version();
-    return () -> hosting.deleteUnseated(version, generations).forEach(this::takeNewSeat);
+    return () -> {
+      hosting.deleteUnseated(version, generations).forEach(this::takeNewSeat);
+      savedVersion = version;
+      report.ask();
+    };
+  }
+
+  /** Says so until the metadata shows that the controller has heard: see {@link Remnants}. */
+  private void reportDeletions() {
+    if (!reporting && copy.metadata().remnants().awaits(self, savedVersion)) {
+      reporting = true;
+      client.send(
+          new Request.Saved(self, savedVersion),
+          _ -> {
+            reporting = false;
+            report.ask();
+          });
+    }
   }
 
   /** A seat that was given while the replica of an earlier one was still here has had to wait. */

@@ -102,6 +102,7 @@ final class LocalCopy {
         case Change.TopicPut(Topic topic) -> streams.addAll(streamsOf(metadata.topic(topic.id())));
         case Change.TopicDeleted(var id) -> streams.addAll(streamsOf(metadata.topic(id)));
         case Change.ValuePut _, Change.ValueDeleted _, Change.Copysets _, Change.Receipt _ -> {}
+        case Change.Remnant _, Change.Saved _ -> {}
       }
     }
     metadata.apply(delta.version(), delta.changes());

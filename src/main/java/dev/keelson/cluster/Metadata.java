@@ -46,6 +46,7 @@ public final class Metadata {
   private final Map<Integer, Copysets> copysets = new TreeMap<>();
 
   private final LinkedHashMap<Long, Receipt> receipts = new LinkedHashMap<>();
+  private final Remnants remnants = new Remnants();
   private int receiptBytes;
   private long receiptsForgottenUpTo;
 
@@ -147,6 +148,10 @@ public final class Metadata {
     return copysets.get(replicas);
   }
 
+  Remnants remnants() {
+    return remnants;
+  }
+
   @Nullable Receipt receipt(long request) {
     return receipts.get(request);
   }
@@ -172,7 +177,7 @@ public final class Metadata {
 
   /** About what the topics and values take up in a snapshot. */
   long sizeBytes() {
-    return sizeBytes;
+    return sizeBytes + remnants.sizeBytes();
   }
 
   static long sizeBytesOfTopic(String name) {
@@ -188,8 +193,8 @@ public final class Metadata {
   }
 
   void apply(long newVersion, List<Change> changes) {
-    changes.forEach(this::apply);
     version = newVersion;
+    changes.forEach(this::apply);
   }
 
   /** The changes that lead from nothing to this version. */
@@ -201,6 +206,7 @@ public final class Metadata {
     topicsByName.values().forEach(topic -> changes.add(new Change.TopicPut(topic)));
     values.forEach((key, value) -> changes.add(new Change.ValuePut(key, value)));
     changes.addAll(receipts.values());
+    changes.addAll(remnants.all());
     return changes;
   }
 
@@ -218,6 +224,8 @@ public final class Metadata {
       case Change.ValueDeleted(String key) -> delete(key);
       case Copysets table -> copysets.put(table.replicas(), table);
       case Receipt receipt -> put(receipt);
+      case Change.Remnant remnant -> remnants.add(remnant);
+      case Change.Saved(int node, long savedVersion) -> remnants.saved(node, savedVersion);
     }
   }
 
@@ -225,6 +233,9 @@ public final class Metadata {
     nodes.remove(node.id());
     removedNodes.remove(node.id());
     (node.state() == Node.State.REMOVED ? removedNodes : nodes).put(node.id(), node);
+    if (node.state() == Node.State.REMOVED) {
+      remnants.saved(node.id(), version); // The operator says that it is gone for good.
+    }
     if (removedNodes.size() > MAX_REMOVED_NODES) {
       removedNodes.pollFirstEntry();
     }
@@ -267,7 +278,9 @@ public final class Metadata {
       sizeBytes -= sizeBytesOfTopic(topic.name());
       for (long stream : topic.streams()) {
         topicsByStream.remove(stream);
-        count(placements.remove(stream), -1);
+        Placement placement = placements.remove(stream);
+        count(placement, -1);
+        remnants.deleted(topic.name(), version, placement);
       }
     }
   }

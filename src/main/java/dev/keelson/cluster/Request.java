@@ -6,7 +6,7 @@ import java.util.List;
 
 /** What a node asks of the controller. */
 sealed interface Request {
-  int FORMAT = 2;
+  int FORMAT = 3;
 
   /**
    * A command, which must not be carried out twice.
@@ -21,6 +21,9 @@ sealed interface Request {
 
   record Settled(List<Arrival> arrivals) implements Request {}
 
+  /** See {@link Change.Saved}. */
+  record Saved(int node, long version) implements Request {}
+
   /** A stream whose voters are now the seats that it was given at {@code version}. */
   record Arrival(long stream, long version) {}
 
@@ -28,7 +31,8 @@ sealed interface Request {
   enum Kind {
     SUBMIT,
     REGISTER,
-    SETTLED
+    SETTLED,
+    SAVED
   }
 
   /** The ordinal is sent. */
@@ -53,6 +57,7 @@ sealed interface Request {
           out.constant(Kind.REGISTER).list(nodes, node -> ChangeFormat.write(out, node));
       case Settled(var arrivals) ->
           out.constant(Kind.SETTLED).list(arrivals, a -> out.number(a.stream).number(a.version));
+      case Saved(int node, long version) -> out.constant(Kind.SAVED).number(node).number(version);
     }
     return out.written();
   }
@@ -63,6 +68,7 @@ sealed interface Request {
       case SUBMIT -> new Submit(in.bits(), in.number(), in.flag(), readCommand(in));
       case REGISTER -> new Register(in.list(() -> ChangeFormat.readNode(in)));
       case SETTLED -> new Settled(in.list(() -> new Arrival(in.number(), in.number())));
+      case SAVED -> new Saved(in.integer(), in.number());
     };
   }
 

@@ -11,7 +11,10 @@ public enum Verdict {
   INVALID_SETTINGS("Retention is -1 or more, and the longest message is 1 byte to 8 MiB."),
   NOT_ENOUGH_NODES("Too few nodes are in service for that many replicas. Add a node first."),
   NOT_DRAINED("The node is not drained. Drain it, and wait until it holds no replicas."),
-  TOO_LARGE("The request, or the cluster's metadata, would be too large. Ask for less.");
+  TOO_LARGE("The request, or the cluster's metadata, would be too large. Ask for less."),
+  BEING_DELETED(
+      "Nodes that held a deleted stream of that name are out of reach, and may still be serving it."
+          + " Bring them back or remove them, or use another name.");
 
   private final String explanation;
 

@@ -8,6 +8,7 @@
  *   <li>{@code Gossip} takes each saved {@code Update} to every node's {@code LocalCopy}, which
  *       {@code Holdings} turns into replicas. It also spreads {@code Leaders} and {@code Health},
  *       which are never stored and need no controller.
+ *   <li>{@code Remnants} hold a deleted topic's name until its replicas are known to be gone.
  *   <li>A node joins by its {@code Registration}, which a seed's {@code Introductions} pass on.
  *   <li>Placement is pure: {@code CopysetDesign} groups the nodes, {@code Layout} puts a new stream
  *       on a group, and {@code Rebalance} plans the moves that {@code Mover} then paces.

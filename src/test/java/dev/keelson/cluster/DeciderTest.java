@@ -94,9 +94,9 @@ class DeciderTest {
     long old = topic("scans").stream(0);
     desk.submit(new Command.DeleteTopics(List.of(topic("scans").id())));
     desk.copy.replace(((Update.Snapshot) Update.decode(desk.copy.snapshot())).toMetadata());
-    desk.submit(create("scans"));
+    desk.submit(create("parcels"));
 
-    assertThat(topic("scans").stream(0)).isGreaterThan(old);
+    assertThat(topic("parcels").stream(0)).isGreaterThan(old);
     assertThat(desk.metadata().placement(old)).isNull();
   }
 
@@ -112,11 +112,11 @@ class DeciderTest {
             desk.firstSending(new Command.AddPartitions(old, 5)),
             desk.firstSending(create("scans")));
 
-    assertThat(replies)
+    assertThat(replies.subList(0, 3))
         .extracting(reply -> ((Reply.Decided) reply).verdicts().getFirst())
-        .containsExactly(DONE, DONE, NOT_FOUND, DONE);
-    assertThat(topic("scans").partitions()).isEqualTo(1);
-    assertThat(desk.metadata().placements()).hasSize(2);
+        .containsExactly(DONE, DONE, NOT_FOUND);
+    assertThat(replies.getLast()).as("the name is not free yet").isEqualTo(new Reply.NotNow());
+    assertThat(desk.metadata().placements()).hasSize(1);
   }
 
   @Test

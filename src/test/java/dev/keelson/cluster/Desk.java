@@ -38,7 +38,7 @@ final class Desk {
   /** Decides the requests in one delta. */
   List<Reply> decide(Request... requests) {
     var draft = new Draft(metadata(), copy.version() + 1);
-    var decider = new Decider(draft, placer, random);
+    var decider = new Decider(draft, placer, _ -> true, random);
     List<Reply> replies =
         Stream.of(requests)
             .map(request -> Reply.decode(decider.decide(Request.decode(request.encode())).encode()))

@@ -39,7 +39,8 @@ class HoldingsTest {
       var identity = new PeerSettings(1, SEEDS.getFirst(), SEEDS, 0, _ -> {});
       var links = new Links(loop, network, store, identity);
       var replicas = new Replicas(loop, store, links, 1 << 20, 100);
-      new Holdings(1, loop, store, replicas, copy, () -> {}).recover(new Metadata(1, 0, 0));
+      var client = new ControllerClient(loop, links, copy, new Gossip(loop, links, copy).leaders);
+      new Holdings(1, loop, store, replicas, copy, client, () -> {}).recover(new Metadata(1, 0, 0));
     }
 
     /** The controller's stream, which needs no topic, gets a new seat on that node. */

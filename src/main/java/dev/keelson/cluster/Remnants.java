@@ -1,0 +1,81 @@
+package dev.keelson.cluster;
+
+import dev.keelson.cluster.Change.Remnant;
+import dev.keelson.stream.Assignment.Seat;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Deleted streams that may still be alive. A stream needs no controller, so replicas that have not
+ * heard of its deletion go on saving messages. Its name is held until they are too few for that, or
+ * they would acknowledge what was meant for a new stream of the same name.
+ */
+final class Remnants {
+  private final Map<String, Set<Remnant>> byName = new LinkedHashMap<>();
+  private final Map<Integer, Set<Remnant>> byNode = new HashMap<>();
+  private long sizeBytes;
+
+  Set<Remnant> of(String name) {
+    return byName.getOrDefault(name, Set.of());
+  }
+
+  List<Remnant> all() {
+    return byName.values().stream().flatMap(Set::stream).toList();
+  }
+
+  /** About what they take up in a snapshot. */
+  long sizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Whether it would help to know that the node has saved this version of the metadata. */
+  boolean awaits(int node, long savedVersion) {
+    return !droppedBy(node, savedVersion).isEmpty();
+  }
+
+  /** Voters come and go in a move, but with three seats or more a majority is two at least. */
+  void deleted(String name, long version, Placement placement) {
+    List<Integer> nodes = placement.holders().stream().map(Seat::node).sorted().toList();
+    add(new Remnant(name, version, nodes, placement.seats().size() < 3 ? 1 : 2));
+  }
+
+  void add(Remnant remnant) {
+    if (remnant.nodes().size() >= remnant.enough() && !of(remnant.name()).contains(remnant)) {
+      index(byName, remnant.name(), remnant);
+      remnant.nodes().forEach(node -> index(byNode, node, remnant));
+      sizeBytes += sizeBytesOf(remnant);
+    }
+  }
+
+  /** The node has dropped, for good, every replica that was deleted up to that version. */
+  void saved(int node, long savedVersion) {
+    for (Remnant remnant : droppedBy(node, savedVersion)) {
+      unindex(byName, remnant.name(), remnant);
+      remnant.nodes().forEach(holder -> unindex(byNode, holder, remnant));
+      sizeBytes -= sizeBytesOf(remnant);
+      add(remnant.without(node));
+    }
+  }
+
+  private List<Remnant> droppedBy(int node, long savedVersion) {
+    return byNode.getOrDefault(node, Set.of()).stream()
+        .filter(remnant -> remnant.version() <= savedVersion)
+        .toList();
+  }
+
+  private static long sizeBytesOf(Remnant remnant) {
+    return 16 + remnant.name().length() + 4L * remnant.nodes().size();
+  }
+
+  private static <K> void index(Map<K, Set<Remnant>> map, K key, Remnant remnant) {
+    map.computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(remnant);
+  }
+
+  private static <K> void unindex(Map<K, Set<Remnant>> map, K key, Remnant remnant) {
+    map.computeIfPresent(key, (_, set) -> set.remove(remnant) && set.isEmpty() ? null : set);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.keelson.cluster;
+
+import static dev.keelson.cluster.Stories.DONE;
+import static dev.keelson.cluster.Stories.createTopic;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A name is not given to a new stream while the old one could still take a message for it. */
+class DeletionTest {
+  private static final Result REFUSED = new Result.Decided(List.of(Verdict.BEING_DELETED));
+
+  private final Simulation cluster = Simulation.ofNodes(9).withStreams("s", 27);
+
+  /** None of its replicas is on one of the controller's nodes. */
+  private final Topic topic =
+      cluster.metadata().topics().stream()
+          .filter(t -> cluster.replicasOf(t.name()).stream().allMatch(node -> node.id() > 3))
+          .findFirst()
+          .orElseThrow();
+
+  private final List<SimNode> holders = cluster.replicasOf(topic.name());
+
+  private void delete() {
+    assertThat(submit(new Command.DeleteTopics(List.of(topic.id())))).isEqualTo(DONE);
+  }
+
+  private Result createAgain() {
+    return submit(createTopic(topic.name()));
+  }
+
+  private Result submit(Command command) {
+    return cluster.submit(cluster.node(1), command);
+  }
+
+  private void cutOff(List<SimNode> side) {
+    for (SimNode inside : side) {
+      for (SimNode outside : cluster.nodes()) {
+        if (!side.contains(outside)) {
+          inside.host().cutTo(outside.host());
+          outside.host().cutTo(inside.host());
+        }
+      }
+    }
+  }
+
+  @Test
+  void nameCanBeUsedAgainAtOnce() {
+    long beganNanos = cluster.nanos();
+    delete();
+
+    assertThat(createAgain()).isEqualTo(DONE);
+    assertThat(cluster.nanos() - beganNanos).isLessThan(seconds(1));
+  }
+
+  @Test
+  void oneDeadReplicaDoesNotHoldTheName() {
+    holders.getFirst().cutPower();
+    delete();
+
+    assertThat(createAgain()).isEqualTo(DONE);
+  }
+
+  @Test
+  void nameIsHeldWhileAMajorityHasNotHeardOfTheDeletion() {
+    List<SimNode> majority = holders.subList(0, 2);
+    cutOff(majority);
+    delete();
+
+    assertThat(createAgain()).isEqualTo(REFUSED);
+
+    cluster.network().heal();
+    cluster.runFor(seconds(5));
+    assertThat(createAgain()).isEqualTo(DONE);
+  }
+
+  @Test
+  void hearingOfItIsNotEnoughIfARestartCouldBringTheReplicaBack() {
+    List<SimNode> majority = holders.subList(0, 2);
+    majority.forEach(node -> node.disk().freeze());
+    delete();
+    cluster.runFor(millis(500));
+    majority.forEach(SimNode::cutPower);
+
+    assertThat(createAgain()).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void nameIsHeldAcrossARestartUntilTheDeadAreRemoved() {
+    holders.forEach(SimNode::cutPower);
+    delete();
+    cluster.runFor(seconds(1));
+    cluster.nodes().subList(0, 3).forEach(SimNode::cutPower);
+    cluster.nodes().subList(0, 3).forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    assertThat(createAgain()).isEqualTo(REFUSED);
+
+    var others = cluster.metadata().topics().stream().map(Topic::id).toList();
+    submit(new Command.DeleteTopics(others));
+    for (SimNode dead : holders.subList(0, 2)) {
+      assertThat(submit(new Command.DrainNode(dead.id()))).isEqualTo(DONE);
+      assertThat(submit(new Command.RemoveNode(dead.id()))).isEqualTo(DONE);
+    }
+
+    assertThat(createAgain()).isEqualTo(DONE);
+  }
+
+  @Test
+  void onlyReplicaHoldsTheNameByItselfAndASnapshotSaysSo() {
+    var desk = new Desk(3);
+    desk.submit(
+        new Command.CreateTopics(
+            List.of(new Command.NewTopic("one", 1, 1, TopicSettings.DEFAULT))));
+    Topic one = requireNonNull(desk.metadata().topic("one"));
+    int holder = requireNonNull(desk.metadata().placement(one.stream(0))).preferredLeader();
+    long before = desk.copy.version();
+    desk.submit(new Command.DeleteTopics(List.of(one.id())));
+    desk.copy.replace(((Update.Snapshot) Update.decode(desk.copy.snapshot())).toMetadata());
+
+    desk.decide(new Request.Saved(holder, before));
+    assertThat(desk.decide(desk.firstSending(createTopic("one"))))
+        .containsExactly(new Reply.NotNow());
+
+    desk.decide(new Request.Saved(holder, desk.copy.version()));
+    assertThat(desk.submit(createTopic("one"))).containsExactly(Verdict.DONE);
+  }
+}
