@@ -10,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the controller of this node at each start, and whenever the metadata has it wrong. It does
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * the metadata, call it, and bring it up to date.
  */
 final class Registration {
+  private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
+  private static final long WARNING_GAP_NANOS = Nanos.seconds(60);
+
   /** If no neighbour has called by then, the node may have been given up for lost meanwhile. */
   private static final long AWAIT_METADATA_NANOS = Nanos.seconds(25);
 
@@ -34,6 +39,7 @@ final class Registration {
   private long firstAnsweredVersion = Long.MAX_VALUE;
   private long awaitedVersion;
   private long awaitUntilNanos;
+  private long warnAtNanos;
   private boolean registering;
   private int turn;
 
@@ -67,6 +73,9 @@ final class Registration {
   }
 
   void check() {
+    if (loop.nanos() >= warnAtNanos) {
+      warnIfDisplaced();
+    }
     if (!registering && (copy.version() >= awaitedVersion || loop.nanos() >= awaitUntilNanos)) {
       turn = 0;
       pauses.reset();
@@ -74,10 +83,29 @@ final class Registration {
     }
   }
 
-  private boolean isNeeded() {
+  private void warnIfDisplaced() {
+    Node known = copy.metadata().node(peers.self());
+    if (isDismissed()) {
+      LOG.warn(
+          "this node was removed from the cluster. Stop it, or start it with an empty folder.");
+    } else if (wasAnswered() && known != null && !known.peer().equals(settings.peer())) {
+      LOG.warn(
+          "the process at {} also claims to be node {}. Stop whichever of the two was replaced.",
+          known.peer(),
+          peers.self());
+    } else {
+      return;
+    }
+    warnAtNanos = loop.nanos() + WARNING_GAP_NANOS;
+  }
+
+  private boolean isDismissed() {
     Node removed = copy.metadata().removedNode(peers.self());
-    boolean dismissed = removed != null && removed.incarnation() == peers.incarnation();
-    return !dismissed && !(wasAnswered() && isCurrent());
+    return removed != null && removed.incarnation() == peers.incarnation();
+  }
+
+  private boolean isNeeded() {
+    return !isDismissed() && !(wasAnswered() && isCurrent());
   }
 
   /** A visit to a node that has died would otherwise wait out its time. */
