@@ -39,6 +39,11 @@ public final class LogQueue {
     }
   }
 
+  /** How full it is, from 0 to 1. */
+  public double fullness() {
+    return (double) writes.size() / MAX_LINES;
+  }
+
   /** Waits for the lines queued so far to be written, but not for long. */
   public void flush() {
     var written = new CountDownLatch(1);

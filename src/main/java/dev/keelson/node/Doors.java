@@ -9,6 +9,8 @@ import dev.keelson.http.status.Metrics;
 import dev.keelson.kafka.KafkaDoor;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.security.SecureGuard;
+import dev.keelson.logging.LogQueue;
+import dev.keelson.peer.Peers;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.Passwords;
 import dev.keelson.store.FaultyDisk;
@@ -51,8 +53,13 @@ final class Doors {
     http = new HttpDoor(parts, memory.httpDoorBytes(), faults, threads("keelson-http-", 2), loop);
     kafka.onPublish(http.monitor()::published);
 
+    LagMetrics.register(http.metrics(), http.monitor(), core.cluster(), groups);
+    measure(loop, store, core, memory);
+    http.rehearse();
+  }
+
+  private void measure(EventLoop loop, Store store, Core core, Memory memory) {
     Metrics metrics = http.metrics();
-    LagMetrics.register(metrics, http.monitor(), core.cluster(), groups);
     var cycles = new LongestCycle(loop);
     metrics.gauge(
         "loop_longest_cycle_seconds",
@@ -62,12 +69,21 @@ final class Doors {
         "kafka_connections",
         "Open connections to the Kafka port.",
         () -> kafka.stats().connections());
+    long kafkaBytes = memory.kafkaDoorBytes();
     metrics.buffer("kafka_requests", () -> kafka.stats().requestBytes(), kafkaBytes);
     metrics.buffer("kafka_responses", () -> kafka.stats().responseBytes(), kafkaBytes);
     metrics.buffer(
         "unanswered_publishes", core.hosting()::unansweredBytes, memory.unansweredBytes());
     metrics.buffer("store", () -> store.capacityBytes() - store.roomBytes(), store.capacityBytes());
-    http.rehearse();
+    metrics.buffer("fullest_peer_link", core.peers()::longestQueueBytes, Peers.MAX_QUEUED_BYTES);
+    metrics.gauge(
+        "producer_memory_used_ratio",
+        "How much of the memory for recognizing producers' retries is in use. At 1, the least recent are forgotten.",
+        () -> (double) core.hosting().producers() / memory.maxProducers());
+    metrics.gauge(
+        "log_queue_used_ratio",
+        "How full the queue of lines for the log is. At 1, lines are dropped.",
+        LogQueue.STANDARD_ERROR::fullness);
   }
 
   void open(ClientPorts ports, NodeSettings.Listen listen) {

@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
  */
 final class Link implements Batch.Reader {
   private static final long SILENCE_NANOS = Nanos.millis(350);
-  private static final long MAX_QUEUED_BYTES = 64 << 20;
 
   final int incarnation;
   private final Links links;
@@ -76,7 +75,11 @@ final class Link implements Batch.Reader {
 
   /** Whether the other end has gone silent, or has stopped reading. */
   boolean hasFailed(long nowNanos) {
-    return nowNanos - heardAtNanos > SILENCE_NANOS || data.queuedBytes() > MAX_QUEUED_BYTES;
+    return nowNanos - heardAtNanos > SILENCE_NANOS || queuedBytes() > Peers.MAX_QUEUED_BYTES;
+  }
+
+  long queuedBytes() {
+    return data.queuedBytes();
   }
 
   /** This node was not listening for a while, and that is not the other's fault. */

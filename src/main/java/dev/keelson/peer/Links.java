@@ -188,6 +188,11 @@ public final class Links implements Peers {
   }
 
   @Override
+  public long longestQueueBytes() {
+    return all().stream().mapToLong(p -> p.link == null ? 0 : p.link.queuedBytes()).max().orElse(0);
+  }
+
+  @Override
   public void addListener(Listener listener) {
     listeners.add(listener);
   }

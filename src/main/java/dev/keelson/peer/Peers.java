@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * order. Messages are lost only when it goes down, and both ends then hear of that.
  */
 public interface Peers {
+  /** A link is closed when more than this waits for its socket. */
+  long MAX_QUEUED_BYTES = 64 << 20;
+
   /** Each layer above has its own kind of message. The ordinal is sent, so new ones go last. */
   enum Service {
     RAFT,
@@ -68,6 +71,9 @@ public interface Peers {
 
   /** What a node, which may be this one, last said of its disk; null if its link is down. */
   @Nullable DiskReport diskOf(int node);
+
+  /** The most that waits for any one link's socket. */
+  long longestQueueBytes();
 
   void addListener(Listener listener);
 

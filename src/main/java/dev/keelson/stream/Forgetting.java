@@ -32,13 +32,13 @@ final class Forgetting {
     links.post().receive(Service.FORGET, (from, message) -> relieve(from, message.getInt()));
   }
 
+  long remembered() {
+    return replicas.stream().mapToLong(replica -> replica.ledger.producerCount()).sum();
+  }
+
   /** Asks again each time, for as long as the node is over its bound. Returns whether it is. */
   boolean review(long nowNanos) {
-    long total = 0;
-    for (Replica replica : replicas) {
-      total += replica.ledger.producerCount();
-    }
-    if (total <= maxProducers) {
+    if (remembered() <= maxProducers) {
       return false;
     }
     int kept = fairShare();

@@ -61,5 +61,8 @@ public interface Hosting {
   /** Bytes of publishes that this node has taken and not yet answered. */
   long unansweredBytes();
 
+  /** How many producers its replicas remember, together. */
+  long producers();
+
   void onEvent(Consumer<StreamEvent> listener);
 }

@@ -199,6 +199,11 @@ public final class Replicas implements Hosting {
   }
 
   @Override
+  public long producers() {
+    return forgetting.remembered();
+  }
+
+  @Override
   public void onEvent(Consumer<StreamEvent> listener) {
     listeners.add(listener);
   }
