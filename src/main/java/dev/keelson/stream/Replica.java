@@ -183,6 +183,14 @@ final class Replica implements Host, StoredLog.Owner {
     log.delete();
   }
 
+  /** Whether the member's node has come back as another, so that the member will never answer. */
+  boolean hasLostItsDisk(long member) {
+    Integer incarnation = links.incarnationOf(nodeOf(member));
+    return assignment != null
+        && incarnation != null
+        && assignment.seatsAndLeaving().noneMatch(seat -> seat.member(incarnation) == member);
+  }
+
   boolean isDeleted() {
     return deleted;
   }

@@ -39,7 +39,7 @@ public record ReplicaStatus(
     return new Follower(
         Seat.nodeOf(follower.member()),
         follower.isVoter(),
-        replica.raft.isInTouch(follower),
+        replica.raft.isInTouch(follower) && !replica.hasLostItsDisk(follower.member()),
         Math.max(0, replica.log.commitIndex() - follower.durableIndex()));
   }
 }

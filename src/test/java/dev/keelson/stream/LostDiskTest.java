@@ -23,6 +23,27 @@ class LostDiskTest extends OneStream {
   }
 
   @Test
+  void wipedNodeIsNotReportedAsAVoterThatIsUpUntilItIsRebuilt() {
+    saveParcelVia(leader);
+    suspect.wipe();
+    cluster.runFor(seconds(5));
+    suspect.start();
+
+    cluster.await(
+        "a report of three voters that are up",
+        () ->
+            leader.core().hosting().replicas().stream()
+                .filter(replica -> replica.stream() == stream())
+                .flatMap(replica -> replica.followers().stream())
+                .anyMatch(f -> f.node() == suspect.id() && f.voter() && f.up()));
+
+    stale.wipe();
+    stale.start();
+    cluster.runFor(seconds(10));
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
+  @Test
   void nodeRestoredFromABackupFindsOutFromItsPeers() {
     SimNode node = cluster.followersOf("scans").getFirst();
     int incarnation = node.store().incarnation();

@@ -100,7 +100,8 @@ public record ClusterStatus(
         new StreamCounts(
             streams,
             leaderless(streams, nodes, heard),
-            (int) Math.min(streams, sum(heard, NodeStatus::underReplicated)),
+            // The controller's own stream must show even if there is no other.
+            (int) Math.min(Math.max(streams, 1), sum(heard, NodeStatus::underReplicated)),
             (int) sum(heard, status -> status.holdups().slowed()),
             (int) sum(heard, status -> status.holdups().stuck()));
     List<Integer> awaitedDisks =
