@@ -205,3 +205,38 @@ At 722b7ed, by someone new. Findings 6, 9, 10 and 12 to 14 do not recur; 15 stan
 All three are mended by 79d3734, as the auditor proposed, so nobody else has audited that change. It has a price: two folders copied during a move
 now stall the stream (12 of 40 seeds, and none before; one folder, none of 150). Each of the four passes found something in this one rule, so a fifth may too.
 `bin/chaos` passed 30 minutes at 722b7ed (seed 679951: 377 faults, 1,831,042 saved), and 9 at 79d3734 (seed 971055). It lets only one disk forget at a time, so could find neither 15 nor 16.
+
+## A fifth pass: everything but the restart rule
+
+By someone new, with a recorder and a checker that share no code with `bin/chaos` and are not in this repository. The clients were Java's
+(every codec, bursts, messages of 8 MiB, groups, DeleteRecords), kcat and HTTP. Each node had ext4 on a loop device, so power cuts were
+real to the file system. The machine was shared, so no latency was checked.
+
+| commit | nodes | what was special | faults | saved |
+|---|---|---|---|---|
+| aabf584 | 5, 5, 3 | | 10, 123, 119 | 86,962, 530,687, 452,557 |
+| e6b9a31 | 5, 4 | rebuilds after 2 s, in 256 MB; drains with one replica | 33, 56 | 344,037, 452,123 |
+| 52663a3 | 5, 3 | rebuilds after 2 s, in 256 MB; rolling SIGTERMs | 121, 79 | 618,725, 369,541 |
+| 8617809, with a trial fix of 19 | 5, 3 | | 96, 87 | 477,254, 421,307 |
+
+The 724 faults count each node of a compound one: 272 were power cuts, 44 lost or old disks, and 24 drains. In 21 million reads, 481,000
+commits and 1,680 DeleteRecords, nothing was lost, doubled, reordered or stale. Both findings came from scripted stories instead.
+
+| | what went wrong | now |
+|---|---|---|
+| 18 | **A saved message was lost to a stream's namesake.** Two of five nodes were cut off with a stream's majority, and the rest deleted it and created it again. Fifteen seconds later the two still served the old messages, and acknowledged a new one into the old stream. | fixed, 3610fcf. The story now gets a refusal, and twelve deletions followed by a crash of all nodes each freed the name. |
+| 19 | **"Healthy" as a wiped node returned**, for about a second: when its link came up, the member that it had been counted as a voter in touch. Wiping the next disk at that word, as the operations guide allows, left the stream and the controller with no leader for good, in 4 of 4 tries. | open at 8617809. With a trial fix, which compares incarnations, 30 such replacements passed. |
+
+Smaller: two processes with one id displaced each other for ever, and a removed node said that it had "not yet joined"; both are now logged
+(52663a3). No node can join once all the seeds that it names are removed. Damage to one entry on every replica shows only as "too few replicas".
+
+Other stories passed: users deleted and passwords changed across a cut, a restart and a wipe; offsets going with their topic; producers
+remembered after all their messages had expired; one producer through 25 re-creations; batches that unpack to 60 MiB.
+A reading of 8d62566, 1efbf6d, 3811a17 and dbb605a found nothing, and a device's write error does come out of `syncGently`.
+
+**Does the check catch anything?** Fourteen wrongs were planted in a record, and each was caught. A build whose `syncGently` skipped
+segments never became healthy after its first two power cuts in a row.
+
+**The auditor's own mistakes.** Two runs reported 14 losses in re-created streams, as the reader took one page for the whole stream; once it
+turned pages there were none in 1,063 lives. One run ended early because a power cut brought back the file that had filled a disk, and one at the
+missing seeds. A tenth was thrown away: its file systems were not remounted after a power cut.
