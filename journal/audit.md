@@ -225,10 +225,10 @@ commits and 1,680 DeleteRecords, nothing was lost, doubled, reordered or stale. 
 | | what went wrong | now |
 |---|---|---|
 | 18 | **A saved message was lost to a stream's namesake.** Two of five nodes were cut off with a stream's majority, and the rest deleted it and created it again. Fifteen seconds later the two still served the old messages, and acknowledged a new one into the old stream. | fixed, 3610fcf. The story now gets a refusal, and twelve deletions followed by a crash of all nodes each freed the name. |
-| 19 | **"Healthy" as a wiped node returned**, for about a second: when its link came up, the member that it had been counted as a voter in touch. Wiping the next disk at that word, as the operations guide allows, left the stream and the controller with no leader for good, in 4 of 4 tries. | open at 8617809. With a trial fix, which compares incarnations, 30 such replacements passed. |
+| 19 | **"Healthy" as a wiped node returned**, for about a second: when its link came up, the member that it had been counted as a voter in touch. Wiping the next disk at that word, as the operations guide allows, left the stream and the controller with no leader for good, in 4 of 4 tries. | fixed, 832e135, as the auditor proposed. 33 such replacements passed with the trial fix, and 18 with that commit. |
 
 Smaller: two processes with one id displaced each other for ever, and a removed node said that it had "not yet joined"; both are now logged
-(52663a3). No node can join once all the seeds that it names are removed. Damage to one entry on every replica shows only as "too few replicas".
+(52663a3). No node can join once all the seeds that it names are removed, as the guide now says. Damage to one entry on every replica shows only as "too few replicas".
 
 Other stories passed: users deleted and passwords changed across a cut, a restart and a wipe; offsets going with their topic; producers
 remembered after all their messages had expired; one producer through 25 re-creations; batches that unpack to 60 MiB.
