@@ -32,13 +32,14 @@ sealed interface Change {
   /**
    * One of the {@link Remnants}. Only snapshots name it: in a delta it follows from the deletion.
    *
+   * @param nameHash a long name in each would take more room than the deletion frees
    * @param version at which the topic was deleted
    * @param nodes that may still hold a replica
    * @param enough how many of them could save a message
    */
-  record Remnant(String name, long version, List<Integer> nodes, int enough) implements Change {
+  record Remnant(long nameHash, long version, List<Integer> nodes, int enough) implements Change {
     Remnant without(int node) {
-      return new Remnant(name, version, nodes.stream().filter(n -> n != node).toList(), enough);
+      return new Remnant(nameHash, version, nodes.stream().filter(n -> n != node).toList(), enough);
     }
   }
 

@@ -41,8 +41,8 @@ final class ChangeFormat {
       }
       case Change.Receipt(long request, long version, var verdicts) ->
           out.constant(Kind.RECEIPT).bits(request).number(version).list(verdicts, out::constant);
-      case Change.Remnant(var name, long version, var nodes, int enough) -> {
-        out.constant(Kind.REMNANT).text(name).number(version);
+      case Change.Remnant(long nameHash, long version, var nodes, int enough) -> {
+        out.constant(Kind.REMNANT).bits(nameHash).number(version);
         out.list(nodes, node -> out.number(node)).number(enough);
       }
       case Change.Saved(int node, long version) ->
@@ -81,7 +81,7 @@ final class ChangeFormat {
           new Change.Copysets(in.integer(), in.bits(), in.list(() -> in.list(in::integer)));
       case RECEIPT -> new Change.Receipt(in.bits(), in.number(), readVerdicts(in));
       case REMNANT ->
-          new Change.Remnant(in.text(), in.number(), in.list(in::integer), in.integer());
+          new Change.Remnant(in.bits(), in.number(), in.list(in::integer), in.integer());
       case SAVED -> new Change.Saved(in.integer(), in.number());
     };
   }

@@ -15,12 +15,12 @@ import java.util.Set;
  * they would acknowledge what was meant for a new stream of the same name.
  */
 final class Remnants {
-  private final Map<String, Set<Remnant>> byName = new LinkedHashMap<>();
+  private final Map<Long, Set<Remnant>> byName = new LinkedHashMap<>();
   private final Map<Integer, Set<Remnant>> byNode = new HashMap<>();
   private long sizeBytes;
 
   Set<Remnant> of(String name) {
-    return byName.getOrDefault(name, Set.of());
+    return byName.getOrDefault(Hash.of(name), Set.of());
   }
 
   List<Remnant> all() {
@@ -40,12 +40,11 @@ final class Remnants {
   /** Voters come and go in a move, but with three seats or more a majority is two at least. */
   void deleted(String name, long version, Placement placement) {
     List<Integer> nodes = placement.holders().stream().map(Seat::node).sorted().toList();
-    add(new Remnant(name, version, nodes, placement.seats().size() < 3 ? 1 : 2));
+    add(new Remnant(Hash.of(name), version, nodes, placement.seats().size() < 3 ? 1 : 2));
   }
 
   void add(Remnant remnant) {
-    if (remnant.nodes().size() >= remnant.enough() && !of(remnant.name()).contains(remnant)) {
-      index(byName, remnant.name(), remnant);
+    if (remnant.nodes().size() >= remnant.enough() && index(byName, remnant.nameHash(), remnant)) {
       remnant.nodes().forEach(node -> index(byNode, node, remnant));
       sizeBytes += sizeBytesOf(remnant);
     }
@@ -54,7 +53,7 @@ final class Remnants {
   /** The node has dropped, for good, every replica that was deleted up to that version. */
   void saved(int node, long savedVersion) {
     for (Remnant remnant : droppedBy(node, savedVersion)) {
-      unindex(byName, remnant.name(), remnant);
+      unindex(byName, remnant.nameHash(), remnant);
       remnant.nodes().forEach(holder -> unindex(byNode, holder, remnant));
       sizeBytes -= sizeBytesOf(remnant);
       add(remnant.without(node));
@@ -68,11 +67,11 @@ final class Remnants {
   }
 
   private static long sizeBytesOf(Remnant remnant) {
-    return 16 + remnant.name().length() + 4L * remnant.nodes().size();
+    return 16 + 4L * remnant.nodes().size();
   }
 
-  private static <K> void index(Map<K, Set<Remnant>> map, K key, Remnant remnant) {
-    map.computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(remnant);
+  private static <K> boolean index(Map<K, Set<Remnant>> map, K key, Remnant remnant) {
+    return map.computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(remnant);
   }
 
   private static <K> void unindex(Map<K, Set<Remnant>> map, K key, Remnant remnant) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.stream.Assignment.Seat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +110,55 @@ class DeletionTest {
     }
 
     assertThat(createAgain()).isEqualTo(DONE);
+  }
+
+  @Test
+  void nodeGoesOnReportingHoweverLongTheControllerIsAway() {
+    List<SimNode> controllers = cluster.nodes().subList(0, 3);
+    holders.forEach(node -> node.disk().freeze());
+    delete();
+    cluster.runFor(millis(100));
+    controllers.forEach(SimNode::cutPower);
+    holders.forEach(node -> node.disk().thaw());
+    cluster.runFor(seconds(30));
+
+    controllers.forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.metadata().remnants().all()).isEmpty();
+  }
+
+  @Test
+  void replicaThatWasMovingAwayCountsTowardAMajority() {
+    List<Seat> seats = List.of(new Seat(1, 1), new Seat(2, 1), new Seat(3, 1));
+    var remnants = new Remnants();
+    remnants.deleted(
+        "scans", 3, new Placement(1, 1, seats, List.of(), List.of()).movedTo(List.of(1, 2, 4), 2));
+
+    remnants.saved(1, 3);
+    remnants.saved(4, 3);
+    assertThat(remnants.of("scans")).isNotEmpty();
+
+    remnants.saved(3, 3);
+    assertThat(remnants.of("scans")).isEmpty();
+  }
+
+  /** A snapshot must fit in one batch, and a deletion is never refused for want of room. */
+  @Test
+  void deletionNeverMakesTheMetadataLarger() {
+    var desk = new Desk(20);
+    String name = "x".repeat(249);
+    desk.submit(
+        new Command.CreateTopics(
+            List.of(new Command.NewTopic(name, 20, 1, TopicSettings.DEFAULT))));
+    long beforeBytes = desk.metadata().sizeBytes();
+    int snapshotBytes = desk.copy.snapshot().remaining();
+
+    desk.submit(
+        new Command.DeleteTopics(List.of(requireNonNull(desk.metadata().topic(name)).id())));
+
+    assertThat(desk.metadata().sizeBytes()).isLessThan(beforeBytes);
+    assertThat(desk.copy.snapshot().remaining()).isLessThan(snapshotBytes);
   }
 
   @Test
