@@ -5,12 +5,14 @@ import static dev.keelson.sim.Invariant.METADATA_AGREES;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.HeldNames;
 import dev.keelson.cluster.Metadata;
 import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Result;
 import dev.keelson.cluster.Topic;
 import dev.keelson.cluster.TopicSettings;
 import dev.keelson.cluster.Verdict;
+import dev.keelson.stream.Assignment.Seat;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -184,6 +186,7 @@ final class Administrator {
             List.copyOf(metadata.nodes()),
             List.copyOf(metadata.topics()),
             metadata.placements(),
+            HeldNames.all(metadata),
             metadata.values(""));
     if (digestByVersion.computeIfAbsent(metadata.version(), _ -> digest) != digest) {
       throw METADATA_AGREES.broken(node + " differs at version " + metadata.version());
@@ -203,6 +206,21 @@ final class Administrator {
             throw METADATA_AGREES.broken(name + " has vanished on " + node);
           }
         });
+    topicByStream.forEach(
+        (stream, name) -> {
+          if (isDeleted(stream, metadata) && !HeldNames.include(name, metadata)) {
+            StreamHistory history = simulation.history.of(stream);
+            history.nameIsFree |= !hasRemovedVoter(history, metadata);
+          }
+        });
+  }
+
+  /** The controller takes a removed node to be gone for good, but here it goes on running. */
+  private boolean hasRemovedVoter(StreamHistory history, Metadata metadata) {
+    return history.votersInPlay().stream()
+        .flatMap(List::stream)
+        .map(Seat::nodeOf)
+        .anyMatch(id -> dismissed.contains(id) && metadata.node(id) == null);
   }
 
   private static String describe(Metadata metadata) {

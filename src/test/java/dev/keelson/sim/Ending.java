@@ -6,6 +6,7 @@ import static dev.keelson.sim.Invariant.CONVERGENCE;
 import static dev.keelson.sim.Invariant.PROGRESS;
 import static dev.keelson.sim.Invariant.QUIET;
 
+import dev.keelson.cluster.HeldNames;
 import dev.keelson.cluster.Metadata;
 import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Placement;
@@ -194,7 +195,8 @@ final class Ending {
         return "s" + placement.stream() + " " + problem;
       }
     }
-    return null;
+    Set<Record> held = HeldNames.all(metadata);
+    return held.isEmpty() ? null : "names are still held: " + held;
   }
 
   private @Nullable String unfinished(SimNode node, Metadata metadata) {

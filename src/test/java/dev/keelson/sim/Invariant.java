@@ -51,12 +51,17 @@ public enum Invariant {
   EPOCHS_NEVER_FALL,
   /** Every node has the same metadata at the same version, and it reflects every answer. */
   METADATA_AGREES,
+  /**
+   * Once a deleted topic's name is free, its streams commit nothing that they append from then on,
+   * unless one of their voters was removed while it still ran.
+   */
+  FREE_NAME_SAVES_NOTHING,
   MEMORY_IS_BOUNDED,
   /** No code throws, and no node leaves service unless its disk failed. */
   NO_UNEXPECTED_FAILURE,
   /** A stream with a healthy, connected majority saves messages. */
   PROGRESS,
-  /** Once all is healed, every replica is whole and where it should be. */
+  /** Once all is healed, every replica is whole and where it should be, and no name is held. */
   CONVERGENCE,
   /** A cluster with nothing to do sends only heartbeats. */
   QUIET;

@@ -2,6 +2,7 @@ package dev.keelson.sim;
 
 import static dev.keelson.sim.Invariant.COMMITTED_IS_DURABLE_ON_MAJORITY;
 import static dev.keelson.sim.Invariant.COMMITTED_NEVER_CHANGES;
+import static dev.keelson.sim.Invariant.FREE_NAME_SAVES_NOTHING;
 import static dev.keelson.sim.Invariant.LEADER_HAS_ALL_COMMITTED;
 import static dev.keelson.sim.Invariant.LOGS_MATCH;
 import static dev.keelson.sim.Invariant.MEMBERSHIP_CHANGES_SINGLY;
@@ -40,6 +41,9 @@ final class StreamHistory {
   private final Map<Long, Rollback> rollbacks = new HashMap<>();
 
   private List<Long> founders = List.of();
+
+  /** Whether the stream has been deleted, and the controller would give its name to another. */
+  boolean nameIsFree;
 
   StreamHistory(long stream, History history) {
     this.stream = stream;
@@ -137,6 +141,7 @@ final class StreamHistory {
     } else {
       written.rival = byIndex.set((int) written.index, written);
     }
+    written.isPosthumous = nameIsFree;
     answers.written(written, entry.payload());
     Written previous = written.previous();
     boolean opensTerm = previous.term != written.term;
@@ -236,6 +241,9 @@ final class StreamHistory {
                   this,
                   Members.describe(voters.stream().filter(voter -> holds(voter, entry)).toList()),
                   Members.describe(voters)));
+    }
+    if (entry.isPosthumous) {
+      throw FREE_NAME_SAVES_NOTHING.broken("%s commits %s of %s".formatted(node, entry, this));
     }
     boolean first = lastCommitted().term != entry.term;
     var fresh = new ArrayList<Written>();

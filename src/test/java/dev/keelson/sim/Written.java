@@ -37,6 +37,9 @@ final class Written {
   /** The term of the leader that committed it, or 0. */
   long committedInTerm;
 
+  /** Whether its stream's name could already have been another's when it was written. */
+  boolean isPosthumous;
+
   private final @Nullable Written previous;
   private final int checksum;
 
