@@ -75,12 +75,21 @@ reach such moments, so each now has a story. At 0b4ec3c, the 180 caught mutants 
 were run again, and all were caught. The new tests take about a second in all.
 
 The last 31 were only reasoned about. Twelve look dead, or guard against a peer that lies. Nine have
-another condition behind them, such as the checks that keep a write within its tenure. Ten do
-something, and no test holds them:
+another condition behind them, such as the checks that keep a write within its tenure. Ten did
+something, and no test held them. They have since got a test each, which was seen to fail with its condition broken:
 
-- `Witness`: a mark only rises. `Replica`: a message for a former name is dropped.
-- `Probation`: a deleted replica stops waiting, and one with no plan keeps the disk in doubt.
-- `Reading`: a poll that ends stops watching. `Writer`: parked batches wait out a hand-off, and the end
-  of a tenure refuses only its own writes.
-- `Reseating`: a move's version goes in the log even if no member changes; a voter is removed only if
-  the rest are level; a learner is not promoted beside its node's former self.
+| condition | test |
+|---|---|
+| `Reseating`: a move's version goes in the log even if no member changes | `ReseatingTest.moveThatWasCalledOffBeforeItBeganCannotBeginLater` |
+| a voter is removed only if the rest are level | `ReseatingTest.voterIsNotRemovedWhileTheOthersCouldNotCommitWithoutIt` |
+| a learner is not promoted beside its node's former self | `ReseatingTest.nodeNeverVotesBesideItsFormerSelf` |
+| `Replica`: a message for a former name is dropped | `ReseatingTest.nodeWithANewDiskTakesNothingThatIsSentToItsFormerSelf` |
+| `Witness`: a mark only rises | `WitnessTest` |
+| `Probation`: a deleted replica stops waiting | `ProbationTest.waitEndsWithTheDeletionOfTheStreamThatCausedIt` |
+| one with no plan keeps the disk in doubt | `ProbationTest.replicaThatHasNoPlanKeepsTheDiskInDoubt` |
+| `Reading`: a poll that ends stops watching | `ReadingTest.leaderLetsGoOfAPollThatHasEnded` |
+| `Writer`: parked batches wait out a hand-off | `SequenceTest.batchIsNotToldOfAGapWhileAHandOffHoldsUpItsPredecessor` |
+| the end of a tenure refuses only its own writes | `SequenceTest.forwardedBatchThatWaitsOutAHandOffGoesToTheSuccessor` |
+
+Several set the scene by hand, with a plan that they give to the leader or a log that they create. The second uses a plan with fewer
+seats, which the controller never makes today.

@@ -5,11 +5,14 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Topic;
 import dev.keelson.peer.Hearing;
 import dev.keelson.raft.Raft;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.store.SimDisk;
+import dev.keelson.store.Store;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -238,6 +241,51 @@ class ProbationTest extends OneStream {
 
     assertThat(suspect.core().raftOf(stream())).isNotNull();
     assertThat(suspect.core().awaitsWitness(stream())).isFalse();
+  }
+
+  @Test
+  void waitEndsWithTheDeletionOfTheStreamThatCausedIt() {
+    form(Simulation.setup(5).witnessWaitNanos(FOR_EVER_NANOS));
+    deleteTopic("scans");
+    cluster.withStream("doomed", 5).runFor(seconds(2));
+    restartNode4WithoutNode5();
+    assertThat(cluster.node(4).core().awaitsWitness(cluster.streamOf("doomed"))).isTrue();
+
+    deleteTopic("doomed");
+
+    assertThat(newReplicaOnNode4Waits()).isFalse();
+  }
+
+  /** Its log may not name the other voters, so there is no knowing whose word is missing. */
+  @Test
+  void replicaThatHasNoPlanKeepsTheDiskInDoubt() {
+    form(Simulation.setup(5).witnessWaitNanos(FOR_EVER_NANOS));
+    deleteTopic("scans");
+    Store store = cluster.node(4).store();
+    cluster.node(4).loop().execute(() -> store.create(1_000, Integer.MAX_VALUE));
+    cluster.runFor(seconds(2));
+
+    restartNode4WithoutNode5();
+
+    assertThat(newReplicaOnNode4Waits()).isTrue();
+  }
+
+  private void deleteTopic(String name) {
+    Topic topic = Objects.requireNonNull(cluster.metadata().topic(name));
+    cluster.submit(new Command.DeleteTopics(List.of(topic.id())));
+    cluster.runFor(seconds(2));
+  }
+
+  /** Neither has a seat in the controller's stream. */
+  private void restartNode4WithoutNode5() {
+    cluster.node(5).cutPower();
+    cluster.node(4).restart();
+    cluster.runFor(seconds(3));
+  }
+
+  private boolean newReplicaOnNode4Waits() {
+    cluster.withStream("new", 5).runFor(seconds(1));
+    return cluster.node(4).core().awaitsWitness(cluster.streamOf("new"));
   }
 
   /** Leaves the parcel on the paused leader alone, with the other two able to elect. */

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.store.SimDisk;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Reads through a node that does not lead. */
@@ -59,6 +61,24 @@ class ReadingTest {
     cluster.runFor(seconds(1));
 
     assertThat(((ReadResult.Batches) results.getFirst()).batches()).hasSizeBetween(1, 10);
+  }
+
+  @Test
+  void leaderLetsGoOfAPollThatHasEnded() {
+    SimNode leader = cluster.leaderOf("scans");
+    var reader = new WeakReference<>(pollOnce(leader));
+    cluster.runFor(seconds(1));
+
+    System.gc();
+
+    assertThat(results).hasSize(1);
+    assertThat(reader.get()).isNull();
+  }
+
+  private Consumer<ReadResult> pollOnce(SimNode via) {
+    Consumer<ReadResult> done = results::add;
+    via.loop().execute(() -> via.core().streams().read(stream, 0, 1, millis(10), done));
+    return done;
   }
 
   /** The leader cannot tell that the reader has gone. */

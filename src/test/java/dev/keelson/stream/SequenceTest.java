@@ -2,8 +2,12 @@ package dev.keelson.stream;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.stream.Assignment.Seat.nodeOf;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.raft.Progress;
+import dev.keelson.raft.Raft;
 import dev.keelson.sim.Publish;
 import dev.keelson.sim.Publish.Sequence;
 import dev.keelson.sim.SimNode;
@@ -62,6 +66,46 @@ class SequenceTest {
     cluster.runFor(millis(10));
 
     assertThat(outcomes).containsExactly(new Outcome.Refused(Outcome.Reason.OVERLOADED));
+  }
+
+  @Test
+  void batchIsNotToldOfAGapWhileAHandOffHoldsUpItsPredecessor() {
+    cluster.runFor(seconds(1));
+    send(leader, 1, 1);
+    cluster.runFor(millis(190));
+    beginHandOffThatStalls(cluster.followersOf("scans").getFirst());
+
+    send(leader, 0, 1);
+    cluster.runFor(seconds(1));
+
+    assertThat(outcomes).containsExactly(new Outcome.Saved(0), new Outcome.Saved(1));
+  }
+
+  @Test
+  void forwardedBatchThatWaitsOutAHandOffGoesToTheSuccessor() {
+    SimNode successor = cluster.followersOf("scans").getFirst();
+    SimNode other = cluster.followersOf("scans").getLast();
+    cluster.runFor(seconds(1));
+    beginHandOffThatStalls(successor);
+    send(other, 0, 1);
+    cluster.runFor(millis(10));
+
+    successor.resume();
+    cluster.runFor(seconds(1));
+
+    assertThat(outcomes).containsExactly(new Outcome.Saved(0));
+  }
+
+  private void beginHandOffThatStalls(SimNode successor) {
+    Raft raft = requireNonNull(leader.core().raftOf(cluster.streamOf("scans")));
+    Progress follower =
+        raft.followers().stream()
+            .filter(one -> nodeOf(one.member()) == successor.id())
+            .findFirst()
+            .orElseThrow();
+    successor.pause();
+    leader.loop().execute(() -> raft.transferTo(follower));
+    cluster.runFor(millis(1));
   }
 
   private void send(SimNode via, int sequence, int records) {
