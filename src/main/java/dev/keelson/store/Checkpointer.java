@@ -4,11 +4,13 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -28,6 +30,11 @@ final class Checkpointer {
   private static final int UNSYNCED_CHUNKS = 4;
 
   private static final int MAX_EARLY_SYNCS = 2;
+
+  /** At this pace a checkpoint's segments are sent well before it must be hurried. */
+  private static final int TIMES_LOG_RATE = 3;
+
+  private static final long SLOWEST_BYTES_PER_SECOND = 16 << 20;
 
   /** Appends are held back when the log is this many checkpoints long. */
   private static final int MAX_CHECKPOINTS_BEHIND = 8;
@@ -49,10 +56,13 @@ final class Checkpointer {
   private final CheckpointFiles files;
   private final SegmentFiles segmentFiles;
   private final Map<String, Long> unsyncedFrom = new LinkedHashMap<>();
+  private final Set<String> syncingEarly = new HashSet<>();
   private final List<Runnable> waiters = new ArrayList<>();
   private boolean running;
-  private int earlySyncs;
   private long cutPosition;
+  private long cutNanos;
+  private long earlierCutPosition;
+  private long earlierCutNanos;
   private long adoptedPosition;
   private long dueNanos;
 
@@ -74,6 +84,9 @@ final class Checkpointer {
     this.files = new CheckpointFiles(disk, settings, catalog.firstSeal);
     this.segmentFiles = new SegmentFiles(disk, settings);
     this.cutPosition = wal.end();
+    this.cutNanos = loop.nanos();
+    this.earlierCutPosition = cutPosition;
+    this.earlierCutNanos = cutNanos;
     this.adoptedPosition = wal.end();
   }
 
@@ -98,14 +111,29 @@ final class Checkpointer {
     String name = segment.fileName();
     long from = unsyncedFrom.computeIfAbsent(name, _ -> segment.bytes() - bytes);
     long limit =
-        Math.min(
-            Long.getLong("keelson.earlySyncBytes", (long) UNSYNCED_CHUNKS * settings.chunkBytes()),
-            settings.segmentBytes() / 2);
-    if (segment.bytes() - from >= limit && earlySyncs < MAX_EARLY_SYNCS) {
+        Math.min((long) UNSYNCED_CHUNKS * settings.chunkBytes(), settings.segmentBytes() / 2);
+    if (segment.bytes() - from >= limit
+        && syncingEarly.size() < MAX_EARLY_SYNCS
+        && syncingEarly.add(name)) {
       unsyncedFrom.remove(name);
-      earlySyncs++;
-      workers.upkeep.run(() -> disk.syncGently(name, from), () -> earlySyncs--);
+      long bytesPerSecond = paceBytesPerSecond();
+      workers.upkeep.call(
+          () -> disk.syncGently(name, from, bytesPerSecond),
+          sentBytes -> {
+            syncingEarly.remove(name);
+            unsyncedFrom.computeIfPresent(name, (_, next) -> Math.max(next, sentBytes));
+          });
     }
+  }
+
+  /** A few times the rate at which the log has grown since the last checkpoint but one. */
+  private long paceBytesPerSecond() {
+    double seconds = Math.max(1, (loop.nanos() - earlierCutNanos) / 1e9);
+    return Boolean.getBoolean("keelson.unpaced")
+        ? Long.MAX_VALUE
+        : Math.max(
+            SLOWEST_BYTES_PER_SECOND,
+            (long) (TIMES_LOG_RATE * (wal.end() - earlierCutPosition) / seconds));
   }
 
   /**
@@ -167,7 +195,10 @@ final class Checkpointer {
       catalog.discarded.addAll(state.dropOldest(Math.min(expired, droppable)));
       images.add(state.image(wal.memory().view()));
     }
+    earlierCutPosition = cutPosition;
+    earlierCutNanos = cutNanos;
     cutPosition = wal.end();
+    cutNanos = loop.nanos();
     dueNanos = loop.nanos() + SWEEPS_BETWEEN_CHECKPOINTS * settings.sweepNanos();
     catalog.discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
     Pending pending =
@@ -210,7 +241,9 @@ final class Checkpointer {
       workers.upkeep.run(() -> disk.syncTogether(names), next);
     } else {
       Map.Entry<String, Long> first = left.pollFirstEntry();
-      workers.upkeep.run(() -> disk.syncGently(first.getKey(), first.getValue()), next);
+      long bytesPerSecond = paceBytesPerSecond();
+      workers.upkeep.run(
+          () -> disk.syncGently(first.getKey(), first.getValue(), bytesPerSecond), next);
     }
   }
 

@@ -50,11 +50,14 @@ public interface Disk {
   void syncTogether(List<String> names) throws IOException;
 
   /**
-   * Syncs a file that has grown from {@code fromBytes}, if it exists. It takes longer than a plain
-   * sync, so as not to hold up those of other files.
+   * Syncs a file that has grown from {@code fromBytes}, if it exists, sending it to the device at
+   * about that rate so as not to hold up other files' syncs. Only one thread calls this.
+   *
+   * @return how far the file is known to have been sent
    */
-  default void syncGently(String name, long fromBytes) throws IOException {
+  default long syncGently(String name, long fromBytes, long bytesPerSecond) throws IOException {
     syncTogether(List.of(name));
+    return fromBytes;
   }
 
   /**

@@ -116,9 +116,9 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
-  public void syncGently(String name, long fromBytes) throws IOException {
+  public long syncGently(String name, long fromBytes, long bytesPerSecond) throws IOException {
     beforeSync();
-    disk.syncGently(name, fromBytes);
+    return disk.syncGently(name, fromBytes, bytesPerSecond);
   }
 
   @Override

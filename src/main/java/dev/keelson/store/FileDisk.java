@@ -118,11 +118,11 @@ public final class FileDisk implements Disk, Closeable {
   @Override
   public void syncTogether(List<String> names) throws IOException {
     if (names.size() == 1) {
-      syncIfPresent(names.getFirst(), Long.MAX_VALUE);
+      syncIfPresent(names.getFirst());
       return;
     }
     List<Callable<Boolean>> syncs = new ArrayList<>();
-    names.forEach(name -> syncs.add(() -> syncIfPresent(name, Long.MAX_VALUE)));
+    names.forEach(name -> syncs.add(() -> syncIfPresent(name)));
     try {
       for (Future<Boolean> sync : syncers.invokeAll(syncs)) {
         sync.get();
@@ -136,13 +136,18 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public void syncGently(String name, long fromBytes) throws IOException {
-    syncIfPresent(name, fromBytes);
+  public long syncGently(String name, long fromBytes, long bytesPerSecond) throws IOException {
+    try (File file = open(name)) {
+      long sentBytes = trickle.send(folder.resolve(name), file, fromBytes, bytesPerSecond);
+      file.sync();
+      return sentBytes;
+    } catch (NoSuchFileException missing) {
+      return fromBytes;
+    }
   }
 
-  private boolean syncIfPresent(String name, long trickleFromBytes) throws IOException {
+  private boolean syncIfPresent(String name) throws IOException {
     try (File file = open(name)) {
-      trickle.send(folder.resolve(name), trickleFromBytes, file.size());
       file.sync();
       return true;
     } catch (NoSuchFileException missing) {

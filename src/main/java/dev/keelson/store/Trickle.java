@@ -4,25 +4,29 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.keelson.loop.Nanos;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a file's cached writes to the device one small piece at a time. A plain sync queues them
- * all at once, and the write-ahead log's next sync waits behind the lot. This makes nothing
- * durable, and does nothing on a system without Linux's {@code sync_file_range}.
+ * Sends a file's cached writes to the device in small pieces, at a pace. A plain sync queues them
+ * all at once. The write-ahead log's next sync then waits behind the lot, or for a volume whose
+ * throughput is capped to be allowed more. This makes nothing durable, and does nothing on a system
+ * without Linux's {@code sync_file_range}.
  */
 final class Trickle {
   /** Cloud disks count this much as one operation, so pieces cost no more of them. */
-  private static final long PIECE_BYTES = Long.getLong("keelson.pieceBytes", 256 << 10);
+  private static final long PIECE_BYTES = 256 << 10;
 
-  /** A large backlog goes in larger pieces, so that it cannot outgrow the trickle. */
-  private static final int MAX_PIECES = 64;
+  /** The rest is then left to the sync, so that a backlog cannot outgrow the trickle. */
+  private static final long LONGEST_NANOS = Nanos.millis(500);
 
   private static final int READ_ONLY = 0;
   private static final int WRITE_AND_WAIT = 2 | 4;
@@ -32,27 +36,50 @@ final class Trickle {
   private final @Nullable MethodHandle writeRange =
       link("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
+  private long nextAtNanos = System.nanoTime();
+
   /**
-   * A failed write is not reported here. The kernel reports it to each descriptor that was open by
-   * then, so the caller must already hold the one that it will sync.
+   * Returns how far it got. A failed write is not reported here: the kernel reports it to each
+   * descriptor that was open by then, so {@code file} is the one that must be synced.
    */
-  void send(Path file, long from, long to) {
-    long pieceBytes = PIECE_BYTES * Math.ceilDiv(to - from, PIECE_BYTES * MAX_PIECES);
-    if (to - from <= PIECE_BYTES || open == null || close == null || writeRange == null) {
-      return;
+  long send(Path path, Disk.File file, long fromBytes, long bytesPerSecond) throws IOException {
+    if (open == null
+        || close == null
+        || writeRange == null
+        || Boolean.getBoolean("keelson.plain")) {
+      return fromBytes;
     }
     try (var arena = Arena.ofConfined()) {
-      int descriptor = (int) open.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY);
-      if (descriptor >= 0) {
-        int result = 0;
-        for (long at = from - from % pieceBytes; at < to && result == 0; at += pieceBytes) {
-          result = (int) writeRange.invokeExact(descriptor, at, pieceBytes, WRITE_AND_WAIT);
+      int descriptor = (int) open.invokeExact(arena.allocateFrom(path.toString()), READ_ONLY);
+      long at = fromBytes;
+      long beganNanos = System.nanoTime();
+      try {
+        // The file may still be growing, and the sync would send that part too.
+        for (long left;
+            (left = file.size() - at) > 0 && System.nanoTime() - beganNanos < LONGEST_NANOS; ) {
+          long bytes = Math.min(left, PIECE_BYTES - at % PIECE_BYTES);
+          awaitTurn(bytes, bytesPerSecond);
+          if ((int) writeRange.invokeExact(descriptor, at, bytes, WRITE_AND_WAIT) != 0) {
+            break;
+          }
+          at += bytes;
         }
+      } finally {
         var _ = (int) close.invokeExact(descriptor);
       }
+      return at;
+    } catch (IOException | RuntimeException | Error e) {
+      throw e;
     } catch (Throwable e) {
-      throw new IllegalStateException("a call to the C library failed", e);
+      throw new AssertionError("a C function throws nothing", e);
     }
+  }
+
+  private void awaitTurn(long bytes, long bytesPerSecond) {
+    for (long earlyNanos; (earlyNanos = nextAtNanos - System.nanoTime()) > 0; ) {
+      LockSupport.parkNanos(earlyNanos);
+    }
+    nextAtNanos = System.nanoTime() + Nanos.seconds(bytes) / bytesPerSecond;
   }
 
   @SuppressWarnings("restricted")

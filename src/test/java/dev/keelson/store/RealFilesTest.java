@@ -69,6 +69,22 @@ class RealFilesTest {
   }
 
   @Test
+  void gentleSyncKeepsToItsPaceAndSkipsAFileThatIsGone() throws IOException {
+    int bytes = (1 << 20) + 100;
+    Files.write(folder.resolve("grown"), new byte[bytes]);
+    try (FileDisk disk = FileDisk.lock(folder)) {
+      long beganNanos = System.nanoTime();
+      long sentBytes = disk.syncGently("grown", 100, 10 << 20);
+
+      // Only lower bounds: on a slow machine it gives up trickling, and syncs the rest.
+      assertThat(sentBytes).isBetween(256L << 10, (long) bytes);
+      assertThat(System.nanoTime() - beganNanos)
+          .isGreaterThan(Nanos.seconds(sentBytes - (512 << 10)) / (10 << 20));
+      assertThat(disk.syncGently("deleted", 7, 10 << 20)).isEqualTo(7);
+    }
+  }
+
+  @Test
   void moreThanFitsInMemoryIsReadBackAfterARestart() throws Exception {
     try (Run run = new Run()) {
       List<StoredLog> logs =
