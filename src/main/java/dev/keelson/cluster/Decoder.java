@@ -34,7 +34,7 @@ final class Decoder {
     long format = number();
     if (format != known) {
       throw new IllegalArgumentException(
-          "cluster data has format %d, but this version of Keelson reads format %d. Upgrade it."
+          "cluster data has format %d, but this version of Keelson reads format %d. Run the release that wrote it."
               .formatted(format, known));
     }
     return this;

@@ -129,11 +129,12 @@ final class Checkpointer {
   /** A few times the rate at which the log has grown since the last checkpoint but one. */
   private long paceBytesPerSecond() {
     double seconds = Math.max(1, (loop.nanos() - earlierCutNanos) / 1e9);
-    return Boolean.getBoolean("keelson.unpaced")
-        ? Long.MAX_VALUE
-        : Math.max(
-            SLOWEST_BYTES_PER_SECOND,
-            (long) (TIMES_LOG_RATE * (wal.end() - earlierCutPosition) / seconds));
+    long pace = (long) (TIMES_LOG_RATE * (wal.end() - earlierCutPosition) / seconds);
+    return isFallingBehind() ? Disk.UNPACED : Math.max(SLOWEST_BYTES_PER_SECOND, pace);
+  }
+
+  private boolean isFallingBehind() {
+    return running && wal.end() - cutPosition > settings.checkpointBytes() / 2;
   }
 
   /**
@@ -223,17 +224,14 @@ final class Checkpointer {
     return pending;
   }
 
-  /** One at a time, which the log's own syncs hardly feel, unless the log is getting ahead. */
+  /** One at a time and gently, so that the log's own syncs hardly feel it, unless in a hurry. */
   private void syncSegments(Pending pending, Runnable whenOver) {
     SequencedMap<String, Long> left = pending.unsyncedFrom();
     if (left.isEmpty()) {
       wal.whenDurable(() -> workers.upkeep.run(files::adopt, () -> finish(pending, whenOver)));
       return;
     }
-    boolean hurried =
-        wal.end() - cutPosition > settings.checkpointBytes() / 2
-            || !waiters.isEmpty()
-            || !pending.waiters().isEmpty();
+    boolean hurried = isFallingBehind() || !waiters.isEmpty() || !pending.waiters().isEmpty();
     Runnable next = () -> syncSegments(pending, whenOver);
     if (hurried) {
       List<String> names = left.keySet().stream().limit(Disk.MAX_SYNCS_TOGETHER).toList();

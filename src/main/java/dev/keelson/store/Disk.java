@@ -14,6 +14,9 @@ public interface Disk {
   /** The most files that one call of {@link #syncTogether} takes. */
   int MAX_SYNCS_TOGETHER = 16;
 
+  /** The rate for a {@link #syncGently} that sends each piece as soon as the last is written. */
+  long UNPACED = Long.MAX_VALUE;
+
   /** An open file. */
   interface File extends Closeable {
     /** Fills {@code into} from its position, stopping short only at the end of the file. */

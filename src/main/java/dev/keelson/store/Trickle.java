@@ -43,36 +43,28 @@ final class Trickle {
    * descriptor that was open by then, so {@code file} is the one that must be synced.
    */
   long send(Path path, Disk.File file, long fromBytes, long bytesPerSecond) throws IOException {
-    if (open == null
-        || close == null
-        || writeRange == null
-        || Boolean.getBoolean("keelson.plain")) {
+    if (open == null || close == null || writeRange == null) {
       return fromBytes;
     }
+    long beganNanos = System.nanoTime();
+    long at = fromBytes;
     try (var arena = Arena.ofConfined()) {
-      int descriptor = (int) open.invokeExact(arena.allocateFrom(path.toString()), READ_ONLY);
-      long at = fromBytes;
-      long beganNanos = System.nanoTime();
+      int descriptor = call(open, arena.allocateFrom(path.toString()), READ_ONLY);
       try {
         // The file may still be growing, and the sync would send that part too.
-        for (long left;
-            (left = file.size() - at) > 0 && System.nanoTime() - beganNanos < LONGEST_NANOS; ) {
-          long bytes = Math.min(left, PIECE_BYTES - at % PIECE_BYTES);
+        while (at < file.size() && System.nanoTime() - beganNanos < LONGEST_NANOS) {
+          long bytes = Math.min(file.size() - at, PIECE_BYTES - at % PIECE_BYTES);
           awaitTurn(bytes, bytesPerSecond);
-          if ((int) writeRange.invokeExact(descriptor, at, bytes, WRITE_AND_WAIT) != 0) {
+          if (call(writeRange, descriptor, at, bytes, WRITE_AND_WAIT) != 0) {
             break;
           }
           at += bytes;
         }
       } finally {
-        var _ = (int) close.invokeExact(descriptor);
+        call(close, descriptor);
       }
-      return at;
-    } catch (IOException | RuntimeException | Error e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new AssertionError("a C function throws nothing", e);
     }
+    return at;
   }
 
   private void awaitTurn(long bytes, long bytesPerSecond) {
@@ -80,6 +72,14 @@ final class Trickle {
       LockSupport.parkNanos(earlyNanos);
     }
     nextAtNanos = System.nanoTime() + Nanos.seconds(bytes) / bytesPerSecond;
+  }
+
+  private static int call(MethodHandle function, Object... arguments) {
+    try {
+      return (int) function.invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new LinkageError("cannot call the C library", e);
+    }
   }
 
   @SuppressWarnings("restricted")

@@ -126,7 +126,7 @@ final class WalFiles {
     upkeep.run(
         () -> {
           fill(disk, number, from, to, settings.chunkBytes());
-          disk.syncGently(name(number), from, Long.MAX_VALUE);
+          disk.syncGently(name(number), from, Disk.UNPACED);
         },
         () -> prepare(number, to));
   }
