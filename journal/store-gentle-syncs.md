@@ -12,7 +12,7 @@ segment** on the same node. A sweep writes 2 s of a busy stream at once, 5 MB or
 | | | commit |
 |---|---|---|
 | plain | One `fdatasync` for each 2 MB of a segment, or at the checkpoint. | before 3811a17 |
-| small syncs | The same for each 256 KB. The sweep writes faster than they are made, so a sync still finds megabytes. | 3811a17, by a property |
+| small syncs | The same for each 256 KB. The sweep writes faster than they are made, so a sync may still find megabytes. | 3811a17, by a property |
 | pieces | `sync_file_range` sends 256 KB at a time, and waits for each. Then the `fdatasync`, which has little left to do. | 3811a17 |
 | paced pieces | Those, no faster than three times the rate at which the log grows. | 51d7e06, with the others by property |
 | direct writes, or a device for the log | Only reasoned about. The first gives up the page cache that consumers and catch-up read from; the second asks more of every user. | |
@@ -22,7 +22,7 @@ segment** on the same node. A sweep writes 2 s of a busy stream at once, 5 MB or
 ## Where it makes no difference
 
 The first trace with pieces had 82 slow syncs of 136,000 and an affected p99 of 6.9, and I took that for a general gain. **It was not.**
-These disks are in memory, and are slow only while the host must supply new pages. Later, on the same machine, it had none to supply (rough, alternating, the same three seeds):
+These disks are in memory, and are slow only while the host must supply new pages. Later, on the same machine, it presumably had none to supply (rough, alternating, the same three seeds):
 
 | affected p99, ms | plain | pieces | small syncs |
 |---|---|---|---|
@@ -57,7 +57,7 @@ on one load machine's clients and hardly on the other's, and in one a single pee
 It must not let the log outgrow its checkpoints. So a file gets half a second at most, and when a checkpoint falls behind, as in a catch-up,
 there is no pace and segments are synced together, as before. A burst in such a hurry can still hold up the log.
 
-**Choice: paced pieces.** They help on a modest volume, which is what many users will have. The other variants were removed in the commit after 51d7e06 that touches `Trickle`.
+**Choice: paced pieces.** They help on a modest volume, which is what many users will have. The other variants were removed in 8e86705.
 
 ## Deleting a segment
 
