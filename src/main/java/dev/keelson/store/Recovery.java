@@ -130,7 +130,11 @@ final class Recovery {
 
   /** This follows the replay: what the log says was vouched for was the original, not this copy. */
   private void checkSeal(Seal seal) throws IOException {
-    mayBeACopy |= seal.isBroken(disk);
+    if (seal.isBroken(disk)) {
+      mayBeACopy = true;
+      // Whatever made the copy may have left it in the page cache.
+      logs.values().forEach(log -> log.segments().forEach(old -> unsynced.add(old.fileName())));
+    }
     if (mayBeACopy) {
       LOG.warn(
           "The files in {} have been copied, restored, or given a new owner, so they may be out of"
