@@ -36,6 +36,16 @@ class StatusTest {
   }
 
   @Test
+  void aNodeThatHasJustDiedIsNotVouchedForByAnEarlierAnswer() {
+    cluster.runFor(seconds(5));
+    assertThat(verdict()).startsWith("healthy");
+
+    cluster.node(2).cutPower();
+
+    assertThat(verdict()).doesNotStartWith("healthy");
+  }
+
+  @Test
   void aSlowDiskIsNotSaidToHaveRecoveredBecauseItsNodeIsStopping() {
     cluster.node(2).disk().setSyncNanos(seconds(2));
     cluster.producer("s0").sendSteadily(20, 100);

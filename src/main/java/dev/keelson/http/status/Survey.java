@@ -30,8 +30,8 @@ final class Survey {
   /** Each node gives up this much before its asker, so that what it has is still in time. */
   private static final long MARGIN_NANOS = Nanos.millis(20);
 
-  /** Just under the second at which a console asks, which would otherwise see some twice. */
-  private static final long REUSE_NANOS = Nanos.millis(900);
+  /** However many clients ask, one question is put no more often than this. */
+  private static final long GAP_NANOS = Nanos.millis(250);
 
   private static final int MAX_OWN = 32;
   private static final int MAX_SEEN = 4096;
@@ -71,23 +71,28 @@ final class Survey {
    * has to wait its turn is dropped once it is {@code abandoned}, so live clients bound the wait.
    */
   void ask(ByteBuffer question, BooleanSupplier abandoned, Consumer<ByteBuffer> done) {
-    own.values()
-        .removeIf(old -> old.answers != null && loop.nanos() - old.beganNanos > REUSE_NANOS);
-    Own earlier = own.get(question);
-    if (earlier != null && earlier.answers != null) {
-      done.accept(earlier.answers.duplicate());
-    } else if (earlier != null) {
-      earlier.waiting.add(done);
-    } else if (own.size() >= MAX_OWN) {
+    ask(question, loop.nanos(), abandoned, done);
+  }
+
+  /** Answers from before the question was asked will not do: a node may have died since. */
+  private void ask(
+      ByteBuffer question, long askedNanos, BooleanSupplier abandoned, Consumer<ByteBuffer> done) {
+    own.values().removeIf(old -> old.answers != null && loop.nanos() - old.beganNanos >= GAP_NANOS);
+    Own other = own.get(question);
+    if (other == null && own.size() < MAX_OWN) {
+      begin(question, done);
+    } else if (other == null || other.beganNanos < askedNanos) {
       loop.schedule(
-          REUSE_NANOS,
+          GAP_NANOS / 2,
           () -> {
             if (!abandoned.getAsBoolean()) {
-              ask(question, abandoned, done);
+              ask(question, askedNanos, abandoned, done);
             }
           });
+    } else if (other.answers == null) {
+      other.waiting.add(done);
     } else {
-      begin(question, done);
+      done.accept(other.answers.duplicate());
     }
   }
 
