@@ -3,6 +3,7 @@ package dev.keelson.stream;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Hearing;
 import dev.keelson.peer.Links;
+import dev.keelson.raft.Membership;
 import dev.keelson.stream.Assignment.Seat;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +112,20 @@ final class Probation {
     Assignment plan = replica.assignment;
     return plan == null || !node.store.mayBeACopy()
         ? Stream.empty()
-        : plan.seatsAndLeaving().filter(seat -> isStranger(replica, seat)).map(Seat::node);
+        : plan.seatsAndLeaving()
+            .filter(seat -> isStranger(replica, seat) && !hasLeft(replica, plan, seat))
+            .map(Seat::node);
+  }
+
+  /**
+   * A seat that this log has seen leave under the present plan has voted for nothing since. It will
+   * never be a voter again, so to wait for that would keep the move from ending.
+   */
+  private static boolean hasLeft(Replica replica, Assignment plan, Seat seat) {
+    Membership committed = replica.raft.committedMembership();
+    return plan.leaving().contains(seat)
+        && committed.version() >= plan.version()
+        && committed.members().stream().noneMatch(member -> Seat.nodeOf(member) == seat.node());
   }
 
   private boolean isStranger(Replica replica, Seat seat) {

@@ -199,6 +199,29 @@ class ProbationTest extends OneStream {
   }
 
   @Test
+  void newcomersCopiedFolderDoesNotWaitForAVoterThatTheSameMoveHasReplaced() {
+    form(Simulation.setup(5));
+    cluster.runFor(seconds(5));
+    cluster.submit(leader, new Command.DrainNode(stale.id()));
+    cluster.submit(leader, new Command.DrainNode(suspect.id()));
+    Raft raft = Objects.requireNonNull(leader.core().raftOf(stream()));
+    cluster.await("the first swap", () -> raft.membership().swapping());
+    int first = Assignment.Seat.nodeOf(raft.membership().successor());
+    SimNode second =
+        cluster.nodes().stream()
+            .filter(node -> !List.of(leader, stale, suspect, cluster.node(first)).contains(node))
+            .findFirst()
+            .orElseThrow();
+    cluster.await("its replica", () -> second.core().raftOf(stream()) != null);
+    cluster.runFor(millis(20));
+
+    second.restartOnCopyOf(second.disk().backup());
+    cluster.runFor(seconds(20));
+
+    assertThat(Objects.requireNonNull(cluster.metadata().placement(stream())).isMoving()).isFalse();
+  }
+
+  @Test
   void replicaThatIsBeingRefilledDoesNotWaitForAFounderThatWasRemoved() {
     cluster = Simulation.ofNodes(5).withStreams("s", 15);
     cluster.submit(new Command.DrainNode(5));
