@@ -14,6 +14,10 @@ In the simulator (`mvn test -Dtest='SurveyTest#every*' -Dnodes=1000`) one survey
 in 3 ms of simulated time, from a node that had 6 links before and after. The answer is 342 KB of JSON.
 It has not been run on more than six real nodes.
 
+Answers were at first reused for 0.9 s. The sixth audit showed what that costs: the status still said "healthy" just after a node had been
+stopped, so a script that replaced disks one by one did not wait, and lost the majority. A request now takes only a survey that began after it
+did, and one question is put four times a second at most (a0ef9a7).
+
 Consumer lag has the same problem, since a coordinator knows one half and many leaders the other. Each
 exports its half, and a recording rule subtracts.
 

@@ -59,3 +59,8 @@ snapshot restored behind such a firewall, and those who can meet the second are 
 **The simulator's deadline changed with the promise.** Half of its runs set the wait to 1 s, and keep the old deadline
 for progress. The rest use the default, and add 29 s for a stream that is seen to wait while some node is kept down.
 At first they added it for every stream, which the audit found to be over three times as often as needed.
+
+**A stall that the rule itself made** (seeds 6354 and 85853, the only failures of 100,000 at 8e86705). A move was replacing two voters, and one had
+gone. The newcomer for the other then restarted on a copied folder. It took the node that had gone for one that had lost its memory, since
+that was a seat of the plan and no voter, and so it did not count. The move waited for it to count, for ever. Now a leaving seat is excused once
+the replica's own committed membership, made under the present plan, is without it (575a483). Whatever that seat helped to commit is then in this log.

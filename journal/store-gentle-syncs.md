@@ -57,6 +57,23 @@ on one load machine's clients and hardly on the other's, and in one a single pee
 It must not let the log outgrow its checkpoints. So a file gets half a second at most, and when a checkpoint falls behind, as in a catch-up,
 there is no pace and segments are synced together, as before. A burst in such a hurry can still hold up the log.
 
+Plain and paced were also run alternately on an idle machine whose disks need no such care, at 51d7e06, with the same seed in each pair:
+
+| | plain | paced |
+|---|---|---|
+| the referee's `slow-disk`, for 18 s: affected p99 | 8.0; 9.1; 8.2 | 8.8†; 9.2†; 8.3 |
+| its worst second | 9.9; 11.4; 9.4 | 10.3†; 11.8†; 11.2 |
+| catching up | 6.9; 7.7; 7.8 | 7.4†; 7.7†; 7.8 |
+| messages a CPU-second | 5,615; 5,463; 5,506 | 5,237†; 5,674†; 5,465 |
+| 100,000 a second on 12 nodes, one slow: affected p99 | 11.0; 11.7; 10.8 | 10.8; 9.7; 10.5 |
+| one stream at 50,000 a second: p99 | 54.6; 50.1; 100 | 145; 57.1; 96 |
+
+† The cores waited 30 s or more for the host in these runs, against 5 s at most in the others.
+
+So there it gains nothing, and may cost a few tenths of a millisecond. The hot stream looked worse, so 1fa3482 and 8e86705 were run against each other
+on a further machine: 22.5; 10.1; 23.5; 70.9 against 14.0; 11.5; 39.5; 53.5, with 27,300 to 29,000 messages a CPU-second against 26,900 to 27,500.
+That load is at one loop's limit, and those runs cannot tell the two apart, but for perhaps 2% of CPU.
+
 **Choice: paced pieces.** They help on a modest volume, which is what many users will have. The other variants were removed in 8e86705.
 
 ## Deleting a segment
