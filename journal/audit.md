@@ -240,3 +240,27 @@ segments never became healthy after its first two power cuts in a row.
 **The auditor's own mistakes.** Two runs reported 14 losses in re-created streams, as the reader took one page for the whole stream; once it
 turned pages there were none in 1,063 lives. One run ended early because a power cut brought back the file that had filled a disk, and one at the
 missing seeds. A tenth was thrown away: its file systems were not remounted after a power cut.
+
+## A sixth pass, before the release
+
+At 8e86705, by someone new, with the fifth pass's recorder and checker. Two faults were added: flipped bits in a stopped node's
+files, and jumps of each node's wall clock by up to ten years, through libfaketime. No latency was checked.
+
+| seed | nodes | minutes | what was special | faults | saved | result |
+|---|---|---|---|---|---|---|
+| 134026 | 5 | 10 | | 104 | 626,596 | passed |
+| 937173 | 3 | 10 | | 110 | 522,740 | finding 20 |
+| 314096 | 3 | 7 | 288 clock jumps | 77 | 447,475 | finding 20 |
+| 665166 | 5 | 7 | 288 clock jumps | 119 | 439,806 | passed |
+| 18639 | 3 | 8 | bits flipped, 33 times | 92 | 507,037 | only the rule that no damage is logged failed, as it must |
+
+No client in these runs saw anything lost, doubled, reordered or stale.
+
+| | what went wrong | at 8e86705 |
+|---|---|---|
+| 20 | **A moved folder's old segments were never synced.** A start syncs only what it writes, so they stayed in the page cache while the node voted. In the random runs a power cut then damaged one replica, which was repaired. With three folders moved in turn, and the power cut after about 15 s, all 200 saved messages were lost, in 4 of 4 tries. | A trial fix that syncs every segment when the seal is broken kept them in 4 of 4, and passed 7 minutes of restores and power cuts (seed 31387). |
+| 21 | **"Healthy" can be a second old.** A survey's answers are reused for 900 ms, even those of a node that has died since. A script that stops a node, empties it, starts it and asks *another* node went straight on to the next disk, and the cluster never had a leader again. | Asking the replaced node was safe, in 9 of 9. |
+
+Finding 19 does not recur: 24 times a disk was wiped, put back or robbed of its log, often the leader's, and a second was wiped at the first
+"healthy" that was too late to be finding 21. A reading of 3811a17, 51d7e06, 8e86705 and 0d11cfd found nothing. Under a flood, full disks took writes again 3 s after
+a deletion and 6 s after retention was shortened, and a stop took 1.5 s; these times are rough. The test changes in 3610fcf, 51d7e06, 82ec2c0 and 6afb31c loosen no fault test.
