@@ -264,3 +264,6 @@ No client in these runs saw anything lost, doubled, reordered or stale.
 Finding 19 does not recur: 24 times a disk was wiped, put back or robbed of its log, often the leader's, and a second was wiped at the first
 "healthy" that was too late to be finding 21. A reading of 3811a17, 51d7e06, 8e86705 and 0d11cfd found nothing. Under a flood, full disks took writes again 3 s after
 a deletion and 6 s after retention was shortened, and a stop took 1.5 s; these times are rough. The test changes in 3610fcf, 51d7e06, 82ec2c0 and 6afb31c loosen no fault test.
+
+Checked again at 36e69f0, which has the fixes of 20 (67b1646) and 21 (a0ef9a7): the three moved folders kept their messages, 24 scripted replacements
+passed, and so did five minutes of random faults on five nodes (seed 586872: 53 faults, 282,384 saved). 575a483 was only read.
