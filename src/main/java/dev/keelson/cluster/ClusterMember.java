@@ -62,7 +62,7 @@ public final class ClusterMember implements Cluster {
     registration = new Registration(loop, peers, settings, copy, gossip.leaders);
     var introductions = new Introductions(loop, copy, client);
     peers.visits().respond((_, request, reply) -> introductions.visited(request, reply));
-    hosting.consult(new StreamDirectory(loop, this, client));
+    hosting.consult(new StreamDirectory(loop, this, gossip, client));
     streams.onTenure(this::tenureBegan);
     peers.post().respond(Service.CONTROLLER, (_, request, reply) -> called(request, reply));
     peers.whenFounded(this::start);

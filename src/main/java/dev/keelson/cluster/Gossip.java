@@ -35,6 +35,10 @@ final class Gossip implements Peers.Listener {
     return leaders.isInformed() && !metadata.isBehind();
   }
 
+  boolean hasCaughtUpWith(int node) {
+    return metadata.hasCaughtUpWith(node);
+  }
+
   @Override
   public void up(int node) {
     health.linkUp(node);

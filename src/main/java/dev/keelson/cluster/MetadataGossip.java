@@ -29,6 +29,9 @@ final class MetadataGossip {
   /** What each node has said that it has, since its link came up. */
   private final Map<Integer, Long> versions = new TreeMap<>();
 
+  /** What each node first said that it has, since this process started. */
+  private final Map<Integer, Long> firstVersions = new TreeMap<>();
+
   private boolean fetching;
 
   MetadataGossip(Loop loop, Peers peers, Audience audience, LocalCopy copy) {
@@ -45,7 +48,12 @@ final class MetadataGossip {
     return !ahead().isEmpty();
   }
 
+  boolean hasCaughtUpWith(int node) {
+    return firstVersions.getOrDefault(node, Long.MAX_VALUE) <= copy.version();
+  }
+
   void announced(int from, long version) {
+    firstVersions.putIfAbsent(from, version);
     versions.put(from, version);
     if (version > copy.version()) {
       fetchIfBehind.ask();

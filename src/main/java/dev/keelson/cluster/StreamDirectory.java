@@ -13,12 +13,14 @@ final class StreamDirectory implements Hosting.Directory {
   private static final long REPORT_GAP_NANOS = Nanos.millis(20);
 
   private final Cluster cluster;
+  private final Gossip gossip;
   private final ControllerClient client;
   private final Paced report;
   private final Set<Request.Arrival> arrivals = new LinkedHashSet<>();
   private boolean reporting;
 
-  StreamDirectory(Loop loop, Cluster cluster, ControllerClient client) {
+  StreamDirectory(Loop loop, Cluster cluster, Gossip gossip, ControllerClient client) {
+    this.gossip = gossip;
     this.cluster = cluster;
     this.client = client;
     report = new Paced(loop, REPORT_GAP_NANOS, this::report);
@@ -27,6 +29,11 @@ final class StreamDirectory implements Hosting.Directory {
   @Override
   public boolean isChecked() {
     return cluster.isChecked();
+  }
+
+  @Override
+  public boolean hasCaughtUpWith(int node) {
+    return gossip.hasCaughtUpWith(node);
   }
 
   @Override

@@ -21,6 +21,9 @@ public interface Hosting {
     /** Whether all that the controller had decided when this process started has been assigned. */
     boolean isChecked();
 
+    /** Whether all that a co-replica's node knew when it was first heard has been assigned. */
+    boolean hasCaughtUpWith(int node);
+
     /**
      * Said by a stream's leader, about once a second while its assignment has leaving seats, when
      * the voters are committed to be exactly the seats of {@code version}.

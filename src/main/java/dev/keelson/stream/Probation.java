@@ -73,7 +73,7 @@ final class Probation {
               + " If those are gone for good, and it is not, start again with --witness-wait 0.",
           waiting.size(),
           waiting.stream()
-              .flatMap(r -> Stream.concat(absentees(r), amnesiacs(r)))
+              .flatMap(r -> Stream.concat(unheard(r), amnesiacs(r)))
               .distinct()
               .sorted()
               .toList(),
@@ -84,10 +84,27 @@ final class Probation {
   private Trust trustIn(Replica replica) {
     if (replica.isDeleted() || links.hearing().excusesAbsentees()) {
       return Trust.FULL;
-    } else if (absentees(replica).findAny().isPresent()) {
+    } else if (unheard(replica).findAny().isPresent()) {
       return Trust.NONE;
     }
     return amnesiacs(replica).findAny().isPresent() ? Trust.MAY_FOLLOW : Trust.FULL;
+  }
+
+  private Stream<Integer> unheard(Replica replica) {
+    return Stream.concat(absentees(replica), betterInformed(replica));
+  }
+
+  /**
+   * Nodes that may have a newer plan. A copy's is as old as its log, and may not name the voter
+   * that knows better.
+   */
+  private Stream<Integer> betterInformed(Replica replica) {
+    if (!node.store.mayBeACopy() || node.directory.isChecked()) {
+      return Stream.empty();
+    }
+    Assignment plan = replica.assignment;
+    return (plan == null ? replica.nodes() : plan.seats().stream().map(Seat::node))
+        .filter(peer -> peer != links.self() && !node.directory.hasCaughtUpWith(peer));
   }
 
   /** Whether every seat that the node had when it started has a replica, which has been here. */
@@ -118,8 +135,8 @@ final class Probation {
   }
 
   /**
-   * A seat that this log has seen leave under the present plan has voted for nothing since. It will
-   * never be a voter again, so to wait for that would keep the move from ending.
+   * A seat that this log has seen leave under the present plan has voted for nothing since. That
+   * plan will not make it a voter again, so to wait for that would keep the move from ending.
    */
   private static boolean hasLeft(Replica replica, Assignment plan, Seat seat) {
     Membership committed = replica.raft.committedMembership();

@@ -340,6 +340,11 @@ public final class Replicas implements Hosting {
     }
 
     @Override
+    public boolean hasCaughtUpWith(int node) {
+      return false;
+    }
+
+    @Override
     public void settled(long stream, long version) {}
   }
 }

@@ -222,6 +222,42 @@ class ProbationTest extends OneStream {
   }
 
   @Test
+  void copyFromBeforeAMoveWaitsForTheWitnessThatItsOwnPlanDoesNotName() {
+    form(Simulation.setup(4));
+    cluster.runFor(seconds(5));
+    List<SimNode> old = List.of(leader, stale);
+    SimNode witness =
+        cluster.nodes().stream()
+            .filter(n -> !old.contains(n) && n != suspect)
+            .findAny()
+            .orElseThrow();
+    var backup = suspect.disk().backup();
+    suspect.disk().freeze(); // So the old replicas hear of nothing that the copy lacks.
+    cluster.submit(leader, new Command.DrainNode(leader.id()));
+    cluster.runFor(seconds(20));
+    assertThat(cluster.replicasOf("scans")).contains(witness).doesNotContain(leader);
+    old.forEach(suspect::cutFrom);
+    cluster.runFor(seconds(1));
+    suspect.disk().thaw();
+    cluster.runFor(seconds(5));
+    old.forEach(witness::cutFrom);
+    cluster.runFor(seconds(4));
+    saveParcelVia(witness);
+    cluster.runFor(seconds(3));
+
+    witness.wipe();
+    witness.start();
+    suspect.crash();
+    cluster.network().heal();
+    cluster.runFor(seconds(3));
+    suspect.host().setLagNanos(millis(30));
+    suspect.restartOnCopyOf(backup);
+    cluster.runFor(seconds(20));
+
+    assertThat(leaderNow()).as("no copy that is left has the parcel").isNull();
+  }
+
+  @Test
   void replicaThatIsBeingRefilledDoesNotWaitForAFounderThatWasRemoved() {
     cluster = Simulation.ofNodes(5).withStreams("s", 15);
     cluster.submit(new Command.DrainNode(5));
