@@ -64,3 +64,9 @@ At first they added it for every stream, which the audit found to be over three 
 gone. The newcomer for the other then restarted on a copied folder. It took the node that had gone for one that had lost its memory, since
 that was a seat of the plan and no voter, and so it did not count. The move waited for it to count, for ever. Now a leaving seat is excused once
 the replica's own committed membership, made under the present plan, is without it (575a483). Whatever that seat helped to commit is then in this log.
+
+**That fix widened an older hole**, which the next audit found within minutes. A copy was judged by its own plan, which is as old as its log, and the
+verdict was never taken back. If the stream had moved since, the plan's nodes could all vouch for it while the one voter that knew better was not
+asked. With 30 ms of lag on the network, the verdict came before the newer metadata, and a saved message was lost in 20 seeds of 20. I had seen that the plan could be
+stale, and let it pass because it was no worse than before. A copy now first gets the metadata of each node in its plan, unless the controller has answered it (61029c7).
+Waiting for the controller alone was only reasoned about: its own replicas may be the copies.
