@@ -70,3 +70,8 @@ verdict was never taken back. If the stream had moved since, the plan's nodes co
 asked. With 30 ms of lag on the network, the verdict came before the newer metadata, and a saved message was lost in 20 seeds of 20. I had seen that the plan could be
 stale, and let it pass because it was no worse than before. A copy now first gets the metadata of each node in its plan, unless the controller has answered it (61029c7).
 Waiting for the controller alone was only reasoned about: its own replicas may be the copies.
+
+**And one more, by the same audit.** The copy held the stream under an old seat, and its node had since left and been given the stream again. The new
+replica is made only when the old one's deletion is durable. On a slow disk the old one was cleared first, probation ended for the node, and the new one began
+empty and fully trusted, under a name that had voted. Probation now lasts while a seat is waiting for its replica; `RegivenSeatTest` has the story.
+Each audit that has aimed at this rule has found such a corner, so expect more. All have needed a folder or a disk to be put back, which the guide forbids.

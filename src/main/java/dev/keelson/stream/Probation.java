@@ -109,7 +109,8 @@ final class Probation {
 
   /** Whether every seat that the node had when it started has a replica, which has been here. */
   private boolean holdsEverySeat() {
-    return node.directory.isChecked() && all.stream().allMatch(held -> held.assignment != null);
+    return node.directory.isChecked()
+        && all.stream().allMatch(held -> held.assignment != null && !held.superseded);
   }
 
   /** A node whose move away is complete has passed on all that it held, and may never answer. */

@@ -40,6 +40,9 @@ final class Replica implements Host, StoredLog.Owner {
 
   Trust trust = Trust.FULL;
 
+  /** Whether this node has been given a later seat, whose replica waits for this one's deletion. */
+  boolean superseded;
+
   /** Whether {@link #notifyWaiting()} is already due in this cycle. */
   boolean notifying;
 

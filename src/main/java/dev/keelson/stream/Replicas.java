@@ -130,6 +130,8 @@ public final class Replicas implements Hosting {
     if (replica.log.generation() == generation) {
       replica.assign(assignment);
       reviewLinks();
+    } else {
+      replica.superseded |= replica.log.generation() < generation;
     }
   }
 
