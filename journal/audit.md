@@ -267,3 +267,21 @@ a deletion and 6 s after retention was shortened, and a stop took 1.5 s; these t
 
 Checked again at 36e69f0, which has the fixes of 20 (67b1646) and 21 (a0ef9a7): the three moved folders kept their messages, 24 scripted replacements
 passed, and so did five minutes of random faults on five nodes (seed 586872: 53 faults, 282,384 saved). 575a483 was only read.
+
+## A seventh pass: the last fixes
+
+By someone new, with the same recorder. Findings 20 and 21 do not recur. No latency was checked.
+
+| commit | seeds | faults | saved | result |
+|---|---|---|---|---|
+| 575a483 | 937173, 314096, 858327, 653078 | 395 | 2,256,069 | passed |
+| 61029c7 | 314096, 384080 | 178 | 1,153,753 | passed |
+| 61029c7 | 937173 | 97 | 500,993 | finding 24 |
+
+| | what went wrong | shown | now |
+|---|---|---|---|
+| 22 | **A saved message was lost to a copy that was judged by its own old plan.** 575a483 [widened an older hole](peer-absent-witness.md). | simulator, with 10 to 30 ms of lag: 19 of 20 seeds in the new case | fixed, 61029c7 |
+| 23 | **The same, when the copy's node had left the stream and been given it again.** On a slow disk its probation ended before the new replica was made, which then voted with an empty log. | simulator: 14 of 14 | fixed, 3ba5478 |
+| 24 | **One send of an idempotent Java producer failed** with `InvalidProducerEpochException` while one disk was slow. It was not stored, and the producer went on. Probably the client had raised its epoch while that batch was on its way. | once in these seven runs | open |
+
+The auditor proposed both fixes, so nobody else has audited them, and no real process ran 3ba5478. The random runs could find neither 22 nor 23.
