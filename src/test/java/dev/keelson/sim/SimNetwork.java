@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** Machines and the wires between them. Connections behave as TCP's do: see {@link SimSocket}. */
 public final class SimNetwork {
   /** What waits out a partition is sent again up to this long after it heals. */
-  private static final long MAX_RETRANSMIT_NANOS = millis(200);
+  static final long MAX_RETRANSMIT_NANOS = millis(200);
+
+  /** What fits in one packet of an ordinary network, about. */
+  public static final int MTU_BYTES = 1_400;
 
   final Scheduler scheduler;
   final SplittableRandom random;
@@ -48,11 +51,14 @@ public final class SimNetwork {
     this.jitterNanos = jitterNanos;
   }
 
-  /** Ends every partition. */
+  /** Ends every partition, every stall and all loss of packets. */
   public void heal() {
     for (Host host : hosts.values()) {
       host.cutFrom.clear();
+      host.dataBlockedTo.clear();
+      host.losesLargePacketsTo.clear();
       host.isolated = false;
+      host.sockets.forEach(socket -> socket.stalled = false);
     }
     hosts.values().forEach(Host::retransmit);
   }
@@ -80,6 +86,8 @@ public final class SimNetwork {
   public final class Host {
     final Set<SimSocket> sockets = new LinkedHashSet<>();
     long nanosPerByte = 1;
+    final Set<Host> dataBlockedTo = new HashSet<>();
+    final Set<Host> losesLargePacketsTo = new HashSet<>();
     private final Address address;
     private final Set<Host> cutFrom = new HashSet<>();
     private @Nullable Endpoint process;
@@ -122,9 +130,48 @@ public final class SimNetwork {
       cutFrom.add(other);
     }
 
-    /** Undoes {@link #cutTo}. */
+    /**
+     * Stalls what this machine sends on one of its connections, chosen at random, and if {@code
+     * bothWays} what it receives there. Its other connections work, and so do new ones.
+     *
+     * @return what ends the stall
+     */
+    public Runnable stallOneConnection(boolean bothWays) {
+      List<SimSocket> open = sockets.stream().filter(SimSocket::isEstablished).toList();
+      return open.isEmpty() ? () -> {} : open.get(random.nextInt(open.size())).stall(bothWays);
+    }
+
+    /**
+     * Stalls what this machine sends on the {@linkplain SimSocket#carriesData data connections}
+     * that it now has with {@code other}. Heartbeats pass, and new connections work.
+     */
+    public void stallDataTo(Host other) {
+      for (SimSocket socket : sockets) {
+        socket.stalled |= socket.leadsTo(other) && socket.carriesData();
+      }
+    }
+
+    /** As {@link #stallDataTo}, but each new connection stalls too, once it carries data. */
+    public void blockDataTo(Host other) {
+      dataBlockedTo.add(other);
+    }
+
+    /**
+     * Loses every packet to {@code other} that is longer than {@link #MTU_BYTES}. A connection
+     * works until it has such a frame to carry, and all that is sent after that frame waits.
+     */
+    public void loseLargePacketsTo(Host other) {
+      losesLargePacketsTo.add(other);
+    }
+
+    /** Ends every cut, stall and loss of packets on the way from here to {@code other}. */
     public void mendTo(Host other) {
       cutFrom.remove(other);
+      dataBlockedTo.remove(other);
+      losesLargePacketsTo.remove(other);
+      for (SimSocket socket : sockets) {
+        socket.stalled &= !socket.leadsTo(other);
+      }
       retransmit();
     }
 

@@ -21,11 +21,12 @@ class SimNetworkTest {
   private final SimLoop serverLoop = new SimLoop(scheduler);
   private final Heard atClient = new Heard();
   private final Heard atServer = new Heard();
+  private final Network clientProcess = client.start(new SimLoop(scheduler));
   private final Network.Connection connection;
 
   SimNetworkTest() {
     server.start(serverLoop).listen(_ -> atServer);
-    connection = client.start(new SimLoop(scheduler)).dial(SERVER, atClient);
+    connection = clientProcess.dial(SERVER, atClient);
   }
 
   @Test
@@ -84,8 +85,63 @@ class SimNetworkTest {
     assertThat(atClient.events).containsExactly("closed");
   }
 
+  @Test
+  void stalledConnectionHoldsItsFramesWhileANewOneWorks() {
+    send(1);
+    Runnable release = client.stallOneConnection(false);
+    send(2);
+    send(clientProcess.dial(SERVER, atClient), 3, 1);
+    assertThat(atServer.events).containsExactly("1", "3");
+
+    release.run();
+    scheduler.runFor(seconds(1));
+
+    assertThat(atServer.events).containsExactly("1", "3", "2");
+  }
+
+  @Test
+  void blockOnDataSparesAConnectionWhoseFramesAllHaveOneLength() {
+    client.blockDataTo(server);
+    Network.Connection data = clientProcess.dial(SERVER, atClient);
+    for (int i = 1; i <= 4; i++) {
+      send(i);
+      send(data, 10 + i, i);
+    }
+
+    assertThat(atServer.events).containsExactly("1", "11", "2", "12", "3", "4");
+  }
+
+  @Test
+  void lostLargePacketHoldsUpAllThatFollowsIt() {
+    client.loseLargePacketsTo(server);
+    send(1);
+    send(connection, 2, SimNetwork.MTU_BYTES + 1);
+    send(3);
+    assertThat(atServer.events).containsExactly("1");
+
+    client.mendTo(server);
+    scheduler.runFor(seconds(1));
+
+    assertThat(atServer.events).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void resetOvertakesALostLargePacket() {
+    client.loseLargePacketsTo(server);
+    send(connection, 1, SimNetwork.MTU_BYTES + 1);
+
+    connection.close();
+    scheduler.runFor(millis(1));
+
+    assertThat(atServer.events).containsExactly("closed");
+  }
+
   private void send(int value) {
-    connection.send(ByteBuffer.wrap(new byte[] {(byte) value}));
+    send(connection, value, 1);
+  }
+
+  private void send(Network.Connection on, int value, int bytes) {
+    on.send(ByteBuffer.allocate(bytes).put(0, (byte) value));
     scheduler.runFor(millis(10));
   }
 

@@ -157,6 +157,30 @@ public final class SimNode {
     other.host.cutTo(host);
   }
 
+  /** Its present data connections stall both ways. Heartbeats pass, and new connections work. */
+  public void stallDataConnections() {
+    onEachPath(SimNetwork.Host::stallDataTo);
+  }
+
+  /** Every data connection to or from this node stalls, new ones too. Heartbeats pass. */
+  public void blockDataConnections() {
+    onEachPath(SimNetwork.Host::blockDataTo);
+  }
+
+  /** Packets longer than {@link SimNetwork#MTU_BYTES} are lost, to and from this node. */
+  public void loseLargePackets() {
+    onEachPath(SimNetwork.Host::loseLargePacketsTo);
+  }
+
+  private void onEachPath(BiConsumer<SimNetwork.Host, SimNetwork.Host> fault) {
+    for (SimNode other : simulation.nodes()) {
+      if (!other.equals(this)) {
+        fault.accept(host, other.host);
+        fault.accept(other.host, host);
+      }
+    }
+  }
+
   public void pause() {
     trace(() -> "IS PAUSED");
     loop().pause();

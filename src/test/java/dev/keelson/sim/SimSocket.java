@@ -8,6 +8,7 @@ import dev.keelson.sim.SimNetwork.Host;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ final class SimSocket implements Network.Connection {
   /** A frame on its way, or with no bytes the news that this end has closed. */
   private record Packet(long arrivalNanos, byte @Nullable [] frame) {}
 
+  /** While this is set nothing that this end sends arrives, not even the news of a close. */
+  boolean stalled;
+
   private final SimNetwork network;
   private final Endpoint process;
   private final Host remote;
@@ -31,6 +35,9 @@ final class SimSocket implements Network.Connection {
   private boolean open = true;
   private boolean pumping;
   private long unreadBytes;
+  private long sentFrames;
+  private int lastFrameBytes;
+  private boolean sentUnequalFrames;
 
   private SimSocket(SimNetwork network, Endpoint process, Host remote) {
     this.network = network;
@@ -61,6 +68,8 @@ final class SimSocket implements Network.Connection {
     frame.get(frame.position(), bytes);
     process.host.countSent(bytes);
     unreadBytes += bytes.length;
+    sentUnequalFrames |= ++sentFrames > 2 && bytes.length != lastFrameBytes;
+    lastFrameBytes = bytes.length;
     enqueue(bytes, bytes.length);
   }
 
@@ -87,6 +96,34 @@ final class SimSocket implements Network.Connection {
     open = false;
     outbound.clear();
     process.host.sockets.remove(this);
+  }
+
+  boolean isEstablished() {
+    return open && other != null;
+  }
+
+  boolean leadsTo(Host host) {
+    return remote.equals(host);
+  }
+
+  /**
+   * Tells a data connection from one for heartbeats without reading the frames: after the greeting,
+   * heartbeats all have one length.
+   */
+  boolean carriesData() {
+    return sentUnequalFrames || (other != null && other.sentUnequalFrames);
+  }
+
+  /** Stalls this end, or both, and returns what ends the stall. */
+  Runnable stall(boolean bothWays) {
+    List<SimSocket> ends = bothWays && other != null ? List.of(this, other) : List.of(this);
+    ends.forEach(end -> end.stalled = true);
+    return () -> {
+      for (SimSocket end : ends) {
+        end.stalled = false;
+        end.retransmitWithin(SimNetwork.MAX_RETRANSMIT_NANOS);
+      }
+    };
   }
 
   void retransmitWithin(long nanos) {
@@ -139,6 +176,10 @@ final class SimSocket implements Network.Connection {
     while (!outbound.isEmpty() && network.random.nextBoolean()) {
       outbound.removeLast();
     }
+    // A reset is a small packet, and does not wait for a large one that is being lost.
+    while (outbound.stream().anyMatch(this::isTooLarge)) {
+      outbound.removeLast();
+    }
     enqueue(null, 0);
   }
 
@@ -163,7 +204,7 @@ final class SimSocket implements Network.Connection {
 
   /** Hands over what has arrived. If the way is cut it stops, until the network restarts it. */
   private void pump() {
-    while (other != null && !outbound.isEmpty() && process.host.reaches(remote)) {
+    while (other != null && !outbound.isEmpty() && getsThrough(outbound.getFirst())) {
       long waitNanos = outbound.getFirst().arrivalNanos - network.scheduler.nanos();
       if (waitNanos > 0) {
         pumpAfter(waitNanos);
@@ -181,6 +222,19 @@ final class SimSocket implements Network.Connection {
       }
     }
     pumping = false;
+  }
+
+  private boolean getsThrough(Packet packet) {
+    return process.host.reaches(remote)
+        && !stalled
+        && !(carriesData() && process.host.dataBlockedTo.contains(remote))
+        && !isTooLarge(packet);
+  }
+
+  private boolean isTooLarge(Packet packet) {
+    return packet.frame != null
+        && packet.frame.length > SimNetwork.MTU_BYTES
+        && process.host.losesLargePacketsTo.contains(remote);
   }
 
   private void arrive(byte[] frame, SimSocket sender) {
