@@ -61,10 +61,15 @@ public final class ClusterMember implements Cluster {
     holdings = new Holdings(peers.self(), loop, store, hosting, copy, client, relink::ask);
     registration = new Registration(loop, peers, settings, copy, gossip.leaders);
     var introductions = new Introductions(loop, copy, client);
-    peers.visits().respond((_, request, reply) -> introductions.visited(request, reply));
+    peers
+        .visits()
+        .respond(Introductions::decode, (_, node, reply) -> introductions.visited(node, reply));
     hosting.consult(new StreamDirectory(loop, this, gossip, client));
     streams.onTenure(this::tenureBegan);
-    peers.post().respond(Service.CONTROLLER, (_, request, reply) -> called(request, reply));
+    peers
+        .post()
+        .respond(
+            Service.CONTROLLER, Request::decode, (_, request, reply) -> called(request, reply));
     peers.whenFounded(this::start);
   }
 
@@ -190,9 +195,9 @@ public final class ClusterMember implements Cluster {
     }
   }
 
-  private void called(ByteBuffer request, Consumer<ByteBuffer> reply) {
+  private void called(Request request, Consumer<ByteBuffer> reply) {
     if (controller != null && !controller.isOver()) {
-      controller.handle(Request.decode(request), answer -> reply.accept(answer.encode()));
+      controller.handle(request, answer -> reply.accept(answer.encode()));
       return;
     }
     Leader leader = gossip.leaders.announced(CONTROLLER_STREAM);

@@ -12,7 +12,6 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the controller, and sends a request until it is decided or the time is up. */
 final class ControllerClient {
@@ -95,14 +94,6 @@ final class ControllerClient {
     return nodes.get(loop.random().nextInt(nodes.size()));
   }
 
-  private static Reply decode(@Nullable ByteBuffer reply) {
-    try {
-      return reply == null ? new Reply.Interrupted() : Reply.decode(reply);
-    } catch (IllegalArgumentException _) {
-      return new Reply.Interrupted();
-    }
-  }
-
   /** One request, through all its sendings. */
   private final class Errand {
     private final Function<Boolean, Request> request;
@@ -146,9 +137,10 @@ final class ControllerClient {
               Service.CONTROLLER,
               bytes,
               CALL_TIMEOUT_NANOS,
+              Reply::decode,
               reply -> {
                 if (round == thisRound) {
-                  answered(node, decode(reply));
+                  answered(node, reply == null ? new Reply.Interrupted() : reply);
                 }
               });
     }

@@ -4,7 +4,9 @@ import dev.keelson.cluster.Audience.Kind;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.Peers;
 import dev.keelson.peer.Peers.Service;
+import dev.keelson.peer.Post;
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
 
 /**
  * Carries three kinds of news between neighbours: metadata, leaders and health. Each is pushed when
@@ -25,10 +27,13 @@ final class Gossip implements Peers.Listener {
     leaders = new Leaders(loop, audience, copy);
     health = new Health(loop, peers, audience, copy);
     peers.addListener(this);
-    peers.post().receive(Service.GOSSIP, this::received);
+    peers.post().receive(Service.GOSSIP, this::decode, (from, action) -> action.accept(from));
     peers
         .post()
-        .respond(Service.GOSSIP, (_, call, reply) -> reply.accept(metadata.answerFetch(call)));
+        .respond(
+            Service.GOSSIP,
+            call -> new Decoder(call).format(Audience.FORMAT).number(),
+            (_, version, reply) -> reply.accept(metadata.answerFetch(version)));
   }
 
   boolean hasCaughtUp() {
@@ -51,17 +56,22 @@ final class Gossip implements Peers.Listener {
     metadata.linkDown(node);
   }
 
-  private void received(int from, ByteBuffer message) {
+  /** Reads the whole of a message, and returns what to do about it, given its sender. */
+  private IntConsumer decode(ByteBuffer message) {
     var in = new Decoder(message).format(Audience.FORMAT);
-    switch (in.constant(KINDS)) {
-      case SUBSCRIBE -> audience.subscribed(from, in.flag());
-      case VERSION -> metadata.announced(from, in.number());
-      case DELTA -> metadata.pushed(from, in.bytes());
-      case LEADERS_DIGEST -> leaders.compare(from, in.bits());
-      case LEADERS_WANTED -> leaders.sendAll(from);
-      case ALL_LEADERS -> leaders.receivedAll(from, in);
-      case NEW_LEADERS -> leaders.received(from, in);
-      case HEALTH -> health.received(in);
-    }
+    return switch (in.constant(KINDS)) {
+      case SUBSCRIBE -> handle(in.flag(), audience::subscribed);
+      case VERSION -> handle(in.number(), metadata::announced);
+      case DELTA -> handle(metadata.decodePush(in.bytes()), metadata::pushed);
+      case LEADERS_DIGEST -> handle(in.bits(), leaders::compare);
+      case LEADERS_WANTED -> leaders::sendAll;
+      case ALL_LEADERS -> handle(Leaders.decode(in), leaders::receivedAll);
+      case NEW_LEADERS -> handle(Leaders.decode(in), leaders::received);
+      case HEALTH -> handle(Health.decode(in), (_, news) -> health.received(news));
+    };
+  }
+
+  private static <T> IntConsumer handle(T content, Post.Receiver<T> receiver) {
+    return from -> receiver.received(from, content);
   }
 }

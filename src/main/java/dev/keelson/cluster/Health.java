@@ -40,7 +40,7 @@ final class Health {
   private static final Fitness[] FITNESSES = Fitness.values();
 
   /** Only its subject raises the sequence number. */
-  private record Status(long sequence, boolean suspected, Fitness fitness) {
+  record Status(long sequence, boolean suspected, Fitness fitness) {
     static final Status UNHEARD = new Status(0, false, Fitness.FIT);
 
     boolean supersedes(Status other) {
@@ -122,10 +122,13 @@ final class Health {
     suspectAtNanos.put(node, awakeNanos() + CHECK_NANOS + SUSPECT_AFTER_NANOS);
   }
 
-  void received(Decoder in) {
-    for (int left = in.length(); left > 0; left--) {
-      learn(in.integer(), new Status(in.number(), in.flag(), in.constant(FITNESSES)));
-    }
+  static List<Map.Entry<Integer, Status>> decode(Decoder in) {
+    return in.list(
+        () -> Map.entry(in.integer(), new Status(in.number(), in.flag(), in.constant(FITNESSES))));
+  }
+
+  void received(List<Map.Entry<Integer, Status>> heard) {
+    heard.forEach(each -> learn(each.getKey(), each.getValue()));
   }
 
   private void missing(int node) {

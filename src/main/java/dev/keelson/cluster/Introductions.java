@@ -36,8 +36,11 @@ final class Introductions {
     this.client = client;
   }
 
-  void visited(ByteBuffer request, Consumer<ByteBuffer> reply) {
-    Node node = ChangeFormat.readNode(new Decoder(request).format(Request.FORMAT));
+  static Node decode(ByteBuffer request) {
+    return ChangeFormat.readNode(new Decoder(request).format(Request.FORMAT));
+  }
+
+  void visited(Node node, Consumer<ByteBuffer> reply) {
     if (waiting.size() == MAX_WAITING) {
       reply.accept(new Reply.NotNow().encode());
       return;

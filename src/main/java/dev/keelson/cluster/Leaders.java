@@ -25,6 +25,8 @@ final class Leaders {
 
   private static final int SEVERAL_SOURCES = -1;
 
+  record Announcement(long stream, int node, int epoch) {}
+
   private final Audience audience;
   private final LocalCopy copy;
   private final Paced flood;
@@ -95,15 +97,21 @@ final class Leaders {
     audience.send(to, encode(Kind.ALL_LEADERS, streams));
   }
 
-  void receivedAll(int from, Decoder in) {
-    received(from, in);
+  void receivedAll(int from, List<Announcement> all) {
+    received(from, all);
     informed = true;
   }
 
-  void received(int from, Decoder in) {
+  void received(int from, List<Announcement> heard) {
+    heard.forEach(each -> learn(from, each.stream, each.node, each.epoch));
+  }
+
+  static List<Announcement> decode(Decoder in) {
+    var heard = new ArrayList<Announcement>();
     while (in.flag()) {
-      learn(from, in.number(), in.integer(), in.integer());
+      heard.add(new Announcement(in.number(), in.integer(), in.integer()));
     }
+    return heard;
   }
 
   private void flood() {

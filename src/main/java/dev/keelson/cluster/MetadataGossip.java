@@ -60,11 +60,18 @@ final class MetadataGossip {
     }
   }
 
-  void pushed(int from, ByteBuffer delta) {
+  /** A pushed delta. Its {@code update} is null if it is old news, which is not worth decoding. */
+  record Push(long version, @Nullable Update update, ByteBuffer bytes) {}
+
+  Push decodePush(ByteBuffer delta) {
     long version = Update.versionOf(delta);
-    announced(from, version);
-    if (version > copy.version()) {
-      copy.accept(Update.decode(delta), delta);
+    return new Push(version, version > copy.version() ? Update.decode(delta) : null, delta);
+  }
+
+  void pushed(int from, Push push) {
+    announced(from, push.version);
+    if (push.update != null) {
+      copy.accept(push.update, push.bytes);
     }
   }
 
@@ -72,8 +79,7 @@ final class MetadataGossip {
     versions.remove(node);
   }
 
-  ByteBuffer answerFetch(ByteBuffer request) {
-    long version = new Decoder(request).format(Audience.FORMAT).number();
+  ByteBuffer answerFetch(long version) {
     var out = new Encoder();
     return out.list(copy.updatesAfter(version), out::bytes).written();
   }
@@ -115,25 +121,20 @@ final class MetadataGossip {
             Service.GOSSIP,
             new Encoder().number(Audience.FORMAT).number(before).written(),
             FETCH_TIMEOUT_NANOS,
+            MetadataGossip::decode,
             reply -> {
               fetching = false;
-              decode(reply).forEach(fetched -> copy.accept(fetched.update(), fetched.bytes()));
+              if (reply != null) {
+                reply.forEach(fetched -> copy.accept(fetched.update(), fetched.bytes()));
+              }
               loop.schedule(copy.version() > before ? 0 : FETCH_RETRY_NANOS, fetchIfBehind::ask);
             });
   }
 
   private record Fetched(Update update, ByteBuffer bytes) {}
 
-  /** A reply that is missing or malformed brings nothing, and another neighbour is tried. */
-  private static List<Fetched> decode(@Nullable ByteBuffer reply) {
-    if (reply == null) {
-      return List.of();
-    }
-    try {
-      var in = new Decoder(reply);
-      return in.list(in::bytes).stream().map(b -> new Fetched(Update.decode(b), b)).toList();
-    } catch (IllegalArgumentException _) {
-      return List.of();
-    }
+  private static List<Fetched> decode(ByteBuffer reply) {
+    var in = new Decoder(reply);
+    return in.list(in::bytes).stream().map(b -> new Fetched(Update.decode(b), b)).toList();
   }
 }

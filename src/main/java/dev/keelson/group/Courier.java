@@ -2,6 +2,7 @@ package dev.keelson.group;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Placement;
+import dev.keelson.group.Envelope.Answer;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Peers;
@@ -10,8 +11,10 @@ import dev.keelson.stream.Assignment.Seat;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +38,19 @@ final class Courier {
     final ByteBuffer message;
     final long takenAtNanos;
     final long deadlineNanos;
-    final Consumer<ByteBuffer> done;
+    final Function<ByteBuffer, Answer> decoder;
+    final Consumer<Answer> done;
 
-    Errand(ByteBuffer message, long takenAtNanos, long timeoutNanos, Consumer<ByteBuffer> done) {
+    Errand(
+        ByteBuffer message,
+        long takenAtNanos,
+        long timeoutNanos,
+        Function<ByteBuffer, Answer> decoder,
+        Consumer<Answer> done) {
       this.message = message;
       this.takenAtNanos = takenAtNanos;
       this.deadlineNanos = takenAtNanos + timeoutNanos;
+      this.decoder = decoder;
       this.done = done;
     }
   }
@@ -65,13 +75,17 @@ final class Courier {
   }
 
   /** Calls back once, with the coordinator's answer to an {@link Envelope} or with a refusal. */
-  void send(ByteBuffer message, long timeoutNanos, Consumer<ByteBuffer> done) {
+  void send(
+      ByteBuffer message,
+      long timeoutNanos,
+      Function<ByteBuffer, Answer> decoder,
+      Consumer<Answer> done) {
     if (heldBytes + weightBytes(message) > MAX_BYTES) {
       Errors error = heldBytes == 0 ? Errors.INVALID_REQUEST : Errors.COORDINATOR_LOAD_IN_PROGRESS;
-      done.accept(Envelope.refusal(error));
+      done.accept(Answer.refusal(error));
       return;
     }
-    var errand = new Errand(message, loop.nanos(), timeoutNanos, done);
+    var errand = new Errand(message, loop.nanos(), timeoutNanos, decoder, done);
     errands.add(errand);
     heldBytes += weightBytes(message);
     if (target != null) {
@@ -90,15 +104,15 @@ final class Courier {
             Service.GROUPS,
             Envelope.address(errand.message, stream, to.coordinator()),
             Math.max(1, errand.deadlineNanos - loop.nanos()),
+            errand.decoder,
             answer -> {
               if (sentIn != search) {
                 return;
               }
-              if (answer != null
-                  && answer.getShort(answer.position()) != Errors.NOT_COORDINATOR.code()) {
+              if (answer != null && answer.error() != Errors.NOT_COORDINATOR) {
                 finish(errand, answer);
               } else if (loop.nanos() >= errand.deadlineNanos) {
-                finish(errand, Envelope.refusal(Errors.NOT_COORDINATOR));
+                finish(errand, Answer.refusal(Errors.NOT_COORDINATOR));
               } else {
                 beginSearch();
               }
@@ -120,7 +134,7 @@ final class Courier {
     Placement placement = cluster.metadata().placement(stream);
     if (placement == null || waitedNanos > GIVE_UP_NANOS) {
       searching = false;
-      List.copyOf(errands).forEach(e -> finish(e, Envelope.refusal(Errors.NOT_COORDINATOR)));
+      List.copyOf(errands).forEach(e -> finish(e, Answer.refusal(Errors.NOT_COORDINATOR)));
       return;
     }
     for (Seat seat : placement.holders()) {
@@ -131,9 +145,10 @@ final class Courier {
               Service.GROUPS,
               Envelope.probe(stream),
               PROBE_TIMEOUT_NANOS,
+              in -> in.hasRemaining() ? OptionalLong.of(in.getLong()) : OptionalLong.empty(),
               answer -> {
-                if (answer != null && answer.hasRemaining() && thisSearch == search && searching) {
-                  found(new Target(seat.node(), answer.getLong()));
+                if (answer != null && answer.isPresent() && thisSearch == search && searching) {
+                  found(new Target(seat.node(), answer.getAsLong()));
                 }
               });
     }
@@ -153,7 +168,7 @@ final class Courier {
     }
   }
 
-  private void finish(Errand errand, ByteBuffer answer) {
+  private void finish(Errand errand, Answer answer) {
     errands.remove(errand);
     heldBytes -= weightBytes(errand.message);
     errand.done.accept(answer);

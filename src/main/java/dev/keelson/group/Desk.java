@@ -67,8 +67,8 @@ final class Desk {
     unstarted.clear();
   }
 
-  void take(ByteBuffer message, Consumer<ByteBuffer> reply) {
-    var ticket = new Ticket(TICKET_OVERHEAD_BYTES + message.remaining(), message, reply);
+  void take(Envelope envelope, int sizeBytes, Consumer<ByteBuffer> reply) {
+    var ticket = new Ticket(TICKET_OVERHEAD_BYTES + sizeBytes, envelope, reply);
     boolean busy = openBytes > MAX_OPEN_BYTES || ledger.isBacklogged();
     if (busy && !(loaded && unstarted.isEmpty() && ticket.api() == ApiKeys.HEARTBEAT)) {
       reply.accept(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
@@ -97,9 +97,9 @@ final class Desk {
     private final Consumer<ByteBuffer> reply;
     private int weightBytes;
 
-    Ticket(int weightBytes, ByteBuffer message, Consumer<ByteBuffer> reply) {
+    Ticket(int weightBytes, Envelope envelope, Consumer<ByteBuffer> reply) {
       this.weightBytes = weightBytes;
-      this.envelope = Envelope.decode(message);
+      this.envelope = envelope;
       this.reply = reply;
     }
 

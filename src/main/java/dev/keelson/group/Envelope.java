@@ -3,10 +3,13 @@ package dev.keelson.group;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's request on its way to a coordinator. The request, and the response that comes back
@@ -30,6 +33,41 @@ record Envelope(
   static final long PROBE = 0;
 
   private static final int ADDRESS_BYTES = 2 * Long.BYTES;
+
+  /**
+   * What a coordinator's node receives.
+   *
+   * @param envelope null in a probe
+   */
+  record Addressed(long stream, long coordinator, int sizeBytes, @Nullable Envelope envelope) {
+    static Addressed decode(ByteBuffer in) {
+      long stream = in.getLong();
+      long coordinator = in.getLong();
+      return new Addressed(
+          stream, coordinator, in.remaining(), coordinator == PROBE ? null : Envelope.decode(in));
+    }
+  }
+
+  /**
+   * What comes back.
+   *
+   * @param response null if the request was refused, with {@code error}
+   */
+  record Answer(Errors error, @Nullable ApiMessage response) {
+    static Answer refusal(Errors error) {
+      return new Answer(error, null);
+    }
+
+    static Answer decode(ByteBuffer in, short apiKey, short version) {
+      Errors error = Errors.forCode(in.getShort());
+      if (error != Errors.NONE) {
+        return refusal(error);
+      }
+      ApiMessage response = ApiMessageType.fromApiKey(apiKey).newResponse();
+      response.read(new ByteBufferAccessor(in), version);
+      return new Answer(error, response);
+    }
+  }
 
   static ByteBuffer probe(long stream) {
     return address(ByteBuffer.allocate(ADDRESS_BYTES), stream, PROBE);
@@ -71,7 +109,14 @@ record Envelope(
     var caller = new Caller(in.readString(in.readShort()), in.readString(in.readShort()));
     ApiMessage request = ApiMessageType.fromApiKey(in.readShort()).newRequest();
     short version = in.readShort();
+    if (version < request.lowestSupportedVersion() || version > request.highestSupportedVersion()) {
+      throw new IllegalArgumentException("a request has the unknown version " + version);
+    }
     request.read(in, version);
+    if ((request instanceof DescribeGroupsRequestData describe && describe.groups().isEmpty())
+        || (request instanceof DeleteGroupsRequestData delete && delete.groupsNames().isEmpty())) {
+      throw new IllegalArgumentException("a request names no group");
+    }
     return new Envelope(caller, via, held, nonce, metadataVersion, version, request);
   }
 

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
@@ -27,7 +26,6 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +56,12 @@ public final class Groups {
     this.peers = peers;
     this.streams = streams;
     this.cluster = cluster;
-    peers.post().respond(Peers.Service.GROUPS, (_, message, reply) -> called(message, reply));
+    peers
+        .post()
+        .respond(
+            Peers.Service.GROUPS,
+            Envelope.Addressed::decode,
+            (_, message, reply) -> called(message, reply));
     streams.onTenure(this::coordinate);
     cluster.onChange(() -> List.copyOf(desks.values()).forEach(Desk::startRequests));
   }
@@ -158,31 +161,30 @@ public final class Groups {
     courier.send(
         envelope.encode(),
         awaitsMembers ? REBALANCE_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
+        bytes -> Envelope.Answer.decode(bytes, apiKey, version),
         answer -> {
-          Errors error = Errors.forCode(answer.getShort());
-          if (error == Errors.NONE) {
-            @SuppressWarnings("unchecked") // The caller names the class that goes with the API.
-            R response = (R) ApiMessageType.fromApiKey(apiKey).newResponse();
-            response.read(new ByteBufferAccessor(answer), version);
+          @SuppressWarnings("unchecked") // The caller names the class that goes with the API.
+          R response = (R) answer.response();
+          if (response != null) {
             reply.answer(response);
           } else {
-            reply.refuse(error);
+            reply.refuse(answer.error());
           }
         });
   }
 
-  private void called(ByteBuffer message, Consumer<ByteBuffer> reply) {
-    long stream = message.getLong();
-    long addressee = message.getLong();
+  private void called(Envelope.Addressed message, Consumer<ByteBuffer> reply) {
+    long stream = message.stream();
+    Envelope envelope = message.envelope();
     coordinate(streams.tenure(stream));
     Desk desk = desks.get(stream);
-    if (addressee == Envelope.PROBE) {
+    if (envelope == null) {
       reply.accept(
           desk == null
               ? ByteBuffer.allocate(0)
               : ByteBuffer.allocate(Long.BYTES).putLong(0, desk.id));
-    } else if (desk != null && desk.id == addressee) {
-      desk.take(message, reply);
+    } else if (desk != null && desk.id == message.coordinator()) {
+      desk.take(envelope, message.sizeBytes(), reply);
     } else {
       reply.accept(Envelope.refusal(Errors.NOT_COORDINATOR));
     }

@@ -39,6 +39,8 @@ final class FaultRoutes {
     }
   }
 
+  private record Fault(boolean stall, long delayNanos, double percent) {}
+
   private final Peers peers;
   private final Cluster cluster;
   private final @Nullable FaultyDisk disk;
@@ -52,6 +54,7 @@ final class FaultRoutes {
         .post()
         .respond(
             Peers.Service.FAULT,
+            in -> new Fault(in.get() == 1, in.getLong(), in.getDouble()),
             (_, fault, reply) -> reply.accept(ByteBuffer.wrap(new byte[] {apply(fault)})));
   }
 
@@ -90,28 +93,26 @@ final class FaultRoutes {
             Peers.Service.FAULT,
             fault,
             TIMEOUT_NANOS,
+            in -> in.get() == 1,
             applied -> {
               if (applied == null) {
                 exchange.fail(
                     new Problem(Problem.Kind.OUTCOME_UNKNOWN, "Node " + node + " did not answer."));
               } else {
-                exchange.reply(
-                    applied.get() == 1 ? Response.noContent() : noFaultLayer(node).response());
+                exchange.reply(applied ? Response.noContent() : noFaultLayer(node).response());
               }
             });
   }
 
   /** 1 if it was applied. */
-  private byte apply(ByteBuffer fault) {
+  private byte apply(Fault fault) {
     if (disk == null) {
       return 0;
     }
-    boolean stall = fault.get() == 1;
-    long delayNanos = fault.getLong();
-    if (stall) {
+    if (fault.stall) {
       disk.stall();
-    } else if (delayNanos > 0) {
-      disk.slow(delayNanos, fault.getDouble());
+    } else if (fault.delayNanos > 0) {
+      disk.slow(fault.delayNanos, fault.percent);
     } else {
       disk.heal();
     }

@@ -22,6 +22,17 @@ final class Batch {
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final List<Service> SERVICES = List.of(Service.values());
 
+  private static final Reader IGNORING =
+      new Reader() {
+        @Override
+        public void header(long durablePosition, long creditLimit) {}
+
+        @Override
+        public boolean message(Kind kind, Service service, int call, ByteBuffer bytes) {
+          return true;
+        }
+      };
+
   /** The ordinal is sent. */
   enum Kind {
     MESSAGE,
@@ -69,13 +80,19 @@ final class Batch {
     buffer.clear().position(FRAME_HEADER_BYTES);
   }
 
-  static void read(ByteBuffer frame, Reader reader) {
-    int expected = frame.getInt();
+  /** Throws unless the frame has the right checksum and is made of whole messages. Returns it. */
+  static ByteBuffer check(ByteBuffer frame) {
     int start = frame.position();
-    if (checksum(frame) != expected) {
+    if (frame.getInt() != checksum(frame)) {
       throw new IllegalArgumentException("a frame failed its checksum");
     }
-    frame.position(start);
+    read(frame.position(start), IGNORING);
+    return frame.position(start);
+  }
+
+  /** Hands out the parts of a frame that has passed {@link #check}. */
+  static void read(ByteBuffer frame, Reader reader) {
+    frame.position(frame.position() + Integer.BYTES);
     reader.header(frame.getLong(), frame.getLong());
     boolean more = true;
     while (more && frame.hasRemaining()) {

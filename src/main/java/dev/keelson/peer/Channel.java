@@ -2,6 +2,7 @@ package dev.keelson.peer;
 
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +28,19 @@ final class Channel implements Network.Handler {
     return channel;
   }
 
-  /** {@code whenClosed} hears of a close by the other end, and of a malformed frame. */
-  void readWith(Consumer<ByteBuffer> frames, Runnable whenClosed) {
-    reader = frames;
+  /**
+   * {@code decoder} must change no state. If it throws, the connection is closed; if {@code
+   * handler} throws, the node stops. {@code whenClosed} hears of a close by the other end, and of a
+   * malformed frame.
+   */
+  <T> void readWith(Function<ByteBuffer, T> decoder, Consumer<T> handler, Runnable whenClosed) {
+    reader = frame -> handler.accept(MalformedException.decode(decoder, frame));
+    onClosed = whenClosed;
+  }
+
+  /** For a connection on which no frame is expected, so that none is decoded. */
+  void readNothing(Runnable onFrame, Runnable whenClosed) {
+    reader = _ -> onFrame.run();
     onClosed = whenClosed;
   }
 
@@ -62,8 +73,8 @@ final class Channel implements Network.Handler {
   public void received(ByteBuffer frame) {
     try {
       reader.accept(frame);
-    } catch (RuntimeException e) {
-      LOG.warn("closing a peer connection over a message that could not be handled", e);
+    } catch (MalformedException e) {
+      LOG.warn("closing a peer connection over a malformed message: {}", e.getMessage());
       close();
       onClosed.run();
     }

@@ -8,6 +8,7 @@ import dev.keelson.peer.Witness.Boot;
 import dev.keelson.peer.Witness.Mark;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 sealed interface Greeting {
   int MAGIC = 0x4b4c534e;
   short VERSION = 4;
+
+  int MAX_FOUNDING_BYTES = 6 << 10;
 
   /** The session of a caller that wants only to know who is there. */
   long NO_SESSION = 0;
@@ -117,7 +120,10 @@ sealed interface Greeting {
     while (founders.size() < count) {
       founders.add(new Founder(in.getInt(), in.getInt(), address(in)));
     }
-    return new Founding(clusterId, List.copyOf(founders));
+    var founding = new Founding(clusterId, List.copyOf(founders));
+    // A node that joins stores this and sends it on, so it must fit in that node's greetings too.
+    put(ByteBuffer.allocate(MAX_FOUNDING_BYTES), founding);
+    return founding;
   }
 
   private static List<Mark> marks(ByteBuffer in) {
@@ -136,6 +142,10 @@ sealed interface Greeting {
   private static Address address(ByteBuffer in) {
     byte[] host = new byte[Byte.toUnsignedInt(in.get())];
     in.get(host);
-    return new Address(new String(host, UTF_8), in.getChar());
+    var name = new String(host, UTF_8);
+    if (!Arrays.equals(name.getBytes(UTF_8), host)) {
+      throw new IllegalArgumentException("a host's name is not UTF-8");
+    }
+    return new Address(name, in.getChar());
   }
 }

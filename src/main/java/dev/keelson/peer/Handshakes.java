@@ -67,7 +67,9 @@ final class Handshakes {
     var handshake = new Handshake(true, node, Channel.dial(network, address));
     long session = loop.random().nextLong() | 1;
     handshake.control.readWith(
-        frame -> onAnswer(handshake, address, (Hello) Greeting.decode(frame)), handshake::abandon);
+        frame -> (Hello) Greeting.decode(frame),
+        hello -> onAnswer(handshake, address, hello),
+        handshake::abandon);
     handshake.control.send(links.hello(session, node).encode());
   }
 
@@ -76,11 +78,12 @@ final class Handshakes {
       handshake.abandon();
       return;
     }
-    handshake.control.readWith(_ -> {}, handshake::abandon);
+    handshake.control.readNothing(() -> {}, handshake::abandon);
     Channel data = Channel.dial(network, address);
     handshake.data = data;
     data.readWith(
-        frame -> complete(handshake, hello, data, (Attach) Greeting.decode(frame)),
+        frame -> (Attach) Greeting.decode(frame),
+        attach -> complete(handshake, hello, data, attach),
         handshake::abandon);
     data.send(new Attach(hello.session(), links.heartbeat(0, true)).encode());
   }
@@ -91,8 +94,9 @@ final class Handshakes {
     }
     var handshake = new Handshake(false, UNKNOWN, Channel.accepted(connection));
     handshake.control.readWith(
-        frame -> {
-          switch (Greeting.decode(frame)) {
+        Greeting::decode,
+        greeting -> {
+          switch (greeting) {
             case Hello hello -> onHello(handshake, hello);
             case Attach attach -> onAttach(handshake, attach);
             case Question question -> {
@@ -117,7 +121,7 @@ final class Handshakes {
       handshake.abandon();
       return;
     }
-    handshake.control.readWith(_ -> {}, handshake::abandon);
+    handshake.control.readNothing(() -> {}, handshake::abandon);
     handshake.control.send(links.hello(hello.session(), hello.node()).encode());
     if (admitted) {
       handshake.node = hello.node();

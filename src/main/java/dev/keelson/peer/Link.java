@@ -42,8 +42,8 @@ final class Link implements Batch.Reader {
     this.mark = links.witness.open(hello.node(), hello.incarnation(), hello.boot());
     this.latest = first;
     onHeartbeat(first);
-    control.readWith(frame -> onHeartbeat(Heartbeat.decode(frame)), () -> links.drop(peer));
-    data.readWith(this::onData, () -> links.drop(peer));
+    control.readWith(Heartbeat::decode, this::onHeartbeat, () -> links.drop(peer));
+    data.readWith(Batch::check, this::onData, () -> links.drop(peer));
   }
 
   Heartbeat latest() {

@@ -10,27 +10,34 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Collects a cycle's messages into one frame for each node, and hands out those that arrive. */
+/**
+ * Collects a cycle's messages into one frame for each node, and hands out those that arrive.
+ *
+ * <p>Whoever takes messages, requests or replies gives a decoder and a handler. The decoder reads
+ * and validates all that the handler will rely on, and changes no state. If it throws, the input is
+ * malformed, and the link is closed. If the handler throws, that is a bug, and the node stops. What
+ * is decoded may share the bytes that it came in, which are valid until the handler returns.
+ */
 public final class Post {
-  /** Takes one-way messages. The buffer is valid until this returns. */
-  public interface Receiver {
-    /** A message that is malformed may throw any runtime exception; that closes the link. */
-    void received(int from, ByteBuffer message);
+  /** Takes one-way messages. */
+  public interface Receiver<T> {
+    void received(int from, T message);
   }
 
-  /** Answers calls, at once or later. The request is valid until this returns. */
-  public interface Responder {
-    void called(int from, ByteBuffer request, Consumer<ByteBuffer> reply);
+  /** Answers calls, at once or later. */
+  public interface Responder<T> {
+    void called(int from, T request, Consumer<ByteBuffer> reply);
   }
 
   private static final int MAX_WAITING_BYTES = 4 << 20;
   private static final int FULL_BATCH_BYTES = 256 << 10;
 
   private final Calls calls = new Calls();
-  private final Map<Service, Receiver> receivers = new EnumMap<>(Service.class);
-  private final Map<Service, Responder> responders = new EnumMap<>(Service.class);
+  private final Map<Service, Receiver<ByteBuffer>> receivers = new EnumMap<>(Service.class);
+  private final Map<Service, Responder<ByteBuffer>> responders = new EnumMap<>(Service.class);
   private final Loop loop;
   private final Store store;
   private final Links links;
@@ -45,12 +52,21 @@ public final class Post {
     this.links = links;
   }
 
-  public void receive(Service service, Receiver receiver) {
-    receivers.put(service, receiver);
+  public <T> void receive(Service service, Function<ByteBuffer, T> decoder, Receiver<T> receiver) {
+    receivers.put(
+        service,
+        (from, bytes) -> receiver.received(from, MalformedException.decode(decoder, bytes)));
   }
 
-  public void respond(Service service, Responder responder) {
-    responders.put(service, responder);
+  public <T> void respond(
+      Service service, Function<ByteBuffer, T> decoder, Responder<T> responder) {
+    responders.put(service, decoding(decoder, responder));
+  }
+
+  static <T> Responder<ByteBuffer> decoding(
+      Function<ByteBuffer, T> decoder, Responder<T> responder) {
+    return (from, bytes, reply) ->
+        responder.called(from, MalformedException.decode(decoder, bytes), reply);
   }
 
   /**
@@ -72,15 +88,16 @@ public final class Post {
 
   /**
    * Sends a request, to this node itself if need be. {@code done} is called once, later: with the
-   * reply, valid until it returns, or with null if the link failed or the time ran out.
+   * decoded reply, or with null if that was malformed, the link failed or the time ran out.
    */
-  public void call(
+  public <T> void call(
       int node,
       Service service,
       ByteBuffer request,
       long timeoutNanos,
-      Consumer<@Nullable ByteBuffer> done) {
-    int id = calls.add(node, loop.nanos() + timeoutNanos, done);
+      Function<ByteBuffer, T> decoder,
+      Consumer<@Nullable T> done) {
+    int id = calls.add(node, loop.nanos() + timeoutNanos, decoder, done);
     if (node == links.self()) {
       ByteBuffer copy = copyOf(request);
       loop.atCycleEnd(() -> respond(node, service, copy, reply -> answerLater(id, copyOf(reply))));

@@ -26,7 +26,7 @@ public final class Visits {
   private final Network network;
   private final int self;
   private final SequencedMap<Channel, Loop.Timer> visitors = new LinkedHashMap<>();
-  private Responder responder = (_, _, _) -> {};
+  private Responder<ByteBuffer> responder = (_, _, _) -> {};
   private @Nullable Long clusterId;
 
   Visits(Loop loop, Network network, int self) {
@@ -53,8 +53,8 @@ public final class Visits {
   /**
    * A visitor's disk has not been checked against its marks, so it must be trusted with no vote.
    */
-  public void respond(Responder newResponder) {
-    responder = newResponder;
+  public <T> void respond(Function<ByteBuffer, T> decoder, Responder<T> newResponder) {
+    responder = Post.decoding(decoder, newResponder);
   }
 
   <T> void pay(
@@ -70,11 +70,10 @@ public final class Visits {
         };
     Loop.Timer patience = loop.schedule(PATIENCE_NANOS, fail);
     channel.readWith(
-        frame -> {
-          T answer = decoder.apply(frame);
+        decoder,
+        answer -> {
           patience.cancel();
           channel.close();
-          // Not from here, where a failure would be taken for the other end's.
           loop.atCycleEnd(() -> done.accept(answer));
         },
         () -> {
@@ -90,7 +89,7 @@ public final class Visits {
       dismiss(visitors.firstEntry().getKey());
     }
     visitors.put(visitor, loop.schedule(PATIENCE_NANOS, () -> dismiss(visitor)));
-    visitor.readWith(_ -> dismiss(visitor), () -> dismiss(visitor));
+    visitor.readNothing(() -> dismiss(visitor), () -> dismiss(visitor));
   }
 
   void answer(Channel visitor, Question question) {

@@ -29,7 +29,7 @@ final class Forgetting {
     this.links = links;
     this.replicas = replicas;
     this.maxProducers = maxProducers;
-    links.post().receive(Service.FORGET, (from, message) -> relieve(from, message.getInt()));
+    links.post().receive(Service.FORGET, ByteBuffer::getInt, this::relieve);
   }
 
   long remembered() {

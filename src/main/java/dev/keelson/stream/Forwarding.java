@@ -32,6 +32,32 @@ final class Forwarding {
   private static final int MAX_ATTEMPTS = 20;
   private static final List<Reason> REASONS = List.of(Reason.values());
 
+  private record Request(long stream, boolean isFirst, ByteBuffer payload) {
+    static Request decode(ByteBuffer in) {
+      var request = new Request(in.getLong(), in.get() != 0, in);
+      Payload.requireValid(request.payload);
+      return request;
+    }
+  }
+
+  /**
+   * What the other node did with a publish.
+   *
+   * @param outcome null if it sent the publish back
+   * @param leader the node to try next, or -1
+   */
+  private record Reply(@Nullable Outcome outcome, int leader) {
+    static final Reply NONE = new Reply(new Unknown(), -1);
+
+    static Reply decode(ByteBuffer in) {
+      int type = in.get();
+      long value = in.getLong();
+      return type == SENT_BACK
+          ? new Reply(null, (int) value)
+          : new Reply(Forwarding.decode(type, value), -1);
+    }
+  }
+
   private final Replicas node;
   private final Gateway gateway;
 
@@ -41,7 +67,7 @@ final class Forwarding {
   Forwarding(Replicas node, Gateway gateway) {
     this.node = node;
     this.gateway = gateway;
-    node.links.post().respond(Service.FORWARD, this::receive);
+    node.links.post().respond(Service.FORWARD, Request::decode, this::receive);
   }
 
   /** {@code isFirst} if no other publish to the stream is on its way from this node. */
@@ -61,29 +87,26 @@ final class Forwarding {
             Service.FORWARD,
             request,
             Intake.ANSWER_WITHIN_NANOS,
+            Reply::decode,
             reply -> {
-              try {
-                onReply(publish, reply);
-              } finally {
-                intake.forwardEnded();
-              }
+              onReply(publish, reply == null ? Reply.NONE : reply);
+              intake.forwardEnded();
             });
   }
 
-  private static void onReply(Publish publish, @Nullable ByteBuffer reply) {
+  private static void onReply(Publish publish, Reply reply) {
     publish.forwarded = false;
     if (publish.isAnswered()) {
       return;
     }
-    int type = reply == null ? UNKNOWN : reply.get();
-    long value = reply == null ? -1 : reply.getLong();
+    boolean unknown = reply.outcome instanceof Unknown;
     // Only a batch that the leader can recognize may be sent again when its fate is unknown.
     boolean repeatable = Payload.producerKey(publish.payload) != Streams.NO_PRODUCER;
-    publish.perhapsStored |= type == UNKNOWN;
-    if (type != SENT_BACK && !(type == UNKNOWN && repeatable)) {
-      publish.answer(decode(type, value));
+    publish.perhapsStored |= unknown;
+    if (reply.outcome != null && !(unknown && repeatable)) {
+      publish.answer(reply.outcome);
     } else if (publish.attempts < MAX_ATTEMPTS) {
-      publish.redirect((int) value);
+      publish.redirect(reply.leader);
     } else {
       publish.refuse(Reason.NO_LEADER);
     }
@@ -93,12 +116,10 @@ final class Forwarding {
     sendingBack.remove(peer);
   }
 
-  private void receive(int from, ByteBuffer request, Consumer<ByteBuffer> reply) {
-    long stream = request.getLong();
-    boolean isFirst = request.get() != 0;
-    Payload.requireValid(request);
+  private void receive(int from, Request request, Consumer<ByteBuffer> reply) {
+    long stream = request.stream;
     LongHashSet turnedAway = sendingBack.computeIfAbsent(from, _ -> new LongHashSet());
-    if (isFirst) {
+    if (request.isFirst) {
       turnedAway.remove(stream);
     }
     IntConsumer sendBack =
@@ -111,7 +132,7 @@ final class Forwarding {
       sendBack.accept(replica == null ? node.directory.leaderOf(stream) : replica.leaderNode());
       return;
     }
-    var payload = ByteBuffer.allocate(request.remaining()).put(request).flip();
+    var payload = ByteBuffer.allocate(request.payload.remaining()).put(request.payload).flip();
     Publish publish =
         gateway.intake(stream).admit(Entry.Kind.DATA, payload, done -> reply.accept(encode(done)));
     if (publish != null) {
@@ -140,7 +161,8 @@ final class Forwarding {
       case DUPLICATE -> new Duplicate(value);
       case OUT_OF_SEQUENCE -> new OutOfSequence((int) value);
       case REFUSED -> new Refused(REASONS.get((int) value));
-      default -> new Unknown();
+      case UNKNOWN -> new Unknown();
+      default -> throw new IllegalArgumentException("unknown outcome " + type);
     };
   }
 }

@@ -35,6 +35,13 @@ final class Payload {
     }
   }
 
+  /** As {@link #requireValid}, for a batch that has no producer's key in front. */
+  static void requireValidBatch(ByteBuffer batch) {
+    if (batch.remaining() < HEADER_BYTES - BATCH) {
+      throw new IllegalArgumentException("not a record batch");
+    }
+  }
+
   static void stamp(ByteBuffer payload, long offset, int leaderEpoch) {
     payload.putLong(payload.position() + BASE_OFFSET, offset);
     payload.putInt(payload.position() + LEADER_EPOCH, leaderEpoch);

@@ -126,6 +126,9 @@ final class Producers {
       producer.epoch = in.getShort();
       producer.nextSequence = in.getLong();
       producer.batches = new long[2 * in.get()];
+      if (producer.batches.length == 0) {
+        throw new IllegalArgumentException("a producer has no batch");
+      }
       Arrays.setAll(producer.batches, _ -> in.getLong());
     }
   }

@@ -25,6 +25,13 @@ final class RaftCodec {
   private static final int ENTRY_HEADER_BYTES = 25;
   private static final List<Entry.Kind> KINDS = List.of(Entry.Kind.values());
 
+  /** A message with its stream, and the low halves of its sender's and its receiver's names. */
+  record Envelope(long stream, int from, int to, Message message) {
+    static Envelope decode(ByteBuffer in) {
+      return new Envelope(in.getLong(), in.getInt(), in.getInt(), RaftCodec.decode(in));
+    }
+  }
+
   private RaftCodec() {}
 
   static int encodedBytes(Message message) {
@@ -67,30 +74,39 @@ final class RaftCodec {
     }
   }
 
-  static Message decode(ByteBuffer in) {
-    long term = in.getLong();
+  private static Message decode(ByteBuffer in) {
+    long term = natural(in);
     byte type = in.get();
     return switch (type) {
       case 0 -> {
-        long prev = in.getLong();
-        yield new Append(term, prev, in.getLong(), in.getLong(), flag(in), entries(prev + 1, in));
+        long prev = natural(in);
+        yield new Append(term, prev, natural(in), natural(in), flag(in), entries(prev + 1, in));
       }
-      case 1 -> new Appended(term, in.getLong(), in.getLong());
-      case 2 -> new Rejected(term, in.getLong(), in.getLong(), in.getLong());
-      case 3 ->
-          new Install(
-              term, in.getLong(), in.getLong(), in.getLong(), Membership.decode(in), in.slice());
-      case 4 -> new TakeOver(term, in.getLong(), in.getLong());
-      case 5 -> new Confirm(term, in.getLong());
-      case 6 -> new Confirmed(term, in.getLong());
+      case 1 -> new Appended(term, natural(in), natural(in));
+      case 2 -> new Rejected(term, natural(in), natural(in), natural(in));
+      case 3 -> install(term, in);
+      case 4 -> new TakeOver(term, natural(in), natural(in));
+      case 5 -> new Confirm(term, natural(in));
+      case 6 -> new Confirmed(term, natural(in));
       case 7 -> new Resigned(term);
-      case 8 -> new AskVote(term, in.getLong(), in.getLong());
+      case 8 -> new AskVote(term, natural(in), natural(in));
       case 9 -> new Vote(term);
-      case 10 -> new AskPreVote(term, in.getLong(), in.getLong());
-      case 11 -> new PreVote(term, flag(in), in.getLong());
+      case 10 -> new AskPreVote(term, natural(in), natural(in));
+      case 11 -> new PreVote(term, flag(in), natural(in));
       case 12 -> new Outdated(term, flag(in));
       default -> throw new IllegalArgumentException("unknown Raft message " + type);
     };
+  }
+
+  /** The state is read through here, so that a log is never replaced with what cannot be read. */
+  private static Install install(long term, ByteBuffer in) {
+    var install =
+        new Install(term, natural(in), natural(in), natural(in), Membership.decode(in), in.slice());
+    require(
+        install.stateIndex() >= install.baseIndex(), "a snapshot is older than its log's start");
+    natural(in);
+    Ledger.decode(install.stateIndex(), in);
+    return install;
   }
 
   static int encodedBytes(List<Entry> entries) {
@@ -122,11 +138,54 @@ final class RaftCodec {
     var entries = new ArrayList<Entry>(2);
     while (in.hasRemaining()) {
       long index = firstIndex + entries.size();
-      entries.add(
-          new Entry(
-              index, in.getLong(), KINDS.get(in.get()), in.getInt(), in.getLong(), sized(in)));
+      var entry =
+          new Entry(index, natural(in), KINDS.get(in.get()), in.getInt(), in.getLong(), sized(in));
+      requireValid(entry);
+      entries.add(entry);
     }
     return entries;
+  }
+
+  /** An entry that could not be applied must stay out of the log, or each restart would meet it. */
+  private static void requireValid(Entry entry) {
+    ByteBuffer payload = entry.payload();
+    int records =
+        switch (entry.kind()) {
+          case DATA -> {
+            Payload.requireValid(payload);
+            yield Payload.records(payload);
+          }
+          case LEADER -> {
+            Epochs.Epoch.decode(payload.duplicate());
+            yield 0;
+          }
+          case MEMBERSHIP -> {
+            Membership.decode(payload.duplicate());
+            yield 0;
+          }
+          case TRIM -> {
+            require(payload.remaining() == Long.BYTES, "a trim names no offset");
+            yield 0;
+          }
+          case FORGET -> {
+            require(payload.remaining() == Integer.BYTES, "an order to forget names no number");
+            yield 0;
+          }
+        };
+    require(entry.records() == records, "an entry miscounts its records");
+  }
+
+  /** Reads a term, an index, an offset or a count, none of which can be negative. */
+  static long natural(ByteBuffer in) {
+    long value = in.getLong();
+    require(value >= 0, "a number is negative");
+    return value;
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException(otherwise);
+    }
   }
 
   /** Reads a length, and that many bytes. */

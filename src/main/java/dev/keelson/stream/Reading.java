@@ -33,10 +33,9 @@ final class Reading {
         .post()
         .respond(
             Service.READ,
-            (_, in, reply) -> {
-              var request = new Request(in.getLong(), in.getLong(), in.getInt(), in.getLong());
-              here(request, result -> reply.accept(encode(withinAllowance(result))));
-            });
+            in -> new Request(in.getLong(), in.getLong(), in.getInt(), in.getLong()),
+            (_, request, reply) ->
+                here(request, result -> reply.accept(encode(withinAllowance(result)))));
   }
 
   /** One message can end the waits of a whole fleet's readers, and each reply is a copy of it. */
@@ -69,7 +68,13 @@ final class Reading {
     long timeoutNanos = request.waitNanos + REPLY_WITHIN_NANOS;
     node.links
         .post()
-        .call(leader, Service.READ, out, timeoutNanos, reply -> done.accept(decode(reply)));
+        .call(
+            leader,
+            Service.READ,
+            out,
+            timeoutNanos,
+            Reading::decode,
+            result -> done.accept(result == null ? new Unavailable() : result));
   }
 
   private void here(Request request, Consumer<ReadResult> done) {
@@ -126,8 +131,8 @@ final class Reading {
     };
   }
 
-  private static ReadResult decode(@Nullable ByteBuffer in) {
-    if (in == null || !in.hasRemaining()) {
+  private static ReadResult decode(ByteBuffer in) {
+    if (!in.hasRemaining()) {
       return new Unavailable();
     }
     if (in.get() != 0) {
@@ -135,7 +140,9 @@ final class Reading {
     }
     var result = new Batches(new ArrayList<>(), in.getLong(), in.getLong());
     while (in.hasRemaining()) {
-      result.batches().add(RaftCodec.sized(in));
+      ByteBuffer batch = RaftCodec.sized(in);
+      Payload.requireValidBatch(batch);
+      result.batches().add(batch);
     }
     return result;
   }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 
 /**
@@ -24,7 +25,9 @@ final class Receipts {
 
   Receipts(Replicas node) {
     this.node = node;
-    node.links.post().respond(Service.RECEIPT, (from, _, reply) -> give(from, reply));
+    node.links
+        .post()
+        .respond(Service.RECEIPT, Function.identity(), (from, _, reply) -> give(from, reply));
   }
 
   /** {@code done} gets the number of leaders, at least 1, and is called if the link fails too. */
@@ -36,11 +39,8 @@ final class Receipts {
             Service.RECEIPT,
             ByteBuffer.allocate(0),
             TIMEOUT_NANOS,
-            reply ->
-                done.accept(
-                    reply == null || reply.remaining() < Integer.BYTES
-                        ? 1
-                        : Math.max(1, reply.getInt())));
+            ByteBuffer::getInt,
+            leaders -> done.accept(leaders == null ? 1 : Math.max(1, leaders)));
   }
 
   private void give(int leader, Consumer<ByteBuffer> reply) {

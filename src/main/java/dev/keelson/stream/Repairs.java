@@ -10,6 +10,7 @@ import dev.keelson.stream.Assignment.Seat;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -25,6 +26,11 @@ final class Repairs {
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(3);
   private static final long RETRY_NANOS = Nanos.seconds(1);
 
+  private record Request(long stream, long index) {}
+
+  /** Where a peer's log starts, and some of its committed entries. */
+  private record Loan(Base base, List<Entry> entries) {}
+
   private final Replicas node;
   private final Set<Long> underWay = new HashSet<>();
 
@@ -32,7 +38,10 @@ final class Repairs {
     this.node = node;
     node.links
         .post()
-        .respond(Service.REPAIR, (_, in, reply) -> lend(in.getLong(), in.getLong(), reply));
+        .respond(
+            Service.REPAIR,
+            in -> new Request(in.getLong(), in.getLong()),
+            (_, request, reply) -> lend(request.stream, request.index, reply));
   }
 
   int count() {
@@ -67,22 +76,21 @@ final class Repairs {
             Service.REPAIR,
             request,
             REPLY_WITHIN_NANOS,
+            Repairs::decode,
             reply -> {
               if (reply == null
-                  || !reply.hasRemaining()
+                  || reply.isEmpty()
                   || replica.isDeleted()
-                  || !take(replica, damaged, peers, reply)) {
+                  || !take(replica, damaged, peers, reply.get())) {
                 ask(replica, damaged, damaged, peers.subList(1, peers.size()));
               }
             });
   }
 
   /** Returns whether the first of the peers has been of use. */
-  private boolean take(Replica replica, long damaged, List<Integer> peers, ByteBuffer reply) {
-    var base = new Base(reply.getLong(), reply.getLong(), reply.getLong());
-    long first = reply.getLong();
-    var copy = ByteBuffer.allocate(reply.remaining()).put(reply).flip();
-    List<Entry> entries = RaftCodec.entries(first, copy);
+  private boolean take(Replica replica, long damaged, List<Integer> peers, Loan loan) {
+    Base base = loan.base;
+    List<Entry> entries = loan.entries;
     if (base.index() >= damaged) {
       long needed = replica.log.startAt(base, entries);
       if (needed == 0) {
@@ -100,7 +108,7 @@ final class Repairs {
           entries,
           () -> {
             node.emit(StreamEvent.Kind.REPAIRED, replica.stream, peers.getFirst());
-            checkFrom(replica, first + entries.size());
+            checkFrom(replica, entries.getLast().index() + 1);
           });
     }
     return true;
@@ -145,6 +153,17 @@ final class Repairs {
     return !replica.isDeleted()
         && index > replica.log.baseIndex()
         && index <= replica.log.commitIndex();
+  }
+
+  /** Empty if the peer has no replica. The entries are copies, since they are written later. */
+  private static Optional<Loan> decode(ByteBuffer in) {
+    if (!in.hasRemaining()) {
+      return Optional.empty();
+    }
+    var base = new Base(RaftCodec.natural(in), RaftCodec.natural(in), RaftCodec.natural(in));
+    long first = RaftCodec.natural(in);
+    var copy = ByteBuffer.allocate(in.remaining()).put(in).flip();
+    return Optional.of(new Loan(base, RaftCodec.entries(first, copy)));
   }
 
   private static ByteBuffer encode(Base base, long first, List<Entry> entries) {

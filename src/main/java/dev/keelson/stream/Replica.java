@@ -134,11 +134,11 @@ final class Replica implements Host, StoredLog.Owner {
   }
 
   /** A message for the member that this node used to be is not for this one. */
-  void receive(int fromNode, ByteBuffer in) {
-    long from = (long) fromNode << 32 | Integer.toUnsignedLong(in.getInt());
-    if (in.getInt() == (int) raft.self()) {
+  void receive(int fromNode, RaftCodec.Envelope envelope) {
+    long from = (long) fromNode << 32 | Integer.toUnsignedLong(envelope.from());
+    if (envelope.to() == (int) raft.self()) {
       wake();
-      Message message = RaftCodec.decode(in);
+      Message message = envelope.message();
       if (trust == Trust.NONE && message instanceof Message.FromLeader) {
         return; // A real leader asks again.
       }

@@ -13,7 +13,6 @@ import dev.keelson.raft.Raft;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
 import dev.keelson.stream.Assignment.Seat;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +65,7 @@ public final class Replicas implements Hosting {
     probation = new Probation(this, all);
     List.copyOf(store.logs()).forEach(this::open);
     reviewLinks();
-    links.post().receive(Service.RAFT, this::receive);
+    links.post().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.post().beforeFlush(this::beforeFlush);
     links.onNewIncarnation(() -> all.forEach(replica -> replica.raft.rename(replica.member())));
     links.addListener(
@@ -215,10 +214,10 @@ public final class Replicas implements Hosting {
     listeners.forEach(listener -> listener.accept(event));
   }
 
-  private void receive(int from, ByteBuffer message) {
-    Replica replica = replica(message.getLong());
+  private void receive(int from, RaftCodec.Envelope envelope) {
+    Replica replica = replica(envelope.stream());
     if (replica != null) {
-      replica.receive(from, message);
+      replica.receive(from, envelope);
     }
     Feeder feeder = feedersByNode.get(from);
     if (feeder != null && feeder.hasBacklog()) {

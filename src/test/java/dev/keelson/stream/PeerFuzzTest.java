@@ -3,12 +3,14 @@ package dev.keelson.stream;
 import static dev.keelson.loop.Nanos.millis;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.group.Groups;
 import dev.keelson.logging.LogDiversion;
 import dev.keelson.peer.Greetings;
 import dev.keelson.peer.Peers.Service;
 import dev.keelson.raft.Entry;
+import dev.keelson.raft.Membership;
 import dev.keelson.raft.Message;
 import dev.keelson.raft.Raft;
 import dev.keelson.sim.PortFuzzing;
@@ -19,7 +21,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Whatever a stranger sends to the peer port, the node goes on serving. A peer that has been
@@ -58,9 +64,7 @@ public class PeerFuzzTest extends PortFuzzing {
     }
     Tap tap = route == ON_CONTROL ? control(node) : data(node);
     if (route == ON_DATA && frame.remaining() >= Integer.BYTES) {
-      var checksum = new CRC32C();
-      checksum.update(frame.duplicate().position(Integer.BYTES));
-      frame.putInt(0, (int) checksum.getValue());
+      seal(frame);
     }
     rig.startWork();
     try {
@@ -88,6 +92,96 @@ public class PeerFuzzTest extends PortFuzzing {
     node.loop.execute(() -> node.core.streams().publish(stream, 1, PeerRig.batch(), outcomes::add));
     rig.runFor(millis(30));
     assertThat(outcomes).containsExactly(new Outcome.Saved(0));
+  }
+
+  @Test
+  void failureAfterDecodingStopsTheNode() {
+    var rig = new PeerRig();
+    Node node = rig.nodes.getFirst();
+    var bug = new IllegalStateException("a broken invariant");
+    node.core
+        .peers()
+        .post()
+        .receive(
+            Service.FORGET,
+            ByteBuffer::getInt,
+            (_, _) -> {
+              throw bug;
+            });
+
+    assertThatThrownBy(
+            () -> deliver(rig, node, frame(false, Service.FORGET, ByteBuffer.allocate(4))))
+        .isSameAs(bug);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Entry.Kind.class)
+  void entryThatCannotBeAppliedNeverReachesTheLog(Entry.Kind kind) {
+    assertClosesOnlyTheLink(
+        term ->
+            new Message.Append(
+                term,
+                1,
+                term,
+                2,
+                true,
+                List.of(new Entry(2, term, kind, 0, 0, ByteBuffer.allocate(3)))));
+  }
+
+  @Test
+  void snapshotThatCannotBeReadIsNotInstalled() {
+    assertClosesOnlyTheLink(
+        term -> new Message.Install(term, 5, term, 5, Membership.NONE, ByteBuffer.allocate(11)));
+  }
+
+  private static void assertClosesOnlyTheLink(LongFunction<Message> malformedInTerm) {
+    var rig = new PeerRig();
+    long stream = rig.streams.getFirst();
+    int side = requireNonNull(rig.nodes.getFirst().core.raftOf(stream)).isLeader() ? 1 : 0;
+    Node follower = rig.nodes.get(side);
+    Raft raft = requireNonNull(follower.core.raftOf(stream));
+    Membership membership = raft.membership();
+    List<Long> sizes = logSizes(follower);
+
+    Tap link = data(follower);
+
+    deliver(
+        rig,
+        follower,
+        raftFrame(stream, (int) raft.leader(), raft, malformedInTerm.apply(raft.term())));
+
+    assertThat(raft.membership()).isEqualTo(membership);
+    assertThat(logSizes(follower)).isEqualTo(sizes);
+    int framesBefore = link.frames.size();
+    rig.runFor(millis(2_000));
+    var outcomes = new ArrayList<Outcome>();
+    follower.loop.execute(
+        () -> follower.core.streams().publish(stream, 1, PeerRig.batch(), outcomes::add));
+    rig.runFor(millis(30));
+    assertThat(outcomes).containsExactly(new Outcome.Saved(0));
+    assertThat(link.frames).as("frames on the closed link").hasSize(framesBefore);
+  }
+
+  private static List<Long> logSizes(Node node) {
+    return node.core.hosting().replicas().stream().map(ReplicaStatus::sizeBytes).toList();
+  }
+
+  private static void deliver(PeerRig rig, Node node, ByteBuffer frame) {
+    seal(frame);
+    node.loop.deliver(() -> data(node).handler.received(frame));
+    rig.runFor(millis(1));
+  }
+
+  private static void seal(ByteBuffer frame) {
+    var checksum = new CRC32C();
+    checksum.update(frame.duplicate().position(Integer.BYTES));
+    frame.putInt(0, (int) checksum.getValue());
+  }
+
+  private static ByteBuffer raftFrame(long stream, int sender, Raft receiver, Message message) {
+    var out = ByteBuffer.allocate(16 + RaftCodec.encodedBytes(message));
+    RaftCodec.encode(message, out.putLong(stream).putInt(sender).putInt((int) receiver.self()));
+    return frame(false, Service.RAFT, out);
   }
 
   private static Tap control(Node node) {
@@ -148,9 +242,7 @@ public class PeerFuzzTest extends PortFuzzing {
             new Message.AskPreVote(term + 1, 1, term),
             new Message.AskVote(term + 1, 1, term),
             new Message.Outdated(term + 1, false))) {
-      var out = ByteBuffer.allocate(16 + RaftCodec.encodedBytes(message));
-      RaftCodec.encode(message, out.putLong(stream).putInt(sender).putInt((int) raft.self()));
-      frames.add(frame(false, Service.RAFT, out));
+      frames.add(raftFrame(stream, sender, raft, message));
     }
     frames.add(frame(true, Service.REPAIR, ByteBuffer.allocate(16).putLong(stream).putLong(1)));
     frames.add(frame(true, Service.RECEIPT, ByteBuffer.allocate(0)));

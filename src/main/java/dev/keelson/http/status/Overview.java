@@ -36,7 +36,7 @@ public final class Overview {
     this.cluster = cluster;
     this.monitor = monitor;
     this.faults = faults;
-    this.survey = new Survey(loop, peers, cluster::neighbours, this::answer);
+    this.survey = new Survey(loop, peers, cluster::neighbours, this::decode);
   }
 
   public List<Topic> topics() {
@@ -112,19 +112,21 @@ public final class Overview {
                 }));
   }
 
-  private ByteBuffer answer(ByteBuffer question) {
+  private Supplier<ByteBuffer> decode(ByteBuffer question) {
     return switch (question.get()) {
-      case STATUS -> monitor.report().encode();
-      case STREAMS -> LedStreams.encode(ledAmong(question));
-      default -> ByteBuffer.allocate(0);
+      case STATUS -> () -> monitor.report().encode();
+      case STREAMS -> {
+        var wanted = new LongHashSet(question.remaining() / 4);
+        while (question.hasRemaining()) {
+          wanted.add(question.getLong());
+        }
+        yield () -> LedStreams.encode(ledAmong(wanted));
+      }
+      default -> () -> ByteBuffer.allocate(0);
     };
   }
 
-  private List<ReplicaStatus> ledAmong(ByteBuffer ids) {
-    var wanted = new LongHashSet(ids.remaining() / 4);
-    while (ids.hasRemaining()) {
-      wanted.add(ids.getLong());
-    }
+  private List<ReplicaStatus> ledAmong(LongHashSet wanted) {
     return monitor.replicas().stream()
         .filter(replica -> replica.leader() == cluster.self() && wanted.contains(replica.stream()))
         .toList();

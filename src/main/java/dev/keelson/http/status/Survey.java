@@ -10,10 +10,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +36,14 @@ final class Survey {
   private static final int MAX_OWN = 32;
   private static final int MAX_SEEN = 4096;
 
+  /** Decodes a question, changing no state, and returns the means to answer it. */
+  interface Answerer {
+    Supplier<ByteBuffer> decode(ByteBuffer question);
+  }
+
+  private record Request(
+      long id, long timeoutNanos, ByteBuffer question, Supplier<ByteBuffer> answer) {}
+
   /** A survey that this node began. */
   private static final class Own {
     final long beganNanos;
@@ -50,20 +58,16 @@ final class Survey {
   private final Loop loop;
   private final Peers peers;
   private final Supplier<List<Integer>> neighbours;
-  private final UnaryOperator<ByteBuffer> answerer;
+  private final Answerer answerer;
   private final Map<ByteBuffer, Own> own = new HashMap<>();
   private final LinkedHashMap<Long, Long> seenAtNanos = new LinkedHashMap<>();
 
-  Survey(
-      Loop loop,
-      Peers peers,
-      Supplier<List<Integer>> neighbours,
-      UnaryOperator<ByteBuffer> answerer) {
+  Survey(Loop loop, Peers peers, Supplier<List<Integer>> neighbours, Answerer answerer) {
     this.loop = loop;
     this.peers = peers;
     this.neighbours = neighbours;
     this.answerer = answerer;
-    peers.post().respond(Service.STATUS, this::asked);
+    peers.post().respond(Service.STATUS, this::decode, this::asked);
   }
 
   /**
@@ -118,6 +122,7 @@ final class Survey {
         peers.self(),
         TIMEOUT_NANOS,
         question,
+        answerer.decode(question.duplicate()),
         answers -> {
           survey.answers = answers;
           survey.waiting.forEach(waiter -> waiter.accept(answers.duplicate()));
@@ -125,16 +130,29 @@ final class Survey {
         });
   }
 
-  private void asked(int from, ByteBuffer request, Consumer<ByteBuffer> reply) {
-    if (request.get() == VERSION) {
-      long id = request.getLong();
-      long timeoutNanos = Math.min(request.getLong(), TIMEOUT_NANOS);
-      if (isNew(id)) {
-        spread(id, from, timeoutNanos - MARGIN_NANOS, request.slice(), reply);
-        return;
-      }
+  /** Empty if the request is of another version, whose answers this node cannot write. */
+  private Optional<Request> decode(ByteBuffer in) {
+    if (in.get() != VERSION) {
+      return Optional.empty();
     }
-    reply.accept(ByteBuffer.allocate(0));
+    long id = in.getLong();
+    long timeoutNanos = Math.clamp(in.getLong(), 0, TIMEOUT_NANOS) - MARGIN_NANOS;
+    return Optional.of(new Request(id, timeoutNanos, in.slice(), answerer.decode(in.slice())));
+  }
+
+  private void asked(int from, Optional<Request> known, Consumer<ByteBuffer> reply) {
+    Request request = known.orElse(null);
+    if (request != null && isNew(request.id)) {
+      spread(request.id, from, request.timeoutNanos, request.question, request.answer, reply);
+    } else {
+      reply.accept(ByteBuffer.allocate(0));
+    }
+  }
+
+  /** What is in each answer is read only by the node that began the survey, off its loop. */
+  private static ByteBuffer requireWhole(ByteBuffer answers) {
+    split(answers);
+    return answers;
   }
 
   /** With no room to remember a question it is not taken up, or it could circle for ever. */
@@ -147,16 +165,29 @@ final class Survey {
   }
 
   private void spread(
-      long id, int asker, long timeoutNanos, ByteBuffer question, Consumer<ByteBuffer> done) {
+      long id,
+      int asker,
+      long timeoutNanos,
+      ByteBuffer question,
+      Supplier<ByteBuffer> answer,
+      Consumer<ByteBuffer> done) {
     List<Integer> others =
         neighbours.get().stream().filter(node -> node != asker && timeoutNanos > 0).toList();
     var echo = new Echo(others.size() + 1, done);
     ByteBuffer request = ByteBuffer.allocate(HEAD_BYTES + question.remaining());
     request.put(VERSION).putLong(id).putLong(timeoutNanos).put(question.duplicate()).flip();
     for (int node : others) {
-      peers.post().call(node, Service.STATUS, request.duplicate(), timeoutNanos, echo::add);
+      peers
+          .post()
+          .call(
+              node,
+              Service.STATUS,
+              request.duplicate(),
+              timeoutNanos,
+              Survey::requireWhole,
+              echo::add);
     }
-    ByteBuffer mine = answerer.apply(question.duplicate());
+    ByteBuffer mine = answer.get();
     int bytes = mine.remaining();
     echo.add(bytes == 0 ? null : ByteBuffer.allocate(4 + bytes).putInt(bytes).put(mine).flip());
   }
