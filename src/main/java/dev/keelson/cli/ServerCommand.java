@@ -7,7 +7,7 @@ import dev.keelson.node.Memory;
 import dev.keelson.node.NodeSettings;
 import dev.keelson.node.Server;
 import dev.keelson.peer.Address;
-import dev.keelson.peer.Hearing;
+import dev.keelson.peer.RestartWait;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -109,13 +109,11 @@ final class ServerCommand implements Callable<Integer> {
   long rebuildAfterSeconds = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS / Nanos.seconds(1);
 
   @Option(
-      names = "--witness-wait",
+      names = "--restart-wait",
       paramLabel = "SECONDS",
       description =
-          "After a restart that no peer watched, how long to withhold votes while a peer is away"
-              + " that might know this disk to be an old one (default: ${DEFAULT-VALUE})."
-              + " A copied folder waits without limit, unless this is 0.")
-  int witnessWaitSeconds = (int) (Hearing.DEFAULT_WAIT_NANOS / Nanos.seconds(1));
+          "After a reboot or a remount, how long a replica waits for the other replicas of its partition to show that the volume was not rolled back. Default: ${DEFAULT-VALUE}.")
+  int restartWaitSeconds = (int) (RestartWait.DEFAULT_NANOS / Nanos.seconds(1));
 
   @Option(
       names = "--security",
@@ -159,7 +157,7 @@ final class ServerCommand implements Callable<Integer> {
     var listen = new NodeSettings.Listen(kafka, peer, http);
     require(id >= 1, "nodes are numbered from 1. Give another --id.");
     require(rebuildAfterSeconds > 0, "--rebuild-after must be a second or more.");
-    require(witnessWaitSeconds >= 0, "--witness-wait must be 0 or more.");
+    require(restartWaitSeconds >= 0, "--restart-wait must be 0 or more.");
     require(faults || fsyncDelayMillis == 0, "--fsync-delay-ms needs --faults.");
     require(
         Set.copyOf(seeds).size() == seeds.size(), "--seeds names a node twice. Name each once.");
@@ -179,7 +177,7 @@ final class ServerCommand implements Callable<Integer> {
             advertised(peer, advertisedPeer),
             Nanos.seconds(rebuildAfterSeconds)),
         memory(),
-        Nanos.seconds(witnessWaitSeconds),
+        Nanos.seconds(restartWaitSeconds),
         security,
         faults ? new NodeSettings.Faults(Math.round(fsyncDelayMillis * 1e6)) : null);
   }

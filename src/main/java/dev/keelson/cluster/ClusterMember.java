@@ -64,7 +64,7 @@ public final class ClusterMember implements Cluster {
     peers
         .visits()
         .respond(Introductions::decode, (_, node, reply) -> introductions.visited(node, reply));
-    hosting.consult(new StreamDirectory(loop, this, gossip, client));
+    hosting.consult(new StreamDirectory(loop, this, gossip, client, registration));
     streams.onTenure(this::tenureBegan);
     peers
         .post()

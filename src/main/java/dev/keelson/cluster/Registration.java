@@ -72,6 +72,10 @@ final class Registration {
     return copy.version() >= firstAnsweredVersion;
   }
 
+  boolean isAfterFirstAnswer(long version) {
+    return version > firstAnsweredVersion;
+  }
+
   void check() {
     if (loop.nanos() >= warnAtNanos) {
       warnIfDisplaced();

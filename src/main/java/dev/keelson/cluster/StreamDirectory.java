@@ -14,12 +14,19 @@ final class StreamDirectory implements Hosting.Directory {
 
   private final Cluster cluster;
   private final Gossip gossip;
+  private final Registration registration;
   private final ControllerClient client;
   private final Paced report;
   private final Set<Request.Arrival> arrivals = new LinkedHashSet<>();
   private boolean reporting;
 
-  StreamDirectory(Loop loop, Cluster cluster, Gossip gossip, ControllerClient client) {
+  StreamDirectory(
+      Loop loop,
+      Cluster cluster,
+      Gossip gossip,
+      ControllerClient client,
+      Registration registration) {
+    this.registration = registration;
     this.gossip = gossip;
     this.cluster = cluster;
     this.client = client;
@@ -27,13 +34,13 @@ final class StreamDirectory implements Hosting.Directory {
   }
 
   @Override
-  public boolean isChecked() {
-    return cluster.isChecked();
+  public boolean isAfterStart(long version) {
+    return registration.isAfterFirstAnswer(version);
   }
 
   @Override
   public boolean hasCaughtUpWith(int node) {
-    return gossip.hasCaughtUpWith(node);
+    return cluster.isChecked() || gossip.hasCaughtUpWith(node);
   }
 
   @Override

@@ -28,8 +28,8 @@ public final class Core {
    *
    * @param unansweredBytes the memory for publishes that have been taken and not yet answered
    * @param maxProducers how many producers all its replicas together may remember
-   * @param witnessWaitNanos how long after a restart it withholds its vote for an absent peer's
-   *     word
+   * @param restartWaitNanos how long a replica waits for absent peers after its volume was mounted
+   *     anew
    * @param refusal told, in one line, if it turns out that the node must not run
    */
   public record Settings(
@@ -38,7 +38,7 @@ public final class Core {
       ClusterSettings cluster,
       long unansweredBytes,
       long maxProducers,
-      long witnessWaitNanos,
+      long restartWaitNanos,
       Consumer<String> refusal) {}
 
   private final Links links;
@@ -52,7 +52,7 @@ public final class Core {
             settings.node,
             settings.cluster.peer(),
             settings.seeds,
-            settings.witnessWaitNanos,
+            settings.restartWaitNanos,
             settings.refusal);
     links = new Links(loop, network, store, identity);
     replicas = new Replicas(loop, store, links, settings.unansweredBytes, settings.maxProducers);
@@ -80,7 +80,7 @@ public final class Core {
     return replicas.raftOf(stream);
   }
 
-  public boolean awaitsWitness(long stream) {
-    return replicas.awaitsWitness(stream);
+  public boolean isWaitingAfterRestart(long stream) {
+    return replicas.isWaitingAfterRestart(stream);
   }
 }

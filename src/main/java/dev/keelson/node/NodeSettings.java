@@ -20,7 +20,7 @@ public record NodeSettings(
     Listen listen,
     ClusterSettings cluster,
     Memory memory,
-    long witnessWaitNanos,
+    long restartWaitNanos,
     @Nullable Path security,
     @Nullable Faults faults) {
 

@@ -66,7 +66,7 @@ public final class Server {
             settings.cluster(),
             settings.memory().unansweredBytes(),
             settings.memory().maxProducers(),
-            settings.witnessWaitNanos(),
+            settings.restartWaitNanos(),
             Server::quit);
     core = new Core(loop, network, store, coreSettings);
     loop.every(Links.TICK_NANOS, this::tick);

@@ -8,7 +8,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -93,7 +92,7 @@ final class TcpNetwork implements Network {
     wire.dialPeer(channel);
     var socket = new PeerSocket(loop, channel, mistrust, null);
     socket.attach(handler);
-    connect(channel, address, handler);
+    connect(channel, address);
     return socket;
   }
 
@@ -103,11 +102,11 @@ final class TcpNetwork implements Network {
     List.copyOf(channels).forEach(Channel::close);
   }
 
-  private void connect(Channel channel, Address address, Handler handler) {
+  private void connect(Channel channel, Address address) {
     Runnable lookUp =
         () -> {
           var resolved = new InetSocketAddress(address.host(), address.port());
-          loop.execute(() -> connect(channel, resolved, handler));
+          loop.execute(() -> connect(channel, resolved));
         };
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
       lookUp.run();
@@ -120,7 +119,7 @@ final class TcpNetwork implements Network {
     }
   }
 
-  private static void connect(Channel channel, InetSocketAddress address, Handler handler) {
+  private static void connect(Channel channel, InetSocketAddress address) {
     if (address.isUnresolved()) {
       LOG.debug("Cannot find the address of {}", address.getHostString());
       channel.close();
@@ -129,23 +128,11 @@ final class TcpNetwork implements Network {
           .connect(address)
           .addListener(
               attempt -> {
-                if (isRefusal(attempt.cause())) {
-                  handler.refused();
-                }
                 if (!attempt.isSuccess()) {
                   channel.close();
                 }
               });
     }
-  }
-
-  /**
-   * Timeouts and missing routes come as the same class, so only the text tells them apart. Its
-   * words are in the machine's language; the epoll transport adds the number of ECONNREFUSED.
-   */
-  private static boolean isRefusal(@Nullable Throwable failure) {
-    return failure instanceof ConnectException
-        && String.valueOf(failure.getMessage()).matches(".*(\\(-111\\)|Connection refused).*");
   }
 
   private void configure(Channel channel) {

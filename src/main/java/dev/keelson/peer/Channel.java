@@ -14,7 +14,6 @@ final class Channel implements Network.Handler {
   private Network.@Nullable Connection connection;
   private Consumer<ByteBuffer> reader = _ -> {};
   private Runnable onClosed = () -> {};
-  private boolean refused;
 
   static Channel accepted(Network.Connection connection) {
     var channel = new Channel();
@@ -54,10 +53,6 @@ final class Channel implements Network.Handler {
     return connection != null;
   }
 
-  boolean wasRefused() {
-    return refused;
-  }
-
   long queuedBytes() {
     return connection == null ? 0 : connection.queuedBytes();
   }
@@ -78,11 +73,6 @@ final class Channel implements Network.Handler {
       close();
       onClosed.run();
     }
-  }
-
-  @Override
-  public void refused() {
-    refused = true;
   }
 
   @Override

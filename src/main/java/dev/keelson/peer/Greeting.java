@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The first frame on a connection. It starts with the version of the protocol between nodes. */
 sealed interface Greeting {
   int MAGIC = 0x4b4c534e;
-  short VERSION = 4;
+  short VERSION = 5;
 
   int MAX_FOUNDING_BYTES = 6 << 10;
 
@@ -34,7 +34,6 @@ sealed interface Greeting {
    * @param to the node that the sender expects to find
    * @param seedsHash so that seeds found a cluster only if they agree on who the seeds are
    * @param marks what the sender remembers of the receiver's disk
-   * @param unseenNanos for how long the receiver may have been running unknown to the sender
    */
   record Hello(
       long session,
@@ -45,8 +44,7 @@ sealed interface Greeting {
       Address address,
       int seedsHash,
       @Nullable Founding founding,
-      List<Mark> marks,
-      long unseenNanos)
+      List<Mark> marks)
       implements Greeting {}
 
   /** Opens a link's data connection, and answers that. */
@@ -64,7 +62,6 @@ sealed interface Greeting {
         put(out, hello.address).putInt(hello.seedsHash);
         put(out, hello.founding).put((byte) hello.marks.size());
         hello.marks.forEach(mark -> mark.encode(out));
-        out.putLong(hello.unseenNanos);
       }
       case Attach attach -> attach.heartbeat.encode(out.put((byte) 1).putLong(attach.session));
       case Question(long clusterId, int node, ByteBuffer request) ->
@@ -95,8 +92,7 @@ sealed interface Greeting {
         address(in),
         in.getInt(),
         founding(in),
-        marks(in),
-        in.getLong());
+        marks(in));
   }
 
   static ByteBuffer put(ByteBuffer out, @Nullable Founding founding) {

@@ -43,9 +43,7 @@ final class Handshakes {
 
     void abandon() {
       pending.remove(this);
-      if (control.wasRefused()) {
-        links.witness.foundStopped(node);
-      }
+
       control.close();
       if (data != null) {
         data.close();

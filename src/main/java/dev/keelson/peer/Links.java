@@ -33,7 +33,7 @@ public final class Links implements Peers {
   private final Network network;
   private final Store store;
   private final PeerSettings settings;
-  private final Hearing hearing;
+  private final RestartWait restartWait;
   private final Post post;
   private final TermCeiling ceiling;
   private final DiskHealth health;
@@ -55,7 +55,7 @@ public final class Links implements Peers {
     this.store = store;
     this.settings = settings;
     witness = new Witness(settings.node(), loop, store);
-    hearing = new Hearing(loop, store, witness, settings.witnessWaitNanos());
+    restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
     post = new Post(loop, store, this);
     ceiling = new TermCeiling(store, this::beat);
     health = new DiskHealth(loop, store, witness.isFirstRun());
@@ -75,7 +75,7 @@ public final class Links implements Peers {
   }
 
   private void onFounded(Founding founding) {
-    hearing.begin();
+    restartWait.begin();
     founding
         .founders()
         .forEach(founder -> addresses.putIfAbsent(founder.node(), founder.address()));
@@ -95,8 +95,8 @@ public final class Links implements Peers {
     return ceiling;
   }
 
-  public Hearing hearing() {
-    return hearing;
+  public RestartWait restartWait() {
+    return restartWait;
   }
 
   @Override
@@ -181,7 +181,7 @@ public final class Links implements Peers {
   /** The highest term in which a node, which may be this one, can vote; -1 if it cannot now. */
   public long ceilingOf(int node) {
     if (node == self()) {
-      return hearing.isRollCalled() && !renewing ? ceiling.durable() : -1;
+      return restartWait.isRollCalled() && !renewing ? ceiling.durable() : -1;
     }
     Link link = link(node);
     return link == null ? -1 : link.latest().ceiling();
@@ -211,8 +211,7 @@ public final class Links implements Peers {
         settings.address(),
         formation.seedsHash(),
         formation.founding(),
-        witness.marksOf(to),
-        witness.unseenNanos(to));
+        witness.marksOf(to));
   }
 
   Heartbeat heartbeat(long receivedBytes, boolean wanted) {
@@ -251,7 +250,7 @@ public final class Links implements Peers {
     store.renewIncarnation(
         () -> {
           renewing = false;
-          hearing.onNewIncarnation();
+          restartWait.onNewIncarnation();
           onNewIncarnation.run();
         });
     return false;
@@ -260,7 +259,7 @@ public final class Links implements Peers {
   void establish(Hello hello, Channel control, Channel data, Heartbeat first) {
     Peer peer = peer(hello.node());
     drop(peer);
-    hearing.passed(hello);
+
     addresses.put(peer.node, hello.address());
     peer.linked(new Link(this, peer, hello, control, data, first));
     listUp();
@@ -301,7 +300,7 @@ public final class Links implements Peers {
     if (ticks % TICKS_PER_SAVE == 0) {
       witness.save();
     }
-    hearing.tick(up.size(), peers.size());
+    restartWait.tick(up, peers.keySet());
   }
 
   private void watch(Peer peer, long nowNanos, long lateNanos) {
@@ -311,7 +310,7 @@ public final class Links implements Peers {
       link.excuse(lateNanos);
       if (link.hasFailed(nowNanos)) {
         LOG.info("node {} has gone silent", peer.node);
-        witness.wentSilent(peer.node);
+
         drop(peer);
       } else if (!wanted && !link.latest().wanted()) {
         drop(peer);

@@ -35,8 +35,5 @@ public interface Network {
     void received(ByteBuffer frame);
 
     void closed();
-
-    /** Comes just before {@link #closed} if the machine that was dialled has nothing listening. */
-    default void refused() {}
   }
 }

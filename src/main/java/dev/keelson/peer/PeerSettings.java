@@ -6,12 +6,12 @@ import java.util.function.Consumer;
 /**
  * Who this node is.
  *
- * @param witnessWaitNanos see {@link Hearing#excusesAbsentees}
+ * @param restartWaitNanos see {@link RestartWait}
  * @param refusal told, in one line, if the node must not run
  */
 public record PeerSettings(
     int node,
     Address address,
     List<Address> seeds,
-    long witnessWaitNanos,
+    long restartWaitNanos,
     Consumer<String> refusal) {}

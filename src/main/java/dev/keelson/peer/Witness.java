@@ -1,7 +1,6 @@
 package dev.keelson.peer;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,13 +14,10 @@ import java.util.TreeMap;
  * own record of where each of its runs ended: it may have written past the mark again since.
  */
 final class Witness {
-  /** A peer that is out of sight for no longer than this is taken to have done nothing unseen. */
-  static final long BLINK_NANOS = Nanos.seconds(1);
 
-  private static final long NEVER = -1;
   private static final String RUNS_NOTE = "runs";
   private static final String MARKS_NOTE = "marks";
-  private static final String CLEARED_NOTE = "cleared";
+
   private static final int RUNS_KEPT = 64;
   private static final int MARKS_KEPT_PER_NODE = 4;
 
@@ -38,12 +34,6 @@ final class Witness {
     private final int incarnation;
     private final Boot boot;
     private long position;
-
-    /** Until when the run was heard, or its port was known to be closed. Not saved. */
-    private long inSightUntilNanos = NEVER;
-
-    private long heardAtNanos = NEVER;
-    private long freshFromNanos;
 
     private Mark(int node, int incarnation, Boot boot, long position) {
       this.node = node;
@@ -62,7 +52,7 @@ final class Witness {
   }
 
   private final int self;
-  private final Loop loop;
+
   private final Store store;
   private final List<Run> runs = new ArrayList<>();
   private final Map<Integer, List<Mark>> marks = new TreeMap<>();
@@ -74,7 +64,7 @@ final class Witness {
    */
   Witness(int self, Loop loop, Store store) {
     this.self = self;
-    this.loop = loop;
+
     this.store = store;
     for (ByteBuffer in = note(RUNS_NOTE); in.hasRemaining(); ) {
       var boot = new Boot(in.getLong(), in.getLong());
@@ -104,19 +94,6 @@ final class Witness {
     var out = ByteBuffer.allocate(24 * runs.size());
     runs.forEach(run -> out.putLong(run.boot.number).putLong(run.boot.id).putLong(run.endPosition));
     store.putNote(RUNS_NOTE, out.array(), whenDurable);
-  }
-
-  /** This run's disk has been found not to be an old one. */
-  void recordCleared() {
-    store.putNote(CLEARED_NOTE, ByteBuffer.allocate(8).putLong(boot().id).array(), () -> {});
-  }
-
-  boolean isOfLastRunAndThatWasCleared(Mark mark) {
-    ByteBuffer cleared = note(CLEARED_NOTE);
-    return mark.incarnation == store.incarnation()
-        && mark.boot.number == boot().number - 1
-        && cleared.remaining() == 8
-        && mark.boot.id == cleared.getLong();
   }
 
   /** Whether a peer has heard this disk claim something that it no longer has. */
@@ -149,37 +126,7 @@ final class Witness {
     return known.getLast();
   }
 
-  /** How long it is since the node could last be accounted for; as good as for ever if unknown. */
-  long unseenNanos(int node) {
-    List<Mark> known = marksOf(node);
-    return known.isEmpty() || known.getLast().inSightUntilNanos == NEVER
-        ? Long.MAX_VALUE
-        : loop.nanos() - known.getLast().inSightUntilNanos;
-  }
-
-  /**
-   * A process that dies closes its connections, so silence leaves open that it is still running.
-   */
-  void wentSilent(int node) {
-    marksOf(node).forEach(mark -> mark.inSightUntilNanos = NEVER);
-  }
-
-  /** Its machine says that nothing listens on its port, so it is not acknowledging anything. */
-  void foundStopped(int node) {
-    if (unseenNanos(node) <= BLINK_NANOS) {
-      marksOf(node).getLast().inSightUntilNanos = loop.nanos();
-    }
-  }
-
-  /** What is read just after a pause may have been sent long ago, and is no sight of the peer. */
   void heard(Mark mark, long position) {
-    long nowNanos = loop.nanos();
-    if (mark.heardAtNanos == NEVER || nowNanos - mark.heardAtNanos > BLINK_NANOS) {
-      mark.freshFromNanos = nowNanos + BLINK_NANOS;
-    } else if (nowNanos >= mark.freshFromNanos) {
-      mark.inSightUntilNanos = nowNanos;
-    }
-    mark.heardAtNanos = nowNanos;
     if (position > mark.position) {
       mark.position = position;
       unsaved = true;

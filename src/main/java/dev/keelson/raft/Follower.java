@@ -51,7 +51,7 @@ final class Follower implements Role {
         case Append append -> append(append);
         case Install install -> install(install);
         case TakeOver takeOver -> takeOver(takeOver);
-        case Confirm confirm -> confirm(confirm.round());
+        case Confirm confirm -> raft.host.send(leader, new Confirmed(raft.term(), confirm.round()));
       }
     } else if (message instanceof Resigned && from == leader) {
       raft.stepDown();
@@ -99,12 +99,6 @@ final class Follower implements Role {
     append(new Append(install.term(), install.baseIndex(), install.baseTerm(), 0, true, List.of()));
   }
 
-  private void confirm(long round) {
-    if (raft.host.isTrusted()) {
-      raft.host.send(leader, new Confirmed(raft.term(), round));
-    }
-  }
-
   private void takeOver(TakeOver order) {
     if (verified >= order.lastIndex()) {
       raft.election.sawTerm(order.aboveTerm());
@@ -125,7 +119,7 @@ final class Follower implements Role {
   }
 
   private void acknowledge(boolean evenIfNothingNew) {
-    long durable = raft.host.isTrusted() ? Math.min(log.durableIndex(), verified) : 0;
+    long durable = Math.min(log.durableIndex(), verified);
     if (durable > acknowledged || evenIfNothingNew) {
       acknowledged = durable;
       raft.host.send(leader, new Appended(raft.term(), durable, verified));

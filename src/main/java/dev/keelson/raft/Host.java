@@ -19,11 +19,6 @@ public interface Host {
    */
   boolean canVote(long member, long term);
 
-  /** If not, it may follow, but counts for nothing. Call {@link Raft#onDurable} when that ends. */
-  default boolean isTrusted() {
-    return true;
-  }
-
   /** The ceiling must be kept well above this term. */
   void sawTerm(long term);
 

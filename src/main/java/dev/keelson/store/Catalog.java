@@ -16,9 +16,6 @@ final class Catalog {
   /** The newest incarnation written, which may not be in effect yet. */
   int incarnation;
 
-  /** As last written, likewise. */
-  boolean mayBeACopy;
-
   /** The number of the seal that this start made. */
   final long firstSeal;
 
@@ -41,7 +38,7 @@ final class Catalog {
     this.clock = new ServiceClock(loop, checkpoint.serviceMillis());
     this.notes = new TreeMap<>(checkpoint.notes());
     this.incarnation = checkpoint.incarnation();
-    this.mayBeACopy = checkpoint.mayBeACopy();
+
     this.firstSeal = start.sealNumber();
     this.firstNewSegmentSerial = start.firstNewSegmentSerial();
     this.nextSegmentSerial = checkpoint.nextSegmentSerial();

@@ -13,7 +13,6 @@ import java.util.Map;
  */
 record Checkpoint(
     int incarnation,
-    boolean mayBeACopy,
     long position,
     long salt,
     long walFileBytes,

@@ -34,7 +34,7 @@ final class CheckpointCodec {
     WalFrame.Place from = checkpoint.replayFrom();
     write(out, seal.number(), seal.stamp());
     out.writeInt(checkpoint.incarnation());
-    out.writeBoolean(checkpoint.mayBeACopy());
+
     write(out, checkpoint.position(), checkpoint.salt(), checkpoint.walFileBytes());
     write(out, from.position(), from.file(), from.offset(), checkpoint.nextSegmentSerial());
     write(out, checkpoint.serviceMillis());
@@ -90,7 +90,6 @@ final class CheckpointCodec {
     Checkpoint checkpoint =
         new Checkpoint(
             in.readInt(),
-            in.readBoolean(),
             in.readLong(),
             in.readLong(),
             in.readLong(),

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CheckpointFiles {
   /** The version of every format in the folder. */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFiles.class);
   private static final List<String> COPIES = List.of("a.checkpoint", "b.checkpoint");

@@ -206,7 +206,6 @@ final class Checkpointer {
         new Pending(
             new Checkpoint(
                 catalog.incarnation,
-                catalog.mayBeACopy,
                 cutPosition,
                 wal.salt(),
                 settings.walFileBytes(),

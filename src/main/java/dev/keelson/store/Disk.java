@@ -63,11 +63,17 @@ public interface Disk {
     return fromBytes;
   }
 
+  /** Creates an empty file, and returns its {@link #stamp}. */
+  long createSeal(String name) throws IOException;
+
   /**
-   * A number that the file keeps for as long as it is left alone, and that no copy of it has.
-   * Throws {@link java.nio.file.NoSuchFileException} if there is no such file.
+   * A number that a seal keeps for as long as it is left alone, and that no copy of it has. Throws
+   * {@link java.nio.file.NoSuchFileException} if there is no such file.
    */
   long stamp(String name) throws IOException;
+
+  /** See {@link Store#mountId}. */
+  long mountId() throws IOException;
 
   long freeBytes() throws IOException;
 

@@ -20,8 +20,9 @@ public final class DiskStore implements Store {
   private final Sweeper sweeper;
   private final Scrubber scrubber;
   private final Reads reads;
+  private final boolean hasNewIncarnation;
+  private final long mountId;
   private int incarnation;
-  private boolean mayBeACopy;
 
   private DiskStore(
       Loop loop, Disk disk, StoreSettings settings, Workers workers, Recovery.Result start)
@@ -31,7 +32,8 @@ public final class DiskStore implements Store {
     this.workers = workers;
     this.catalog = new Catalog(loop, start);
     this.incarnation = catalog.incarnation;
-    this.mayBeACopy = catalog.mayBeACopy;
+    this.hasNewIncarnation = start.hasNewIncarnation();
+    this.mountId = disk.mountId();
     this.wal = new Wal(loop, disk, settings, workers, start.checkpoint());
     this.space = new FreeSpace(disk, settings, workers);
     this.sweeper = new Sweeper(loop, disk, settings, workers, wal, catalog, space);
@@ -88,17 +90,13 @@ public final class DiskStore implements Store {
   }
 
   @Override
-  public boolean mayBeACopy() {
-    return mayBeACopy;
+  public boolean hasNewIncarnation() {
+    return hasNewIncarnation;
   }
 
   @Override
-  public void vouchedFor() {
-    if (catalog.mayBeACopy) {
-      catalog.mayBeACopy = false;
-      wal.write(new WalRecord.Vouched());
-      wal.whenDurable(() -> mayBeACopy = false);
-    }
+  public long mountId() {
+    return mountId;
   }
 
   @Override

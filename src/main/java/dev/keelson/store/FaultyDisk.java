@@ -128,6 +128,17 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
+  public long createSeal(String name) throws IOException {
+    beforeCall();
+    return disk.createSeal(name);
+  }
+
+  @Override
+  public long mountId() throws IOException {
+    return disk.mountId();
+  }
+
+  @Override
   public int sectorBytes() {
     return disk.sectorBytes();
   }

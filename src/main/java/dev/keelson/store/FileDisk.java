@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -22,7 +21,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A real folder, locked against other processes until it is closed. */
@@ -31,6 +29,7 @@ public final class FileDisk implements Disk, Closeable {
   private final FileChannel lock;
   private final FileStore fileSystem;
   private final Trickle trickle = new Trickle();
+  private final FileIdentity identity = new FileIdentity();
   private final ExecutorService syncers =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-sync-", 0).daemon().factory());
 
@@ -155,14 +154,21 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
-  /**
-   * The time of the inode's last change, which no tool can set. Device and inode numbers would not
-   * do: a remount can change them, and a copy over an existing file does not.
-   */
+  @Override
+  public long createSeal(String name) throws IOException {
+    openOrCreate(name).close();
+    identity.reserve(folder.resolve(name));
+    return stamp(name);
+  }
+
   @Override
   public long stamp(String name) throws IOException {
-    var changed = (FileTime) Files.getAttribute(folder.resolve(name), "unix:ctime");
-    return changed.to(TimeUnit.NANOSECONDS);
+    return identity.stamp(folder.resolve(name));
+  }
+
+  @Override
+  public long mountId() throws IOException {
+    return identity.mountId(folder, fileSystem.type());
   }
 
   /** The smallest of any device. It is part of the log's format, so the device is not asked. */

@@ -30,7 +30,11 @@ final class Recovery {
    * @param firstNewSegmentSerial segments with a lower one are from before this start
    */
   record Result(
-      Checkpoint checkpoint, long sealNumber, long firstNewSegmentSerial, List<LogState> logs) {}
+      Checkpoint checkpoint,
+      boolean hasNewIncarnation,
+      long sealNumber,
+      long firstNewSegmentSerial,
+      List<LogState> logs) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
@@ -46,7 +50,7 @@ final class Recovery {
   private final Map<String, byte[]> notes = new TreeMap<>();
   private final Set<String> unsynced = new TreeSet<>();
   private int incarnation;
-  private boolean mayBeACopy;
+  private boolean hasNewIncarnation;
   private long position;
   private long firstNewSerial;
   private long nextSerial;
@@ -75,7 +79,7 @@ final class Recovery {
       restore(loaded, walFiles);
       checkSeal(loaded.seal());
     } else {
-      incarnation = loop.random().nextInt();
+      drawIncarnation();
       if (hasBeenUsed(walFiles)) {
         onDamage("it has no sound checkpoint");
         quarantine.discard(CheckpointFiles.copiesAndDraftsAmong(foundFiles));
@@ -95,7 +99,7 @@ final class Recovery {
   private void restore(CheckpointCodec.Loaded loaded, List<Integer> walFiles) throws IOException {
     Checkpoint checkpoint = loaded.checkpoint();
     incarnation = checkpoint.incarnation();
-    mayBeACopy = checkpoint.mayBeACopy();
+
     position = checkpoint.position();
     firstNewSerial = checkpoint.nextSegmentSerial();
     nextSerial = firstNewSerial;
@@ -128,19 +132,23 @@ final class Recovery {
     }
   }
 
-  /** This follows the replay: what the log says was vouched for was the original, not this copy. */
+  /**
+   * A copy may be older than what the node acknowledged, and nothing in it can show that it is not.
+   */
   private void checkSeal(Seal seal) throws IOException {
     if (seal.isBroken(disk)) {
-      mayBeACopy = true;
+      LOG.warn(
+          "The files in {} have been copied or restored, so they may be out of date. This node keeps them, and will catch up from its peers before it votes.",
+          disk);
+      drawIncarnation();
       // Whatever made the copy may have left it in the page cache.
       logs.values().forEach(log -> log.segments().forEach(old -> unsynced.add(old.fileName())));
     }
-    if (mayBeACopy) {
-      LOG.warn(
-          "The files in {} have been copied, restored, or given a new owner, so they may be out of"
-              + " date. This node will not vote until its peers have vouched for them.",
-          disk);
-    }
+  }
+
+  private void drawIncarnation() {
+    incarnation = loop.random().nextInt();
+    hasNewIncarnation = true;
   }
 
   private void onDamage(String reason) throws IOException {
@@ -149,7 +157,7 @@ final class Recovery {
         "{} may have lost data, because {}. This node will catch up from its peers before it votes.",
         disk,
         reason);
-    incarnation = loop.random().nextInt();
+    drawIncarnation();
   }
 
   private boolean replayFrame(long framePosition, ByteBuffer records) throws IOException {
@@ -203,10 +211,7 @@ final class Recovery {
         incarnation = number;
         yield true;
       }
-      case WalRecord.Vouched _ -> {
-        mayBeACopy = false;
-        yield true;
-      }
+
       case WalRecord.Probe _ -> true;
     };
   }
@@ -265,7 +270,6 @@ final class Recovery {
     Checkpoint checkpoint =
         new Checkpoint(
             incarnation,
-            mayBeACopy,
             position,
             loop.random().nextLong(),
             settings.walFileBytes(),
@@ -285,7 +289,11 @@ final class Recovery {
     quarantine.discard(oldWalFiles.stream().map(WalFiles::name).toList());
     quarantine.finish();
     return new Result(
-        checkpoint, checkpointFiles.lastSeal(), firstNewSerial, List.copyOf(logs.values()));
+        checkpoint,
+        hasNewIncarnation,
+        checkpointFiles.lastSeal(),
+        firstNewSerial,
+        List.copyOf(logs.values()));
   }
 
   private void discardStraySegments() throws IOException {

@@ -29,8 +29,7 @@ record Seal(long number, long stamp) {
 
   /** The caller syncs the file and its name. */
   static Seal create(Disk disk, long number) throws IOException {
-    disk.openOrCreate(name(number)).close();
-    return new Seal(number, disk.stamp(name(number)));
+    return new Seal(number, disk.createSeal(name(number)));
   }
 
   boolean isBroken(Disk disk) throws IOException {

@@ -11,26 +11,25 @@ import org.jspecify.annotations.Nullable;
  * asked for it.
  */
 public interface Store {
+  long UNKNOWN_MOUNT = 0;
+
   /**
    * Names this disk's memory. It is drawn at random for an empty folder, and drawn again, durably,
-   * when recovery finds that something once durable may be gone.
+   * when recovery finds the folder damaged, or finds that it is a copy.
    */
   int incarnation();
 
   /** Draws a new incarnation and keeps the data. It takes effect just before the callback. */
   void renewIncarnation(Runnable whenDurable);
 
-  /**
-   * True if the folder's files are not the very ones that this node wrote, but copies, which may be
-   * older than what it acknowledged. It stays true, over restarts too, until {@link #vouchedFor}.
-   */
-  boolean mayBeACopy();
+  /** Whether this start drew the incarnation. */
+  boolean hasNewIncarnation();
 
   /**
-   * Accepts the folder as this node's own. {@link #mayBeACopy} turns false once that is durable.
-   * Calling it again, or for a folder that is not in doubt, does nothing.
+   * The same for two starts only if the file system stayed mounted between them, so that it cannot
+   * have been rolled back. {@link #UNKNOWN_MOUNT} where the kernel cannot say.
    */
-  void vouchedFor();
+  long mountId();
 
   /** The logs that exist, including those found by recovery. */
   Collection<StoredLog> logs();

@@ -7,13 +7,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import dev.keelson.loop.Nanos;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a file's cached writes to the device in small pieces, at a pace. A plain sync queues them
@@ -31,10 +26,10 @@ final class Trickle {
   private static final int READ_ONLY = 0;
   private static final int WRITE_AND_WAIT = 2 | 4;
 
-  private final @Nullable MethodHandle open = link("open", ADDRESS, JAVA_INT);
-  private final @Nullable MethodHandle close = link("close", JAVA_INT);
-  private final @Nullable MethodHandle writeRange =
-      link("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private final Libc open = new Libc("open", ADDRESS, JAVA_INT);
+  private final Libc close = new Libc("close", JAVA_INT);
+  private final Libc writeRange =
+      new Libc("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
   private long nextAtNanos = System.nanoTime();
 
@@ -43,25 +38,23 @@ final class Trickle {
    * descriptor that was open by then, so {@code file} is the one that must be synced.
    */
   long send(Path path, Disk.File file, long fromBytes, long bytesPerSecond) throws IOException {
-    if (open == null || close == null || writeRange == null) {
-      return fromBytes;
-    }
+
     long beganNanos = System.nanoTime();
     long at = fromBytes;
     try (var arena = Arena.ofConfined()) {
-      int descriptor = call(open, arena.allocateFrom(path.toString()), READ_ONLY);
+      int descriptor = open.call(arena.allocateFrom(path.toString()), READ_ONLY);
       try {
         // The file may still be growing, and the sync would send that part too.
         while (at < file.size() && System.nanoTime() - beganNanos < LONGEST_NANOS) {
           long bytes = Math.min(file.size() - at, PIECE_BYTES - at % PIECE_BYTES);
           awaitTurn(bytes, bytesPerSecond);
-          if (call(writeRange, descriptor, at, bytes, WRITE_AND_WAIT) != 0) {
+          if (writeRange.call(descriptor, at, bytes, WRITE_AND_WAIT) != 0) {
             break;
           }
           at += bytes;
         }
       } finally {
-        call(close, descriptor);
+        close.call(descriptor);
       }
     }
     return at;
@@ -72,23 +65,5 @@ final class Trickle {
       LockSupport.parkNanos(earlyNanos);
     }
     nextAtNanos = System.nanoTime() + Nanos.seconds(bytes) / bytesPerSecond;
-  }
-
-  private static int call(MethodHandle function, Object... arguments) {
-    try {
-      return (int) function.invokeWithArguments(arguments);
-    } catch (Throwable e) {
-      throw new LinkageError("cannot call the C library", e);
-    }
-  }
-
-  @SuppressWarnings("restricted")
-  private static @Nullable MethodHandle link(String function, MemoryLayout... arguments) {
-    Linker linker = Linker.nativeLinker();
-    return linker
-        .defaultLookup()
-        .find(function)
-        .map(address -> linker.downcallHandle(address, FunctionDescriptor.of(JAVA_INT, arguments)))
-        .orElse(null);
   }
 }

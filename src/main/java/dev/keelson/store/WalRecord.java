@@ -24,8 +24,7 @@ sealed interface WalRecord {
     DELETE,
     NOTE,
     INCARNATION,
-    PROBE,
-    VOUCHED
+    PROBE
   }
 
   /** The commit index rides behind the entries that it covers, and so is never ahead of them. */
@@ -55,8 +54,6 @@ sealed interface WalRecord {
 
   record Probe() implements Rare {}
 
-  record Vouched() implements Rare {}
-
   static ByteBuffer encode(Rare record) {
     ByteBuffer bytes =
         switch (record) {
@@ -82,7 +79,6 @@ sealed interface WalRecord {
           }
           case Incarnation(int number) -> allocate(Type.INCARNATION, 4).putInt(number);
           case Probe _ -> allocate(Type.PROBE, 0);
-          case Vouched _ -> allocate(Type.VOUCHED, 0);
         };
     return bytes.flip();
   }
@@ -105,7 +101,6 @@ sealed interface WalRecord {
             new Note(new String(copy(take(in, in.getInt())), StandardCharsets.UTF_8), in.slice());
         case INCARNATION -> new Incarnation(in.getInt());
         case PROBE -> new Probe();
-        case VOUCHED -> new Vouched();
       };
     } catch (BufferUnderflowException | IndexOutOfBoundsException malformed) {
       return null;

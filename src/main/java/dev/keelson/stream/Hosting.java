@@ -18,10 +18,10 @@ public interface Hosting {
     /** The node last known to lead the stream, or else any that has a replica; -1 if none. */
     int leaderOf(long stream);
 
-    /** Whether all that the controller had decided when this process started has been assigned. */
-    boolean isChecked();
+    /** Whether the controller is known to have made a version after this process started. */
+    boolean isAfterStart(long version);
 
-    /** Whether all that a co-replica's node knew when it was first heard has been assigned. */
+    /** Whether all that a peer knew when this process started has been assigned. */
     boolean hasCaughtUpWith(int node);
 
     /**

@@ -4,6 +4,7 @@ import static dev.keelson.stream.Assignment.Seat.nodeOf;
 
 import dev.keelson.peer.Links;
 import dev.keelson.peer.Peers.Service;
+import dev.keelson.peer.RestartWait;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Host;
 import dev.keelson.raft.Membership;
@@ -13,7 +14,6 @@ import dev.keelson.raft.Raft;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.stream.Assignment.Seat;
-import dev.keelson.stream.Probation.Trust;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,11 +38,6 @@ final class Replica implements Host, StoredLog.Owner {
   /** No hand-off is tried before this, so that one that fails does not stall the stream again. */
   long handOffAfterNanos;
 
-  Trust trust = Trust.FULL;
-
-  /** Whether this node has been given a later seat, whose replica waits for this one's deletion. */
-  boolean superseded;
-
   /** Whether {@link #notifyWaiting()} is already due in this cycle. */
   boolean notifying;
 
@@ -58,6 +53,7 @@ final class Replica implements Host, StoredLog.Owner {
   private boolean unsettled;
   private boolean handedLeadership;
   private boolean deleted;
+  private boolean takesPart;
 
   Replica(Replicas node, StoredLog log) {
     this.node = node;
@@ -136,15 +132,34 @@ final class Replica implements Host, StoredLog.Owner {
   /** A message for the member that this node used to be is not for this one. */
   void receive(int fromNode, RaftCodec.Envelope envelope) {
     long from = (long) fromNode << 32 | Integer.toUnsignedLong(envelope.from());
-    if (envelope.to() == (int) raft.self()) {
+    if (envelope.to() == (int) raft.self() && takesPart()) {
       wake();
       Message message = envelope.message();
-      if (trust == Trust.NONE && message instanceof Message.FromLeader) {
-        return; // A real leader asks again.
-      }
       handedLeadership |= message instanceof Message.TakeOver;
       raft.receive(from, message);
     }
+  }
+
+  /**
+   * False while the replica waits after a restart: see {@link RestartWait}. It then ignores leaders
+   * as well as candidates, because a rollback could have made it forget that it helped to depose
+   * one.
+   */
+  boolean takesPart() {
+    RestartWait wait = links.restartWait();
+    takesPart = takesPart || (wait.isRollCalled() && (wait.isOver() || hasHeardTheOtherReplicas()));
+    return takesPart;
+  }
+
+  /** A seat that was given to this very process has no past that a peer could know of. */
+  private boolean hasHeardTheOtherReplicas() {
+    if (assignment == null) {
+      return false;
+    }
+    boolean isCurrent = assignment.version() >= raft.membership().version();
+    return node.directory.isAfterStart(log.generation())
+        || (isCurrent ? assignment.seatsAndLeaving().map(Seat::node) : nodes())
+            .allMatch(peer -> peer == links.self() || links.restartWait().isOverFor(peer));
   }
 
   void onLinkChanged(int peer) {
@@ -257,12 +272,7 @@ final class Replica implements Host, StoredLog.Owner {
   @Override
   public boolean canVote(long member, long term) {
     return links.ceilingOf(nodeOf(member)) >= term
-        && (nodeOf(member) != links.self() || (member == raft.self() && isTrusted()));
-  }
-
-  @Override
-  public boolean isTrusted() {
-    return trust == Trust.FULL;
+        && (nodeOf(member) != links.self() || (member == raft.self() && takesPart()));
   }
 
   @Override

@@ -40,7 +40,7 @@ public final class Replicas implements Hosting {
   Directory directory = new NoDirectory();
 
   private final Forgetting forgetting;
-  private final Probation probation;
+
   private final Long2ObjectHashMap<Replica> byStream = new Long2ObjectHashMap<>();
   private final Int2ObjectHashMap<Feeder> feedersByNode = new Int2ObjectHashMap<>();
   private final List<Feeder> feeders = new ArrayList<>();
@@ -62,7 +62,7 @@ public final class Replicas implements Hosting {
     repairs = new Repairs(this);
     receipts = new Receipts(this);
     forgetting = new Forgetting(links, all, maxProducers);
-    probation = new Probation(this, all);
+
     List.copyOf(store.logs()).forEach(this::open);
     reviewLinks();
     links.post().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
@@ -95,10 +95,10 @@ public final class Replicas implements Hosting {
     return replica == null ? null : replica.raft;
   }
 
-  /** Whether the replica withholds its vote for want of an absent peer's word. */
-  public boolean awaitsWitness(long stream) {
+  /** Whether the replica is waiting for an absent peer after a restart. */
+  public boolean isWaitingAfterRestart(long stream) {
     Replica replica = replica(stream);
-    return replica != null && !replica.isTrusted() && links.hearing().isRollCalled();
+    return replica != null && !replica.takesPart() && links.restartWait().isRollCalled();
   }
 
   @Nullable Replica replica(long stream) {
@@ -109,7 +109,7 @@ public final class Replicas implements Hosting {
     var replica = new Replica(this, log);
     byStream.put(log.id(), replica);
     all.add(replica);
-    probation.admit(replica);
+
     replica.wake();
     return replica;
   }
@@ -129,8 +129,6 @@ public final class Replicas implements Hosting {
     if (replica.log.generation() == generation) {
       replica.assign(assignment);
       reviewLinks();
-    } else {
-      replica.superseded |= replica.log.generation() < generation;
     }
   }
 
@@ -272,7 +270,7 @@ public final class Replicas implements Hosting {
 
   private void tick() {
     long nowNanos = loop.nanos();
-    probation.review(nowNanos);
+    hearPeers();
     boolean anyFull = isFull(links.self()) || links.up().stream().anyMatch(this::isFull);
     if (anyFull || !links.health().fitness().canLead()) {
       all.forEach(Replica::wake);
@@ -306,6 +304,13 @@ public final class Replicas implements Hosting {
     rota.review();
   }
 
+  /** A peer is heard once its metadata is here too, which may name more replicas to wait for. */
+  private void hearPeers() {
+    if (!links.restartWait().isOver()) {
+      links.up().stream().filter(directory::hasCaughtUpWith).forEach(links.restartWait()::heard);
+    }
+  }
+
   private void reseat(Replica replica) {
     if (Reseating.advance(replica, links)
         && replica.assignment != null
@@ -336,7 +341,7 @@ public final class Replicas implements Hosting {
     }
 
     @Override
-    public boolean isChecked() {
+    public boolean isAfterStart(long version) {
       return false;
     }
 

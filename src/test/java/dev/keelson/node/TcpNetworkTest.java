@@ -64,7 +64,6 @@ class TcpNetworkTest {
     assertThat(caller.closed).isFalse();
 
     runUntil(() -> caller.closed);
-    assertThat(caller.refused).isTrue();
   }
 
   @Test
@@ -75,7 +74,6 @@ class TcpNetworkTest {
     runUntil(() -> caller.closed && called.closed);
 
     assertThat(called.frames).isEmpty();
-    assertThat(caller.refused).as("something was listening").isFalse();
   }
 
   @Test
@@ -111,12 +109,6 @@ class TcpNetworkTest {
   private static final class Ear implements Network.Handler {
     final List<ByteBuffer> frames = new ArrayList<>();
     boolean closed;
-    boolean refused;
-
-    @Override
-    public void refused() {
-      refused = true;
-    }
 
     @Override
     public void received(ByteBuffer frame) {

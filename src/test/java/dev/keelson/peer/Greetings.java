@@ -20,8 +20,7 @@ public final class Greetings {
             nowhere,
             0,
             null,
-            List.of(),
-            Long.MAX_VALUE)
+            List.of())
         .encode();
   }
 }

@@ -81,19 +81,20 @@ final class Ending {
         PROGRESS,
         PROGRESS_WITHIN_NANOS,
         () -> {
-          prompt.removeIf(stream -> awaitsWitness(healthy, stream));
+          prompt.removeIf(stream -> isWaitingAfterRestart(healthy, stream));
           return stuck(prompt, healthy, sinceNanos);
         });
     // One second of the wait is part of the usual limit, and half of all runs set no more.
-    long limitNanos = PROGRESS_WITHIN_NANOS + simulation.setup.witnessWaitNanos - seconds(1);
+    long limitNanos = PROGRESS_WITHIN_NANOS + simulation.setup.restartWaitNanos - seconds(1);
     long leftNanos = sinceNanos + limitNanos - simulation.nanos();
     demand(PROGRESS, leftNanos, () -> stuck(owed, healthy, sinceNanos));
   }
 
   /** After a restart, a replica may withhold its vote while a peer is away. */
-  private boolean awaitsWitness(List<SimNode> healthy, long stream) {
+  private boolean isWaitingAfterRestart(List<SimNode> healthy, long stream) {
     return healthy.size() < simulation.nodes().size()
-        && healthy.stream().anyMatch(node -> node.isRunning() && node.core().awaitsWitness(stream));
+        && healthy.stream()
+            .anyMatch(node -> node.isRunning() && node.core().isWaitingAfterRestart(stream));
   }
 
   /** Any client's message will do, as one client may lose every race for an overloaded node. */

@@ -4,7 +4,7 @@ import static dev.keelson.loop.Nanos.micros;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 
-import dev.keelson.peer.Hearing;
+import dev.keelson.peer.RestartWait;
 import dev.keelson.store.StoreSettings;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +27,7 @@ record Plan(
     long latencyNanos,
     long maxCycleNanos,
     long rebuildAfterNanos,
-    long witnessWaitNanos,
+    long restartWaitNanos,
     List<Fault> faults,
     List<Moment> ambushes,
     long faultGapNanos,
@@ -59,7 +59,7 @@ record Plan(
         dice.scaled(micros(30), millis(3)),
         dice.chance(0.3) ? 0 : dice.scaled(micros(20), millis(2)),
         dice.chance(0.3) ? dice.scaled(millis(500), seconds(4)) : seconds(600),
-        dice.chance(0.5) ? seconds(1) : Hearing.DEFAULT_WAIT_NANOS,
+        dice.chance(0.5) ? seconds(1) : RestartWait.DEFAULT_NANOS,
         faults.isEmpty() ? List.of(Fault.POWER_CUT, Fault.ISOLATION) : faults,
         Arrays.stream(Moment.values()).filter(_ -> dice.chance(0.3)).toList(),
         dice.scaled(millis(lengthy ? 400 : 60), millis(lengthy ? 3_000 : 1_500)),
@@ -96,7 +96,7 @@ record Plan(
         .store(this::storeOf)
         .unansweredBytes(unansweredBytes)
         .rebuildAfterNanos(rebuildAfterNanos)
-        .witnessWaitNanos(witnessWaitNanos)
+        .restartWaitNanos(restartWaitNanos)
         .maxCycleNanos(maxCycleNanos);
   }
 

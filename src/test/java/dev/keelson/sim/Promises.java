@@ -25,10 +25,11 @@ final class Promises {
     if (newest != null && !rolledBack) {
       requireKept(newest, recovered);
     }
-    rolledBack = false;
-    if (recovered.mayBeACopy()) {
+    if (newest != null && recovered.hasNewIncarnation()) {
       requireTamperedWith();
     }
+    rolledBack = false;
+
     newest = new WatchedStore(recovered, node);
     return newest;
   }

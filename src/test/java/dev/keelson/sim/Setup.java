@@ -3,7 +3,7 @@ package dev.keelson.sim;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.node.Core;
 import dev.keelson.peer.Address;
-import dev.keelson.peer.Hearing;
+import dev.keelson.peer.RestartWait;
 import dev.keelson.store.SimDisk;
 import dev.keelson.store.StoreSettings;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class Setup {
   long unansweredBytes = 1 << 20;
   long maxProducers = Long.MAX_VALUE;
   long rebuildAfterNanos = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS;
-  long witnessWaitNanos = Hearing.DEFAULT_WAIT_NANOS;
+  long restartWaitNanos = RestartWait.DEFAULT_NANOS;
   long maxCycleNanos;
   @Nullable Consumer<String> trace;
 
@@ -73,8 +73,8 @@ public final class Setup {
     return this;
   }
 
-  public Setup witnessWaitNanos(long nanos) {
-    witnessWaitNanos = nanos;
+  public Setup restartWaitNanos(long nanos) {
+    restartWaitNanos = nanos;
     return this;
   }
 
@@ -111,7 +111,7 @@ public final class Setup {
             peerAddress(machine),
             rebuildAfterNanos);
     return new Core.Settings(
-        id, seeds, cluster, unansweredBytes, maxProducers, witnessWaitNanos, exit);
+        id, seeds, cluster, unansweredBytes, maxProducers, restartWaitNanos, exit);
   }
 
   static Address peerAddress(int machine) {

@@ -146,9 +146,7 @@ final class SimSocket implements Network.Connection {
     }
     Endpoint server = remote.process();
     var acceptor = server == null ? null : server.acceptor;
-    if (server == null && handler != null) {
-      handler.refused();
-    }
+
     if (server == null || acceptor == null) {
       reset();
       return;

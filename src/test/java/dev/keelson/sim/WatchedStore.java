@@ -124,13 +124,13 @@ final class WatchedStore implements Store {
   }
 
   @Override
-  public boolean mayBeACopy() {
-    return store.mayBeACopy();
+  public boolean hasNewIncarnation() {
+    return store.hasNewIncarnation();
   }
 
   @Override
-  public void vouchedFor() {
-    store.vouchedFor();
+  public long mountId() {
+    return store.mountId();
   }
 
   @Override

@@ -24,29 +24,30 @@ class CopiedFolderTest {
   }
 
   @Test
-  void copyStaysInDoubtUntilVouchingForItIsDurable() {
-    assertThat(rig.store.mayBeACopy()).isFalse();
-    copyAndStart();
+  void copyDrawsOneNewIncarnationAndKeepsItsData() {
     writeSomeCheckpoints();
-    rig.cutPowerAndStart();
-    assertThat(rig.store.mayBeACopy()).isTrue();
+    int original = rig.store.incarnation();
+    long lastIndex = rig.log(1).lastIndex();
 
-    rig.store.vouchedFor();
-    assertThat(rig.store.mayBeACopy()).isTrue();
-    rig.sync();
-    assertThat(rig.store.mayBeACopy()).isFalse();
+    copyAndStart();
+    int drawn = rig.store.incarnation();
+    assertThat(drawn).isNotEqualTo(original);
+    assertThat(rig.store.hasNewIncarnation()).isTrue();
+    assertThat(rig.log(1).lastIndex()).isEqualTo(lastIndex);
+
     rig.cutPowerAndStart();
-    assertThat(rig.store.mayBeACopy()).isFalse();
+    assertThat(rig.store.incarnation()).isEqualTo(drawn);
+    assertThat(rig.store.hasNewIncarnation()).isFalse();
   }
 
   @Test
-  void vouchingDoesNotCarryOverToACopyOfTheCopy() {
+  void copyOfTheCopyDrawsAnother() {
     copyAndStart();
-    rig.store.vouchedFor();
-    rig.sync();
+    int first = rig.store.incarnation();
+
     copyAndStart();
 
-    assertThat(rig.store.mayBeACopy()).isTrue();
+    assertThat(rig.store.incarnation()).isNotEqualTo(first);
   }
 
   @Test

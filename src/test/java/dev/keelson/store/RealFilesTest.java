@@ -2,6 +2,7 @@ package dev.keelson.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.DrivenLoop;
@@ -12,8 +13,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -141,14 +145,52 @@ class RealFilesTest {
     folder = Files.move(folder, root.resolve("renamed"));
     Path backup = Files.createDirectory(root.resolve("backup"));
     try (Run run = new Run()) {
-      assertThat(run.store.mayBeACopy()).isFalse();
+      assertThat(run.store.hasNewIncarnation()).isFalse();
       copyFiles(folder, backup);
       run.shutDown();
     }
     copyFiles(backup, folder);
     try (Run run = new Run()) {
-      assertThat(run.store.mayBeACopy()).isTrue();
+      assertThat(run.store.hasNewIncarnation()).isTrue();
     }
+  }
+
+  @Test
+  void sealThatIsWrittenOverInPlaceIsBroken() throws Exception {
+    Path data = folder.resolve("data");
+    Path backup = Files.createDirectory(folder.resolve("backup"));
+    try (FileDisk disk = FileDisk.lock(data)) {
+      Seal seal = Seal.create(disk, 1);
+      copyFiles(data, backup);
+      awaitLaterFileTimeThan(data.resolve(Seal.name(1)));
+
+      copyFiles(backup, data);
+
+      assertThat(seal.isBroken(disk)).isTrue();
+    }
+  }
+
+  @Test
+  void newModeDoesNotBreakASeal() throws Exception {
+    assumeTrue(Set.of("ext4", "xfs", "btrfs").contains(Files.getFileStore(folder).type()));
+    try (FileDisk disk = FileDisk.lock(folder)) {
+      Seal seal = Seal.create(disk, 1);
+      Path file = folder.resolve(Seal.name(1));
+      awaitLaterFileTimeThan(file);
+
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
+
+      assertThat(seal.isBroken(disk)).isFalse();
+    }
+  }
+
+  /** The kernel's clock for files moves in steps of some milliseconds. */
+  private void awaitLaterFileTimeThan(Path file) throws IOException {
+    var changed = (FileTime) Files.getAttribute(file, "unix:ctime");
+    Path probe = folder.resolve("probe");
+    do {
+      Files.writeString(probe, "x");
+    } while (Files.getLastModifiedTime(probe).compareTo(changed) <= 0);
   }
 
   /** Keeps the inodes of files that exist, and the times that can be kept, as cp -p does. */

@@ -54,6 +54,7 @@ public final class SimDisk implements Disk {
   private boolean failNextSync;
   private long callsUntilInterrupt = -1;
   private long filesMade;
+  private long mounts = 1;
 
   /** {@code world} gives time and randomness, and goes on when a node is paused or dead. */
   public SimDisk(Loop world) {
@@ -141,6 +142,7 @@ public final class SimDisk implements Disk {
 
   /** Kills the process, and keeps none, some, most or all of what was not synced. */
   public void cutPower() {
+    mounts++;
     crashInMidWrite();
     double[] chances = {0, 0.5, 0.9, 1};
     folder.loseCache(chances[random.nextInt(chances.length)], random);
@@ -174,6 +176,7 @@ public final class SimDisk implements Disk {
 
   /** Kills the process and takes the whole volume back to a snapshot, which leaves no trace. */
   public void revertTo(Backup backup) {
+    mounts++;
     replaceFiles(backup, file -> file.copy(file.stamp));
   }
 
@@ -323,6 +326,17 @@ public final class SimDisk implements Disk {
   public long stamp(String name) throws IOException {
     open(name).close();
     return file(name).stamp;
+  }
+
+  @Override
+  public long createSeal(String name) throws IOException {
+    openOrCreate(name).close();
+    return stamp(name);
+  }
+
+  @Override
+  public long mountId() {
+    return mounts;
   }
 
   @Override

@@ -38,7 +38,7 @@ class StoreModelTest {
     private final StoreRig rig;
     private final RandomGenerator random;
     private final boolean damagesSegments;
-    private boolean vouched;
+
     private StoreModel model = new StoreModel();
 
     /** What the loop has known to be durable, by how much had been appended when it knew. */
@@ -56,10 +56,7 @@ class StoreModelTest {
         if (random.nextInt(4) > 0) {
           workload.attachAll();
         }
-        vouched = random.nextBoolean();
-        if (vouched) {
-          rig.store.vouchedFor();
-        }
+
         work(workload);
         restart(workload.changes());
       }
@@ -119,7 +116,7 @@ class StoreModelTest {
       long durable = rig.store.durablePosition();
       // A durable write proves what the loop knew to be durable before it was appended.
       long proven = durableByAppended.lowerEntry(durable).getValue();
-      boolean wasInDoubt = rig.store.mayBeACopy();
+
       stop();
       boolean damagesWal = random.nextInt(4) == 0;
       boolean cutsWal = damagesWal && random.nextInt(6) == 0;
@@ -139,17 +136,13 @@ class StoreModelTest {
       long recovered = rig.store.appendedPosition();
       boolean renewed = rig.store.incarnation() != incarnation;
       assertThat(rig.store.durablePosition()).isEqualTo(recovered).isLessThanOrEqualTo(appended);
-      if (renewed) {
-        assertThat(damagesWal || damagesSegments).as("a reason for a new incarnation").isTrue();
-      } else {
+      boolean damaged = renewed && (damagesWal || damagesSegments);
+      assertThat(renewed).as("a new incarnation, for a reason").isEqualTo(copied || damaged);
+      if (!damaged) {
         // A file that a large last write had grown, cut short again, looks torn.
         assertThat(recovered).isGreaterThanOrEqualTo(cutsWal ? proven : durable);
       }
-      boolean inDoubt = copied || (wasInDoubt && !vouched);
-      // A vouching that was under way may or may not count, and damage may undo one.
-      if (inDoubt || !(wasInDoubt || (vouched && damagesWal))) {
-        assertThat(rig.store.mayBeACopy()).isEqualTo(inDoubt);
-      }
+
       changes.stream()
           .filter(change -> change.position() <= recovered)
           .forEach(change -> change.action().accept(model));

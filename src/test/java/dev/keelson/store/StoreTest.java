@@ -175,6 +175,6 @@ class StoreTest {
 
     assertThatThrownBy(rig::start)
         .cause()
-        .hasMessageContaining("is in format 1, but this release reads format 2");
+        .hasMessageContaining("is in format 1, but this release reads format 3");
   }
 }

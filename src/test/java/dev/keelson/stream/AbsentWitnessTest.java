@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
-import dev.keelson.peer.Hearing;
+import dev.keelson.peer.RestartWait;
 import dev.keelson.sim.Publish;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -35,8 +35,8 @@ class AbsentWitnessTest extends OneStream {
   @MethodSource("seeds")
   void noHarmToTheOthersPassesForAWitness(int seed) {
     var random = new SplittableRandom(seed);
-    long waitNanos = seed % 2 == 0 ? FOR_EVER_NANOS : Hearing.DEFAULT_WAIT_NANOS;
-    form(Simulation.setup(3).seed(seed).witnessWaitNanos(waitNanos));
+    long waitNanos = seed % 2 == 0 ? FOR_EVER_NANOS : RestartWait.DEFAULT_NANOS;
+    form(Simulation.setup(3).seed(seed).restartWaitNanos(waitNanos));
     cluster.runFor(seconds(2));
 
     Runnable staleReturns = takeAway(stale, random);
@@ -93,7 +93,7 @@ class AbsentWitnessTest extends OneStream {
 
   @Test
   void backupFromBeforeTheNodeHadAnyReplicaWaitsToo() {
-    cluster = Simulation.setup(6).witnessWaitNanos(FOR_EVER_NANOS).start();
+    cluster = Simulation.setup(6).restartWaitNanos(FOR_EVER_NANOS).start();
     leader = cluster.node(4);
     suspect = cluster.node(6);
     suspect.host().isolate();
@@ -161,7 +161,7 @@ class AbsentWitnessTest extends OneStream {
 
   @Test
   void evenWithNoWaitAWitnessWithinReachHasTimeToSpeak() {
-    form(Simulation.setup(3).witnessWaitNanos(0));
+    form(Simulation.setup(3).restartWaitNanos(0));
     SimDisk.Backup backup = saveParcelBehindTheLeadersBack();
     stale.host().setLagNanos(millis(100));
     leader.cutFrom(stale);

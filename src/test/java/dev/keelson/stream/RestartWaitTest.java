@@ -5,8 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.Topic;
-import dev.keelson.peer.Hearing;
+import dev.keelson.peer.RestartWait;
 import dev.keelson.raft.Raft;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -16,18 +15,20 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node restarts while the only peer that could know its disk to be old is away. */
-class ProbationTest extends OneStream {
+class RestartWaitTest extends OneStream {
   @Test
   void oldDiskThatOnlyAnAbsentPeerHasSeenDoesNotHelpAStaleNodeToWin() {
     rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
-    assertNothingIsLostIfTheLeaderReturnsAfter(Hearing.DEFAULT_WAIT_NANOS - seconds(1));
+    assertNothingIsLostIfTheLeaderReturnsAfter(RestartWait.DEFAULT_NANOS - seconds(1));
   }
 
   @Test
   void waitCanBeMadeAsLongAsOneLikes() {
-    form(Simulation.setup(3).witnessWaitNanos(FOR_EVER_NANOS));
+    form(Simulation.setup(3).restartWaitNanos(FOR_EVER_NANOS));
 
     rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(300));
@@ -36,21 +37,69 @@ class ProbationTest extends OneStream {
   @Test
   void copiedFolderWaitsBeyondTheLimit() {
     rollBackBehindTheStaleNodesBack(SimNode::restartOnCopyOf);
-    assertNothingIsLostIfTheLeaderReturnsAfter(3 * Hearing.DEFAULT_WAIT_NANOS);
+    assertNothingIsLostIfTheLeaderReturnsAfter(3 * RestartWait.DEFAULT_NANOS);
   }
 
   @Test
-  void copiedFolderWaitsForNobodyIfTheWaitIsZero() {
-    form(Simulation.setup(3).witnessWaitNanos(0));
+  void copiedFolderIsANewDiskEvenIfTheWaitIsZero() {
+    form(Simulation.setup(3).restartWaitNanos(0));
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnCopyOf);
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
+  }
+
+  @Test
+  void twoRestoredFoldersDoNotVouchForEachOther() {
+    stale.host().isolate();
+    cluster.runFor(seconds(1));
+    var leaders = leader.disk().backup();
+    var suspects = suspect.disk().backup();
+    saveParcelVia(leader);
+
+    leader.crash();
+    suspect.restartOnCopyOf(suspects);
+    leader.restartOnCopyOf(leaders);
+    stale.host().rejoin();
+    cluster.runFor(3 * RestartWait.DEFAULT_NANOS);
+
+    assertThat(leaderNow()).as("no copy that is left has the parcel").isNull();
+  }
+
+  @Test
+  void processesThatCrashTogetherResumeAtOnceWithTheThirdNodeGone() {
     leader.cutPower();
+    cluster.runFor(seconds(5));
+    stale.crash();
+    suspect.crash();
+    cluster.runFor(seconds(1));
+    stale.start();
+    suspect.start();
 
-    suspect.restartOnCopyOf(suspect.disk().backup());
-
-    assertServesWithin(seconds(2));
+    assertServesWithin(millis(1_500));
   }
 
   @Test
-  void peerThatSawThePortClosedAllAlongIsWitnessEnough() {
+  void crashDoesNotCutShortTheWaitThatARemountBegan() {
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
+    cluster.runFor(seconds(3));
+    suspect.restart();
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(20));
+  }
+
+  @Test
+  void peerThatWasHeardSinceTheRemountIsNotAwaitedAgainAfterACrash() {
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(seconds(2));
+    leader.cutPower();
+    suspect.restart();
+
+    assertServesWithin(millis(1_500));
+  }
+
+  @Test
+  void processThatWasDownForLongResumesAtOnceOnTheSameMount() {
     leader.cutPower();
     cluster.runFor(seconds(1));
     suspect.crash();
@@ -65,34 +114,18 @@ class ProbationTest extends OneStream {
   void timeSpentCutOffIsNoPartOfTheWait() {
     rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
     suspect.host().isolate();
-    cluster.runFor(2 * Hearing.DEFAULT_WAIT_NANOS);
+    cluster.runFor(2 * RestartWait.DEFAULT_NANOS);
     suspect.host().rejoin();
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
   }
 
   @Test
-  void closedPortIsNotWitnessEnoughIfALongerWaitWasAskedFor() {
-    form(Simulation.setup(3).witnessWaitNanos(seconds(3_600)));
-    cluster.node(1).cutPower();
-    cluster.runFor(seconds(2));
-
-    cluster.node(2).restart();
-    cluster.runFor(seconds(60));
-
-    assertThat(leaderNow()).isNull();
-  }
-
-  @Test
-  void peerThatLookedAwayIsNotWitnessEnough() {
+  void nodeThatRebootsWaitsThoughAPeerSawItGo() {
     leader.cutPower();
-    suspect.crash();
-    stale.host().isolate();
-    cluster.runFor(seconds(5));
-    stale.host().rejoin();
-    cluster.runFor(seconds(5));
-
+    cluster.runFor(seconds(2));
+    suspect.cutPower();
     suspect.start();
-    cluster.runFor(seconds(10));
+    cluster.runFor(RestartWait.DEFAULT_NANOS - seconds(1));
 
     assertThat(leaderNow()).isNull();
   }
@@ -141,7 +174,7 @@ class ProbationTest extends OneStream {
     stale.start();
     suspect.start();
 
-    assertServesWithin(Hearing.DEFAULT_WAIT_NANOS + seconds(2));
+    assertServesWithin(RestartWait.DEFAULT_NANOS + seconds(2));
   }
 
   @Test
@@ -170,7 +203,7 @@ class ProbationTest extends OneStream {
     moved.start();
     cluster.runFor(seconds(20));
 
-    assertThat(moved.core().awaitsWitness(stream())).isFalse();
+    assertThat(moved.core().isWaitingAfterRestart(stream())).isFalse();
     assertThat(cluster.leaderOf("scans").core().hosting().replicas())
         .flatMap(ReplicaStatus::followers)
         .allMatch(follower -> follower.lagEntries() == 0);
@@ -195,7 +228,7 @@ class ProbationTest extends OneStream {
     suspect.restartOnCopyOf(suspect.disk().backup());
     cluster.runFor(seconds(20));
 
-    assertThat(suspect.core().awaitsWitness(stream())).isFalse();
+    assertThat(suspect.core().isWaitingAfterRestart(stream())).isFalse();
   }
 
   @Test
@@ -221,8 +254,9 @@ class ProbationTest extends OneStream {
     assertThat(Objects.requireNonNull(cluster.metadata().placement(stream())).isMoving()).isFalse();
   }
 
-  @Test
-  void copyFromBeforeAMoveWaitsForTheWitnessThatItsOwnPlanDoesNotName() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void diskFromBeforeAMoveWaitsForTheWitnessThatItsOwnAssignmentDoesNotName(boolean isCopy) {
     form(Simulation.setup(4));
     cluster.runFor(seconds(5));
     List<SimNode> old = List.of(leader, stale);
@@ -245,16 +279,21 @@ class ProbationTest extends OneStream {
     saveParcelVia(witness);
     cluster.runFor(seconds(3));
 
-    witness.wipe();
-    witness.start();
+    if (isCopy) {
+      witness.wipe();
+      witness.start();
+    } else {
+      witness.cutPower();
+    }
     suspect.crash();
     cluster.network().heal();
     cluster.runFor(seconds(3));
     suspect.host().setLagNanos(millis(30));
-    suspect.restartOnCopyOf(backup);
+    suspect.tamper(isCopy ? disk -> disk.restore(backup) : disk -> disk.revertTo(backup));
+    suspect.start();
     cluster.runFor(seconds(20));
 
-    assertThat(leaderNow()).as("no copy that is left has the parcel").isNull();
+    assertThat(leaderNow()).as("no copy within reach has the parcel").isNull();
   }
 
   @Test
@@ -275,7 +314,8 @@ class ProbationTest extends OneStream {
     cluster.nodes().subList(0, 4).forEach(SimNode::start);
     cluster.runFor(seconds(5));
 
-    assertThat(refilled.store().logs()).noneMatch(log -> refilled.core().awaitsWitness(log.id()));
+    assertThat(refilled.store().logs())
+        .noneMatch(log -> refilled.core().isWaitingAfterRestart(log.id()));
   }
 
   @Test
@@ -288,7 +328,7 @@ class ProbationTest extends OneStream {
     suspect.restartOnCopyOf(copy);
     cluster.runFor(seconds(3));
 
-    assertThat(suspect.core().awaitsWitness(stream())).isFalse();
+    assertThat(suspect.core().isWaitingAfterRestart(stream())).isFalse();
   }
 
   @Test
@@ -299,52 +339,36 @@ class ProbationTest extends OneStream {
     cluster.runFor(seconds(10));
 
     assertThat(suspect.core().raftOf(stream())).isNotNull();
-    assertThat(suspect.core().awaitsWitness(stream())).isFalse();
+    assertThat(suspect.core().isWaitingAfterRestart(stream())).isFalse();
   }
 
   @Test
-  void waitEndsWithTheDeletionOfTheStreamThatCausedIt() {
-    form(Simulation.setup(5).witnessWaitNanos(FOR_EVER_NANOS));
-    deleteTopic("scans");
-    cluster.withStream("doomed", 5).runFor(seconds(2));
-    restartNode4WithoutNode5();
-    assertThat(cluster.node(4).core().awaitsWitness(cluster.streamOf("doomed"))).isTrue();
-
-    deleteTopic("doomed");
-
-    assertThat(newReplicaOnNode4Waits()).isFalse();
-  }
-
-  /** Its log may not name the other voters, so there is no knowing whose word is missing. */
-  @Test
-  void replicaThatHasNoPlanKeepsTheDiskInDoubt() {
-    form(Simulation.setup(5).witnessWaitNanos(FOR_EVER_NANOS));
-    deleteTopic("scans");
-    Store store = cluster.node(4).store();
-    cluster.node(4).loop().execute(() -> store.create(1_000, Integer.MAX_VALUE));
-    cluster.runFor(seconds(2));
-
-    restartNode4WithoutNode5();
-
-    assertThat(newReplicaOnNode4Waits()).isTrue();
-  }
-
-  private void deleteTopic(String name) {
-    Topic topic = Objects.requireNonNull(cluster.metadata().topic(name));
-    cluster.submit(new Command.DeleteTopics(List.of(topic.id())));
-    cluster.runFor(seconds(2));
-  }
-
-  /** Neither has a seat in the controller's stream. */
-  private void restartNode4WithoutNode5() {
+  void replicaThatIsGivenAfterTheRebootWaitsForNobody() {
+    form(Simulation.setup(5).restartWaitNanos(FOR_EVER_NANOS));
+    cluster.withStream("old", 5).runFor(seconds(2));
     cluster.node(5).cutPower();
-    cluster.node(4).restart();
+    cluster.node(4).cutPower();
+    cluster.node(4).start();
     cluster.runFor(seconds(3));
+
+    cluster.withStream("new", 5).runFor(seconds(1));
+
+    assertThat(cluster.node(4).core().isWaitingAfterRestart(cluster.streamOf("old"))).isTrue();
+    assertThat(cluster.node(4).core().isWaitingAfterRestart(cluster.streamOf("new"))).isFalse();
   }
 
-  private boolean newReplicaOnNode4Waits() {
-    cluster.withStream("new", 5).runFor(seconds(1));
-    return cluster.node(4).core().awaitsWitness(cluster.streamOf("new"));
+  /** Its log may not name the other voters, so there is no knowing whom it has to hear. */
+  @Test
+  void replicaThatHasNoAssignmentWaits() {
+    Store store = suspect.store();
+    suspect.loop().execute(() -> store.create(1_000, Integer.MAX_VALUE));
+    cluster.runFor(seconds(2));
+
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(seconds(3));
+
+    assertThat(suspect.core().isWaitingAfterRestart(1_000)).isTrue();
   }
 
   /** Leaves the parcel on the paused leader alone, with the other two able to elect. */

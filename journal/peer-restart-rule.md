@@ -1,0 +1,40 @@
+# A restarted disk is either trusted or new
+
+**The problem.** [Probation](peer-absent-witness.md) had three degrees of trust, ten flags and four timers, and fifteen defects.
+Most came from one wish: to let a copied folder count again once its peers had vouched for it. An outside audit then showed
+two more costs. Two restored folders vouched for each other, and lost data. And two processes that crashed together, on sound disks,
+waited 33 s for a third node that was gone, because neither had watched the other's port.
+
+**Options** (compared by argument, and in the stories of `RestartWaitTest` and `AbsentWitnessTest`).
+
+| | what it does | why not |
+|---|---|---|
+| Mend probation again | A restored peer would not count as a witness. | It is the sixteenth case. The 33 s stay. |
+| Wait for the whole node, not for each partition | One flag. | After a power cut with one machine lost, all its neighbours abstain everywhere, and partitions with three live replicas stop. |
+| A copy is a new disk; the kernel says whether a rollback was possible | The choice. | Folders that were all moved on purpose now need `keelson recover`. |
+
+**The rule** is in [the guarantees](../docs/guarantees.md#after-a-restart). Three things made it small.
+
+- A copy draws a new incarnation, as a damaged disk always did. That removed the doubt stored in the checkpoint, the record that
+  lifted it, the middle degree of trust, and every case about which peer may vouch.
+- A waiting replica ignores all messages. So Raft no longer knows of trust at all.
+- The wait belongs to the mount and not to the process. The node saves the mount's identity with the peers that it has heard and
+  whether the time is up. The old rule had to decide when the whole node was cleared, and two of its defects were in that decision.
+  Now nothing is cleared: each replica, whenever it is made, asks whether its own peers have been heard.
+
+The watched port is gone, with its four defects. One exception was added: a replica whose seat was given after the process
+registered waits for nobody. Without it, a long `--restart-wait` stopped a rebuild for as long as a dead node was named in the move.
+
+**A wrong guess.** I took the birth time for a drop-in replacement of the change time. It is not: `cp -a backup/. data/` writes over
+the seal in place and keeps its birth time, which the old rule caught. That needs a backup of a running node since its last checkpoint,
+and then a crash, but no loss that was prevented may come back. A symbolic link beside the seal would catch `cp -a` and not `cp -p *`.
+Treating a changed change time as a remount would catch it for 30 s only. Space reserved beyond the seal's end is freed by every tool
+that overwrites, and by none that changes an owner. If the reservation is missing the stamp falls back to the change time, so a file system
+without it behaves as before.
+
+**A second one.** "Mounted, so not rolled back" is false for ZFS, whose rollback suspends the mount and resumes it, and for any network
+file system. So the mount's identity is used only on a short list of local file systems. On btrfs a snapshot can be renamed into place
+within one mount, so the device number is part of the identity. These two were reasoned from the documentation, not run.
+
+**Closed on the way.** A volume from before a move used to be judged by its old assignment, unless it was a copy. A peer now counts as
+heard only once its metadata has arrived, which may name more peers to wait for.
