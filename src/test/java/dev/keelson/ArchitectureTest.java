@@ -35,7 +35,7 @@ class ArchitectureTest {
 
   /** The store's real files and threads, which the simulator replaces. */
   private static final String REAL_DISK =
-      "dev\\.keelson\\.store\\.(FileDisk|Trickle|DiskThreads|FaultyDisk).*";
+      "dev\\.keelson\\.store\\.(FileDisk|FileIdentity|Libc|Trickle|DiskThreads|FaultyDisk).*";
 
   private static final String THREADS_AND_IO =
       "java\\.lang\\.Thread(\\$.*)?|java\\.util\\.(Timer|Random)|java\\.security\\.SecureRandom"

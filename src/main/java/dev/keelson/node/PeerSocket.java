@@ -28,6 +28,7 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
   private Network.@Nullable Handler handler;
   private @Nullable Runnable onGreeted;
   private boolean closed;
+  private long arrivedBytes;
 
   /** {@code onGreeted} is null for a connection that this node opened. */
   PeerSocket(EventLoop loop, Channel channel, RareWarning mistrust, @Nullable Runnable onGreeted) {
@@ -67,6 +68,17 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
       bytes += frame.readableBytes();
     }
     return bytes;
+  }
+
+  @Override
+  public long arrivedBytes() {
+    return arrivedBytes;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    arrivedBytes += ((ByteBuf) bytes).readableBytes();
+    super.channelRead(context, bytes);
   }
 
   @Override

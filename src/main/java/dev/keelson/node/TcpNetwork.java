@@ -181,6 +181,11 @@ final class TcpNetwork implements Network {
     }
 
     @Override
+    public long arrivedBytes() {
+      return 0;
+    }
+
+    @Override
     public void close() {
       report.cancel();
     }

@@ -57,6 +57,10 @@ final class Channel implements Network.Handler {
     return connection == null ? 0 : connection.queuedBytes();
   }
 
+  long arrivedBytes() {
+    return connection == null ? 0 : connection.arrivedBytes();
+  }
+
   void close() {
     if (connection != null) {
       connection.close();

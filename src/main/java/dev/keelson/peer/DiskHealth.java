@@ -24,7 +24,8 @@ public final class DiskHealth {
   private long lastSyncNanos;
   private long syncedAtNanos;
   private long typicalNanos;
-  private long peersNanos; private long secondQuickestPeerNanos;
+  private long peersNanos;
+  private long secondQuickestPeerNanos;
 
   DiskHealth(Loop loop, Store store, boolean isNew) {
     this.loop = loop;
@@ -52,10 +53,13 @@ public final class DiskHealth {
   }
 
   /**
- * Whether two peers, which is enough for a commit, are far quicker than this. The middle peer would
- * be no standard: half the peers may be slow too, while a partition's own followers are well.
- */
-public boolean isFarBehindPeers(long latencyNanos) { return SlowDiskDetector.isFarBehind(latencyNanos, secondQuickestPeerNanos); }
+   * Whether two peers, which is enough for a commit, are far quicker than this. The middle peer
+   * would be no standard: half the peers may be slow too, while a partition's own followers are
+   * well.
+   */
+  public boolean isFarBehindPeers(long latencyNanos) {
+    return SlowDiskDetector.isFarBehind(latencyNanos, secondQuickestPeerNanos);
+  }
 
   public boolean isMemoryShort() {
     return store.roomBytes() < store.capacityBytes() / 3;
@@ -73,12 +77,13 @@ public boolean isFarBehindPeers(long latencyNanos) { return SlowDiskDetector.isF
     typicalNanos += (latencyNanos - typicalNanos) * Links.TICK_NANOS / AVERAGING_NANOS;
     long[] theirs = peers.stream().mapToLong(DiskReport::latencyNanos).sorted().toArray();
     peersNanos = theirs.length == 0 ? latencyNanos : theirs[theirs.length / 2];
-secondQuickestPeerNanos = theirs.length < 2 ? peersNanos : theirs[1];
+    secondQuickestPeerNanos = theirs.length < 2 ? peersNanos : theirs[1];
     int haste = isMemoryShort() ? HASTE_WHEN_MEMORY_IS_SHORT : 1;
     boolean behind = isFarBehindPeers(latencyNanos);
-    detector.observe(Links.TICK_NANOS * (behind ? haste : 1), latencyNanos, secondQuickestPeerNanos);
+    detector.observe(
+        Links.TICK_NANOS * (behind ? haste : 1), latencyNanos, secondQuickestPeerNanos);
 
- // An idle disk must be tried, both for its own sake and to give a slow peer a fair comparison.
+    // An idle disk must be tried, both for its own sake and to give a slow peer a fair comparison.
     boolean inDoubt =
         behind
             || (theirs.length > 0

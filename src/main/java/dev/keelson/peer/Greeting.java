@@ -47,14 +47,23 @@ sealed interface Greeting {
       List<Mark> marks)
       implements Greeting {}
 
-  /** Opens a link's data connection, and answers that. */
-  record Attach(long session, Heartbeat heartbeat) implements Greeting {}
+  /**
+   * Opens a link's data connection, and answers that.
+   *
+   * @param trials how many more large frames must go to and fro first. This is one, unless it is 0.
+   */
+  record Attach(long session, Heartbeat heartbeat, int trials) implements Greeting {
+    /** The first trial is then longer than a jumbo packet. */
+    static final int TRIALS = 4;
+
+    private static final int BYTES_PER_TRIAL = 3_000;
+  }
 
   /** Opens a visit. The answer is the next frame, and is not a greeting. */
   record Question(long clusterId, int node, ByteBuffer request) implements Greeting {}
 
   default ByteBuffer encode() {
-    var out = ByteBuffer.allocate(8192).putInt(MAGIC).putShort(VERSION);
+    var out = ByteBuffer.allocate(16 << 10).putInt(MAGIC).putShort(VERSION);
     switch (this) {
       case Hello hello -> {
         out.put((byte) 0).putLong(hello.session).putInt(hello.node).putInt(hello.to);
@@ -63,7 +72,11 @@ sealed interface Greeting {
         put(out, hello.founding).put((byte) hello.marks.size());
         hello.marks.forEach(mark -> mark.encode(out));
       }
-      case Attach attach -> attach.heartbeat.encode(out.put((byte) 1).putLong(attach.session));
+      case Attach(long session, Heartbeat heartbeat, int trials) ->
+          heartbeat
+              .encode(out.put((byte) 1).putLong(session))
+              .put((byte) trials)
+              .put(new byte[trials * Attach.BYTES_PER_TRIAL]);
       case Question(long clusterId, int node, ByteBuffer request) ->
           out.put((byte) 2).putLong(clusterId).putInt(node).put(request.duplicate());
     }
@@ -76,7 +89,8 @@ sealed interface Greeting {
     }
     return switch (in.get()) {
       case 0 -> hello(in);
-      case 1 -> new Attach(in.getLong(), Heartbeat.decode(in));
+      case 1 ->
+          new Attach(in.getLong(), Heartbeat.decode(in), Math.clamp(in.get(), 0, Attach.TRIALS));
       case 2 -> new Question(in.getLong(), in.getInt(), in.slice());
       default -> throw new IllegalArgumentException("an unknown kind of greeting");
     };

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Links that are being opened. The caller and the called exchange a {@link Hello} on the control
  * connection, and each checks the other's marks; then they exchange an {@link Attach} on the data
  * connection. So no vote or acknowledgment comes from a disk that the other end knows to be old.
+ *
+ * <p>After a stall, the new data connection must first carry a few large frames each way. So while
+ * the fault lasts the link stays down, and does not come up only to stall again.
  */
 final class Handshakes {
   private static final long TIMEOUT_NANOS = Nanos.seconds(2);
@@ -27,18 +30,34 @@ final class Handshakes {
   private final List<Handshake> pending = new ArrayList<>();
 
   private final class Handshake {
-    final long startedNanos = loop.nanos();
+    long startedNanos = loop.nanos();
     final boolean outgoing;
     final Channel control;
     int node;
     @Nullable Hello theirs;
     @Nullable Channel data;
+    boolean tried;
 
     Handshake(boolean outgoing, int node, Channel control) {
       this.outgoing = outgoing;
       this.node = node;
       this.control = control;
       pending.add(this);
+    }
+
+    /** Each trial that gets through earns the handshake its full time again. */
+    void sendAttach(Channel on, long session, int trials) {
+      if (trials > 0) {
+        tried = true;
+        startedNanos = loop.nanos();
+        pending.remove(this);
+        pending.add(this);
+      }
+      on.send(new Attach(session, links.heartbeat(0, 0, true), trials).encode());
+    }
+
+    int trialsWanted() {
+      return !tried && links.hasStalled(node) ? Attach.TRIALS : 0;
     }
 
     void abandon() {
@@ -81,9 +100,15 @@ final class Handshakes {
     handshake.data = data;
     data.readWith(
         frame -> (Attach) Greeting.decode(frame),
-        attach -> complete(handshake, hello, data, attach),
+        attach -> {
+          if (attach.trials() == 0) {
+            complete(handshake, hello, data, attach);
+          } else {
+            handshake.sendAttach(data, hello.session(), attach.trials() - 1);
+          }
+        },
         handshake::abandon);
-    data.send(new Attach(hello.session(), links.heartbeat(0, true)).encode());
+    handshake.sendAttach(data, hello.session(), handshake.trialsWanted());
   }
 
   Network.Handler accept(Network.Connection connection) {
@@ -158,8 +183,12 @@ final class Handshakes {
       return;
     }
     pending.remove(second);
-    second.control.send(new Attach(attach.session(), links.heartbeat(0, true)).encode());
-    complete(first, first.theirs, second.control, attach);
+    first.data = second.control;
+    int trials = Math.max(attach.trials(), first.trialsWanted());
+    first.sendAttach(second.control, attach.session(), trials);
+    if (trials == 0) {
+      complete(first, first.theirs, second.control, attach);
+    }
   }
 
   private void complete(Handshake handshake, Hello hello, Channel data, Attach attach) {

@@ -6,13 +6,20 @@ import java.nio.ByteBuffer;
 
 /**
  * An open link: a data connection, and a control connection that carries only heartbeats, so that
- * no bulk transfer can delay one. The two stand or fall together.
+ * no bulk transfer can delay one. The two stand or fall together: each heartbeat says how much data
+ * has been sent, so the receiver can tell when the data connection has stalled.
  *
  * <p>Credit is a limit on the bytes sent in all. The receiver keeps it a little ahead of what has
  * arrived, by as much as it can hold without its disk. Only entries wait for credit.
  */
-final class Link implements Batch.Reader {
+final class Link implements Batch.Reader, Post.Path {
   private static final long SILENCE_NANOS = Nanos.millis(350);
+
+  /** TCP sends a lost packet again after 200 ms, so this is more than one unlucky packet. */
+  private static final long STALL_NANOS = Nanos.millis(500);
+
+  /** Tells this link from every other that its node has had, in this run or an earlier one. */
+  final long number;
 
   final int incarnation;
   private final Links links;
@@ -26,6 +33,8 @@ final class Link implements Batch.Reader {
   private long sendLimit;
   private long receivedBytes;
   private long receivedWhenGranted;
+  private long arrivedBytesAtTick;
+  private long dataMovedAtNanos;
 
   Link(
       Links links,
@@ -40,6 +49,8 @@ final class Link implements Batch.Reader {
     this.data = data;
     this.incarnation = hello.incarnation();
     this.mark = links.witness.open(hello.node(), hello.incarnation(), hello.boot());
+    this.number = hello.session();
+    this.dataMovedAtNanos = links.loop.nanos();
     this.latest = first;
     onHeartbeat(first);
     control.readWith(Heartbeat::decode, this::onHeartbeat, () -> links.drop(peer));
@@ -55,7 +66,7 @@ final class Link implements Batch.Reader {
   }
 
   void beat(boolean wanted) {
-    Heartbeat heartbeat = links.heartbeat(receivedBytes, wanted);
+    Heartbeat heartbeat = links.heartbeat(sentBytes, receivedBytes, wanted);
     control.send(heartbeat.encode(ByteBuffer.allocate(Heartbeat.BYTES)).flip());
   }
 
@@ -78,6 +89,18 @@ final class Link implements Batch.Reader {
     return nowNanos - heardAtNanos > SILENCE_NANOS || queuedBytes() > Peers.MAX_QUEUED_BYTES;
   }
 
+  /**
+   * Whether data that the other end has sent is not arriving. Called each tick. Part of a frame
+   * counts as progress, so a large one on a narrow network is no stall.
+   */
+  boolean hasStalled(long nowNanos) {
+    if (receivedBytes >= latest.sentBytes() || data.arrivedBytes() != arrivedBytesAtTick) {
+      dataMovedAtNanos = nowNanos;
+    }
+    arrivedBytesAtTick = data.arrivedBytes();
+    return nowNanos - dataMovedAtNanos > STALL_NANOS;
+  }
+
   long queuedBytes() {
     return data.queuedBytes();
   }
@@ -85,6 +108,7 @@ final class Link implements Batch.Reader {
   /** This node was not listening for a while, and that is not the other's fault. */
   void excuse(long nanos) {
     heardAtNanos += nanos;
+    dataMovedAtNanos += nanos;
   }
 
   void close() {

@@ -214,9 +214,10 @@ public final class Links implements Peers {
         witness.marksOf(to));
   }
 
-  Heartbeat heartbeat(long receivedBytes, boolean wanted) {
+  Heartbeat heartbeat(long sentBytes, long receivedBytes, boolean wanted) {
     return new Heartbeat(
         store.durablePosition(),
+        sentBytes,
         receivedBytes + creditShareBytes(),
         ceilingOf(self()),
         ceiling.highestTerm(),
@@ -263,6 +264,7 @@ public final class Links implements Peers {
     addresses.put(peer.node, hello.address());
     peer.linked(new Link(this, peer, hello, control, data, first));
     listUp();
+    post.forgetRouteTo(peer.node);
     post.flushSoon(peer);
     listeners.forEach(listener -> listener.up(peer.node));
   }
@@ -312,16 +314,24 @@ public final class Links implements Peers {
         LOG.info("node {} has gone silent", peer.node);
 
         drop(peer);
+      } else if (link.hasStalled(nowNanos)) {
+        LOG.warn(
+            "Heartbeats from node {} arrive, but its data does not, so its link counts as down. If that lasts, look for a firewall or an MTU that drops large packets.",
+            peer.node);
+        peer.hasStalled = true;
+        drop(peer);
       } else if (!wanted && !link.latest().wanted()) {
         drop(peer);
       }
     } else if (peer.batch.sizeBytes() > 0
-        && nowNanos - peer.waitingSinceNanos > WAIT_FOR_LINK_NANOS) {
+        && (nowNanos - peer.waitingSinceNanos > WAIT_FOR_LINK_NANOS
+            || post.hasFoundRouteTo(peer.node))) {
       post.abandon(peer);
     } else if (wanted) {
       open(peer);
     } else {
       peers.remove(peer.node);
+      post.forgetRouteTo(peer.node);
     }
   }
 
@@ -339,6 +349,16 @@ public final class Links implements Peers {
 
   private List<Peer> all() {
     return List.copyOf(peers.values());
+  }
+
+  boolean knows(int node) {
+    return node != self() && addresses.containsKey(node);
+  }
+
+  /** Whether the last link to the node ended because its data connection stalled. */
+  boolean hasStalled(int node) {
+    Peer peer = peers.get(node);
+    return peer != null && peer.hasStalled;
   }
 
   Peer peer(int node) {

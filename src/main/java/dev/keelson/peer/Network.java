@@ -25,6 +25,9 @@ public interface Network {
     /** Bytes that the operating system has not yet taken. */
     long queuedBytes();
 
+    /** Bytes that have been read in all, including those of a frame that is not yet whole. */
+    long arrivedBytes();
+
     /** Aborts the connection. Its handler hears nothing more. */
     void close();
   }

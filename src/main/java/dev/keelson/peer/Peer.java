@@ -19,6 +19,9 @@ final class Peer {
   @Nullable Link link;
   boolean flushDue;
 
+  /** Whether its last link ended because the data connection stalled. */
+  boolean hasStalled;
+
   /** When the oldest message in the batch began to wait for a link. */
   long waitingSinceNanos;
 
@@ -50,6 +53,7 @@ final class Peer {
 
   void linked(Link opened) {
     link = opened;
+    hasStalled = false;
     redialNanos = FIRST_REDIAL_NANOS;
   }
 }

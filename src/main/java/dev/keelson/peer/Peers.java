@@ -25,7 +25,9 @@ public interface Peers {
     STATUS,
     FAULT,
     FORGET,
-    RECEIPT
+    RECEIPT,
+    FIND_ROUTE,
+    RELAY
   }
 
   /** A seed, as it was when the cluster formed. */

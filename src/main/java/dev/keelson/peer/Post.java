@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * is decoded may share the bytes that it came in, which are valid until the handler returns.
  */
 public final class Post {
+  /** A link, or a route through a third node. */
+  public sealed interface Path permits Link, Relays.Route {}
+
   /** Takes one-way messages. */
   public interface Receiver<T> {
     void received(int from, T message);
@@ -41,6 +44,7 @@ public final class Post {
   private final Loop loop;
   private final Store store;
   private final Links links;
+  private final Relays relays;
   private final List<Peer> dueForFlush = new ArrayList<>();
   private final Runnable flush = this::flush;
   private Runnable beforeFlush = () -> {};
@@ -50,6 +54,7 @@ public final class Post {
     this.loop = loop;
     this.store = store;
     this.links = links;
+    relays = new Relays(loop, links, this);
   }
 
   public <T> void receive(Service service, Function<ByteBuffer, T> decoder, Receiver<T> receiver) {
@@ -87,8 +92,9 @@ public final class Post {
   }
 
   /**
-   * Sends a request, to this node itself if need be. {@code done} is called once, later: with the
-   * decoded reply, or with null if that was malformed, the link failed or the time ran out.
+   * Sends a request, to this node itself or through a third node if need be. {@code done} is called
+   * once, later: with the decoded reply, or with null if that was malformed, the link failed or the
+   * time ran out.
    */
   public <T> void call(
       int node,
@@ -97,6 +103,12 @@ public final class Post {
       long timeoutNanos,
       Function<ByteBuffer, T> decoder,
       Consumer<@Nullable T> done) {
+    if (node != links.self()
+        && Relays.RELAYED.contains(service)
+        && pathTo(node) instanceof Relays.Route route) {
+      relays.call(route, node, service, request, timeoutNanos, decoder, done);
+      return;
+    }
     int id = calls.add(node, loop.nanos() + timeoutNanos, decoder, done);
     if (node == links.self()) {
       ByteBuffer copy = copyOf(request);
@@ -106,6 +118,24 @@ public final class Post {
     } else {
       answerLater(id, null);
     }
+  }
+
+  /**
+   * The way that a call to another node would take now, or null if there is none yet; one is then
+   * looked for. Calls keep their order for as long as the paths that they take are equal.
+   */
+  public @Nullable Path pathTo(int node) {
+    return links.reach(node) ? links.link(node) : relays.routeTo(node);
+  }
+
+  /** Whether a route has turned up for calls that are waiting for the node's link. */
+  boolean hasFoundRouteTo(int node) {
+    return relays.isSought(node) && relays.routeTo(node) != null;
+  }
+
+  /** The node has a link again, or is no longer wanted. */
+  void forgetRouteTo(int node) {
+    relays.forget(node);
   }
 
   private boolean admits(int node, ByteBuffer message) {

@@ -32,9 +32,9 @@ final class Forwarding {
   private static final int MAX_ATTEMPTS = 20;
   private static final List<Reason> REASONS = List.of(Reason.values());
 
-  private record Request(long stream, boolean isFirst, ByteBuffer payload) {
+  private record Request(int origin, long stream, boolean isFirst, ByteBuffer payload) {
     static Request decode(ByteBuffer in) {
-      var request = new Request(in.getLong(), in.get() != 0, in);
+      var request = new Request(in.getInt(), in.getLong(), in.get() != 0, in);
       Payload.requireValid(request.payload);
       return request;
     }
@@ -61,8 +61,11 @@ final class Forwarding {
   private final Replicas node;
   private final Gateway gateway;
 
-  /** For each node with a link, the streams whose publishes are being sent back to it. */
-  private final Map<Integer, LongHashSet> sendingBack = new HashMap<>();
+  /** The node that took a publish, and the one from which it came here: the same, or a relay. */
+  private record Source(int origin, int from) {}
+
+  /** For each source, the streams whose publishes are being sent back to it. */
+  private final Map<Source, LongHashSet> sendingBack = new HashMap<>();
 
   Forwarding(Replicas node, Gateway gateway) {
     this.node = node;
@@ -72,8 +75,9 @@ final class Forwarding {
 
   /** {@code isFirst} if no other publish to the stream is on its way from this node. */
   void send(int leader, Publish publish, boolean isFirst, Intake intake) {
-    var request = ByteBuffer.allocate(9 + publish.payload.remaining());
+    var request = ByteBuffer.allocate(13 + publish.payload.remaining());
     request
+        .putInt(node.links.self())
         .putLong(intake.stream)
         .put((byte) (isFirst ? 1 : 0))
         .put(publish.payload.duplicate())
@@ -113,12 +117,13 @@ final class Forwarding {
   }
 
   void onLinkDown(int peer) {
-    sendingBack.remove(peer);
+    sendingBack.keySet().removeIf(source -> source.from == peer);
   }
 
   private void receive(int from, Request request, Consumer<ByteBuffer> reply) {
     long stream = request.stream;
-    LongHashSet turnedAway = sendingBack.computeIfAbsent(from, _ -> new LongHashSet());
+    LongHashSet turnedAway =
+        sendingBack.computeIfAbsent(new Source(request.origin, from), _ -> new LongHashSet());
     if (request.isFirst) {
       turnedAway.remove(stream);
     }

@@ -1,12 +1,14 @@
 package dev.keelson.stream;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Post;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Takes one stream's publishes on this node, and gets its clients' to the leader in order, wherever
  * that is. A stock client that is told to try elsewhere backs off for 100 ms, so it is not told.
  *
- * <p>Order survives a change of leader because nothing is sent to the new one until everything sent
- * to the old one has been answered or sent back.
+ * <p>Order survives a change of leader, or of the path to it, because nothing is sent the new way
+ * until everything sent the old way has been answered or sent back.
  */
 final class Intake {
   static final long PATIENCE_FOR_LEADER_NANOS = Nanos.millis(500);
@@ -39,6 +41,7 @@ final class Intake {
   private long progressAtNanos;
   private long routableAtNanos;
   private int forwarded;
+  private Post.@Nullable Path forwardedBy;
   private int forwardedTo = -1;
   private int hint = -1;
   private boolean lagging;
@@ -168,7 +171,10 @@ final class Intake {
     }
     Replica replica = node.replica(stream);
     int leader = leader(replica);
-    if (leader < 0 || (forwarded > 0 && leader != forwardedTo)) {
+    Post.Path path =
+        leader < 0 || leader == node.links.self() ? null : node.links.post().pathTo(leader);
+    if (leader < 0
+        || (forwarded > 0 && (leader != forwardedTo || !Objects.equals(path, forwardedBy)))) {
       return false;
     }
     if (replica != null && leader == node.links.self()) {
@@ -179,6 +185,7 @@ final class Intake {
     } else {
       forwarded++;
       forwardedTo = leader;
+      forwardedBy = path;
       gateway.forwarding.send(leader, queue.removeFirst(), forwarded == 1, this);
     }
     return true;
@@ -191,7 +198,9 @@ final class Intake {
       return leader == node.links.self() || node.links.isUp(leader) ? leader : -1;
     }
     int guess = hint >= 0 ? hint : node.directory.leaderOf(stream);
-    return guess >= 0 && guess != node.links.self() && node.links.reach(guess) ? guess : -1;
+    return guess >= 0 && guess != node.links.self() && node.links.post().pathTo(guess) != null
+        ? guess
+        : -1;
   }
 
   /** Whether no leader will turn up: this node is cut off, or the stream has been deleted. */

@@ -35,6 +35,7 @@ final class SimSocket implements Network.Connection {
   private boolean open = true;
   private boolean pumping;
   private long unreadBytes;
+  private long readBytes;
   private long sentFrames;
   private int lastFrameBytes;
   private boolean sentUnequalFrames;
@@ -76,6 +77,23 @@ final class SimSocket implements Network.Connection {
   @Override
   public long queuedBytes() {
     return Math.max(0, unreadBytes - KERNEL_BUFFER_BYTES);
+  }
+
+  @Override
+  public long arrivedBytes() {
+    return readBytes + (other == null ? 0 : other.partlyDeliveredBytes());
+  }
+
+  /** How much of the next frame has crossed the wire, where that is narrow. */
+  private long partlyDeliveredBytes() {
+    Packet next = outbound.peek();
+    if (next == null || next.frame == null || !getsThrough(next)) {
+      return 0;
+    }
+    long leftNanos = Math.max(0, next.arrivalNanos - network.scheduler.nanos());
+    return Math.max(
+        0,
+        next.frame.length - leftNanos / Math.max(process.host.nanosPerByte, remote.nanosPerByte));
   }
 
   @Override
@@ -239,6 +257,7 @@ final class SimSocket implements Network.Connection {
     process.loop.deliver(
         () -> {
           sender.unreadBytes -= frame.length;
+          readBytes += frame.length;
           if (handler != null) {
             handler.received(ByteBuffer.wrap(frame));
             // The buffer was only lent: spoil it, so that a handler that kept it is found out.
