@@ -137,7 +137,7 @@ public final class ClusterMember implements Cluster {
       var refusal = new Result.Decided(Collections.nCopies(command.items(), Verdict.TOO_LARGE));
       loop.schedule(0, () -> done.accept(refusal));
     } else {
-      Instalments.submit(command, client::submit, done);
+      loop.runOrFail(() -> Instalments.submit(command, client::submit, done));
     }
   }
 

@@ -158,19 +158,24 @@ public final class Groups {
     short apiKey = request.apiKey();
     Courier courier =
         couriers.computeIfAbsent(stream, _ -> new Courier(loop, peers, cluster, stream));
-    courier.send(
-        envelope.encode(),
-        awaitsMembers ? REBALANCE_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
-        bytes -> Envelope.Answer.decode(bytes, apiKey, version),
-        answer -> {
-          @SuppressWarnings("unchecked") // The caller names the class that goes with the API.
-          R response = (R) answer.response();
-          if (response != null) {
-            reply.answer(response);
-          } else {
-            reply.refuse(answer.error());
-          }
-        });
+    // A client's request may not encode. That fails only the request, since nothing has changed.
+    ByteBuffer message = envelope.encode();
+    loop.runOrFail(
+        () ->
+            courier.send(
+                message,
+                awaitsMembers ? REBALANCE_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
+                bytes -> Envelope.Answer.decode(bytes, apiKey, version),
+                answer -> {
+                  @SuppressWarnings(
+                      "unchecked") // The caller names the class that goes with the API.
+                  R response = (R) answer.response();
+                  if (response != null) {
+                    reply.answer(response);
+                  } else {
+                    reply.refuse(answer.error());
+                  }
+                }));
   }
 
   private void called(Envelope.Addressed message, Consumer<ByteBuffer> reply) {

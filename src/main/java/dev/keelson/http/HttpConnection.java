@@ -123,6 +123,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** A reset or a failed handshake is the client's affair, and not worth a line in the log. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof AssertionError) {
+      shared.loop().fail(cause); // A broken invariant, after which Netty would carry on.
+    }
     close();
   }
 

@@ -114,11 +114,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof Error fatal) {
-      // Netty would carry on, but the node must stop.
-      loop.atCycleEnd(
-          () -> {
-            throw fatal;
-          });
+      loop.fail(fatal); // Netty would carry on.
     } else if (cause instanceof IOException || cause.getCause() instanceof IOException) {
       log.debug("Lost the connection from {}: {}", client.host(), cause.toString());
       client.disconnect();

@@ -283,11 +283,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
             batch.setMaxTimestamp(TimestampType.CREATE_TIME, sound.maxTimeMillis());
             messages = batch.countOrNull();
             outcomes.begin();
-            try {
-              streams.publish(stream, producer.keyOf(batch.producerId(), sha256), bytes, this);
-            } catch (RuntimeException e) {
-              throw new AssertionError("stream " + stream + " failed, and cannot be trusted", e);
-            }
+            streams.publish(stream, producer.keyOf(batch.producerId(), sha256), bytes, this);
             bytes = NO_BYTES;
           }
         }

@@ -31,6 +31,27 @@ public interface Loop {
         });
   }
 
+  /** Stops the node, from code whose caller might catch the failure and carry on. */
+  default void fail(Throwable failure) {
+    atCycleEnd(
+        () -> {
+          throw new AssertionError("the node has failed", failure);
+        });
+  }
+
+  /**
+   * Runs a change or a read of the core's state for a client. The Kafka and HTTP servers survive
+   * whatever a request throws, but a task that was left half done must stop the node all the same.
+   */
+  default void runOrFail(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      fail(failure);
+      throw failure;
+    }
+  }
+
   /** A task that has been scheduled. */
   interface Timer {
     void cancel();

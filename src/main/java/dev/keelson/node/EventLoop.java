@@ -116,7 +116,8 @@ final class EventLoop implements Loop, Executor {
   }
 
   /** For code that Netty calls, since Netty would log an exception and carry on. */
-  void fail(Throwable failure) {
+  @Override
+  public void fail(Throwable failure) {
     onFailure.accept(failure);
   }
 

@@ -40,11 +40,15 @@ final class Gateway implements Streams {
 
   @Override
   public void publish(long stream, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
-    Intake intake = intake(stream);
-    Publish publish = intake.admit(Entry.Kind.DATA, Payload.of(producerKey, batch), done);
-    if (publish != null) {
-      intake.route(publish);
-    }
+    ByteBuffer payload = Payload.of(producerKey, batch);
+    node.loop.runOrFail(
+        () -> {
+          Intake intake = intake(stream);
+          Publish publish = intake.admit(Entry.Kind.DATA, payload, done);
+          if (publish != null) {
+            intake.route(publish);
+          }
+        });
   }
 
   @Override
@@ -56,7 +60,8 @@ final class Gateway implements Streams {
   @Override
   public void read(
       long stream, long offset, int maxBytes, long waitNanos, Consumer<ReadResult> done) {
-    reading.atLeader(new Reading.Request(stream, offset, maxBytes, waitNanos), done);
+    var request = new Reading.Request(stream, offset, maxBytes, waitNanos);
+    node.loop.runOrFail(() -> reading.atLeader(request, done));
   }
 
   @Override

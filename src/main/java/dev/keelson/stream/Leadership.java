@@ -1,5 +1,6 @@
 package dev.keelson.stream;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 final class Leadership implements Tenure {
   private record Confirmation(long round, Consumer<Boolean> done) {}
 
+  private final Loop loop;
   private final Gateway gateway;
   private final Replica replica;
   private final int epoch;
@@ -24,6 +26,7 @@ final class Leadership implements Tenure {
   private boolean over;
 
   Leadership(Replicas node, Replica replica, int epoch) {
+    this.loop = node.loop;
     this.gateway = node.gateway;
     this.diskReads = new DiskReads(node.loop);
     this.replica = replica;
@@ -64,6 +67,10 @@ final class Leadership implements Tenure {
 
   @Override
   public void read(long offset, int maxBytes, Consumer<ReadResult> done) {
+    loop.runOrFail(() -> readFrom(offset, maxBytes, done));
+  }
+
+  private void readFrom(long offset, int maxBytes, Consumer<ReadResult> done) {
     if (over) {
       done.accept(new ReadResult.Unavailable());
     } else if (offset < startOffset()) {
@@ -101,7 +108,8 @@ final class Leadership implements Tenure {
     if (over) {
       done.accept(new ReadResult.Unavailable());
     } else {
-      fromDisk(then -> replica.log.findByTime(timeMillis, startOffset(), then), done);
+      loop.runOrFail(
+          () -> fromDisk(then -> replica.log.findByTime(timeMillis, startOffset(), then), done));
     }
   }
 
@@ -136,7 +144,7 @@ final class Leadership implements Tenure {
     if (over) {
       done.accept(false);
     } else {
-      confirmations.addLast(new Confirmation(replica.raft.confirm(), done));
+      loop.runOrFail(() -> confirmations.addLast(new Confirmation(replica.raft.confirm(), done)));
     }
   }
 
@@ -156,7 +164,7 @@ final class Leadership implements Tenure {
 
   @Override
   public void trimBefore(long offset, Consumer<Outcome> done) {
-    write(Entry.Kind.TRIM, ByteBuffer.allocate(8).putLong(0, offset), done);
+    loop.runOrFail(() -> write(Entry.Kind.TRIM, ByteBuffer.allocate(8).putLong(0, offset), done));
   }
 
   private void write(Entry.Kind kind, ByteBuffer payload, Consumer<Outcome> done) {

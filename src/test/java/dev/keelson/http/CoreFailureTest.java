@@ -1,0 +1,34 @@
+package dev.keelson.http;
+
+import static dev.keelson.loop.Nanos.millis;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import org.junit.jupiter.api.Test;
+
+/** A route's own bug costs one request, but one that it meets in the core stops the node. */
+class CoreFailureTest {
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimDoors doors = new SimDoors(cluster);
+
+  @Test
+  void storeThatThrowsDuringAPublishStopsTheNode() {
+    SimNode leader = cluster.leaderOf("scans");
+    SimClient client = doors.connect(leader);
+    long stream = cluster.streamOf("scans");
+    // The replica does not know that its log is gone, so its next append throws.
+    leader.store().logs().stream()
+        .filter(log -> log.id() == stream)
+        .findFirst()
+        .orElseThrow()
+        .delete();
+
+    assertThatThrownBy(
+            () -> {
+              client.call("POST /v1/streams/scans/messages", "a");
+              cluster.runFor(millis(1));
+            })
+        .hasStackTraceContaining("the node has failed");
+  }
+}
