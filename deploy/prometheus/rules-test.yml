@@ -142,6 +142,18 @@ tests:
           - {labels: '{alertname="KeelsonBufferIsFull", severity="ticket"}', value: 1}
           - {labels: '{alertname="KeelsonLoopStalls", severity="ticket"}', value: 1}
 
+  - name: a conflict with a leader is a ticket, and replicas that disagree are a page
+    interval: 1m
+    input_series:
+      - {series: 'keelson_commit_conflicts_total{job="keelson", instance="n1"}', values: 0 0 1x20}
+      - {series: 'keelson_streams_diverged{job="keelson", instance="n1"}', values: 0 0 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KeelsonIgnoredALeader", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonReplicasDisagree", severity="page"}', value: 1}
+
   - name: a consumer that falls behind is a ticket, and one that is catching up is not
     interval: 1m
     input_series:

@@ -109,6 +109,16 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Data on {{ $labels.instance }} failed its checksum. Plan to replace the disk."
+      - alert: KeelsonReplicasDisagree
+        expr: keelson_streams_diverged > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Replicas on {{ $labels.instance }} disagree with their leader on what is saved. Keep every data folder."
+      - alert: KeelsonIgnoredALeader
+        expr: increase(keelson_commit_conflicts_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} ignored a leader that differs on a committed entry. See its log."
       - alert: KeelsonBufferIsFull
         expr: keelson_buffer_used_bytes / keelson_buffer_capacity_bytes > 0.9
         for: 5m

@@ -28,6 +28,12 @@ final class Follower implements Role {
 
   private long acknowledged;
 
+  /** The highest index that this leader has said is committed. */
+  private long leaderCommit;
+
+  /** The lowest committed index at which this leader's log is known to differ. */
+  private long conflictIndex = Long.MAX_VALUE;
+
   Follower(Raft raft, long leader, long leaderlessFromNanos) {
     this.raft = raft;
     this.log = raft.log;
@@ -59,6 +65,7 @@ final class Follower implements Role {
   }
 
   private void append(Append append) {
+    leaderCommit = Math.max(leaderCommit, append.commit());
     long prevIndex = append.prevIndex();
     if (!holds(prevIndex, append.prevTerm())) {
       reject(prevIndex, append.prevTerm());
@@ -90,6 +97,7 @@ final class Follower implements Role {
   }
 
   private void install(Install install) {
+    leaderCommit = Math.max(leaderCommit, install.stateIndex());
     if (install.baseIndex() > log.commitIndex()
         && !holds(install.baseIndex(), install.baseTerm())) {
       raft.memberships.reset(install.membership());
@@ -111,11 +119,21 @@ final class Follower implements Role {
   }
 
   /**
-   * A replica follows at any term but remembers only its ceiling, so after a restart it can meet a
-   * leader that was deposed long ago. One that differs on a committed entry must be such a leader.
+   * A committed entry is never replaced, and the host is told of each leader that would replace
+   * one. That leader may be harmless: a replica follows at any term but remembers only its ceiling,
+   * so after a restart it can meet a leader that was deposed long ago. Two things rule that out. A
+   * deposed leader cannot have committed its own entry at that index (thesis 3.6.3). And if this
+   * replica has committed anything since it started, then the leader's term is no older than the
+   * commit, so the leader must hold the entry (thesis 3.6.1).
    */
   private boolean contradictsCommitted(long differingIndex) {
-    return differingIndex <= log.commitIndex();
+    if (differingIndex > log.commitIndex()) {
+      return false;
+    }
+    conflictIndex = Math.min(conflictIndex, differingIndex);
+    boolean proven = leaderCommit >= conflictIndex || raft.hasCommittedSinceStart();
+    raft.host.conflicted(leader, conflictIndex, proven);
+    return true;
   }
 
   private void acknowledge(boolean evenIfNothingNew) {

@@ -54,6 +54,13 @@ public interface Host {
   /** A majority has answered {@link Raft#confirm()} for this round and all before it. */
   void confirmed(long round);
 
+  /**
+   * The leader's log differs from this one at {@code index}, which is committed here, so its
+   * message was ignored. If {@code proven}, the replicas have diverged; otherwise that leader may
+   * only have been deposed long ago.
+   */
+  void conflicted(long leader, long index, boolean proven);
+
   /** The role, the known leader, the membership or the readiness to take entries has changed. */
   void changed();
 }

@@ -28,6 +28,7 @@ public final class Raft {
   private long self;
   private long term;
   private long confirmRound;
+  private boolean committedSinceStart;
   private Role role;
 
   /**
@@ -273,6 +274,11 @@ public final class Raft {
     return confirmRound;
   }
 
+  /** Whether the commit index was reached in the present term or an earlier one, for certain. */
+  boolean hasCommittedSinceStart() {
+    return committedSinceStart;
+  }
+
   long lastTerm() {
     return log.termAt(log.lastIndex());
   }
@@ -309,6 +315,7 @@ public final class Raft {
 
   void commit(long index) {
     if (index > log.commitIndex()) {
+      committedSinceStart = true;
       log.commit(index);
       memberships.commit(index);
       host.committed(index);

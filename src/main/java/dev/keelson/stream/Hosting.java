@@ -31,6 +31,11 @@ public interface Hosting {
     void settled(long stream, long version);
   }
 
+  /**
+   * A replica here that disagrees with the leader on node {@code leader} about what is committed.
+   */
+  record Divergence(long stream, int leader) {}
+
   void consult(Directory directory);
 
   /**
@@ -58,6 +63,8 @@ public interface Hosting {
 
   /** How many of them are known to be damaged on this disk, and are not yet repaired. */
   int damagedReplicas();
+
+  List<Divergence> divergences();
 
   Holdups holdups();
 

@@ -374,6 +374,11 @@ final class Replica implements Host, StoredLog.Owner {
     }
   }
 
+  @Override
+  public void conflicted(long leader, long index, boolean proven) {
+    node.conflicts.found(this, nodeOf(leader), index, proven);
+  }
+
   /** Tells those who were waiting for a commit or a confirmation. They may call back into Raft. */
   void notifyWaiting() {
     notifying = false;

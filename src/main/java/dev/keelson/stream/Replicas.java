@@ -37,6 +37,7 @@ public final class Replicas implements Hosting {
   final Succession succession;
   final Repairs repairs;
   final Receipts receipts;
+  final Conflicts conflicts;
   Directory directory = new NoDirectory();
 
   private final Forgetting forgetting;
@@ -61,6 +62,7 @@ public final class Replicas implements Hosting {
     succession = new Succession(this);
     repairs = new Repairs(this);
     receipts = new Receipts(this);
+    conflicts = new Conflicts(loop, event -> emit(event.kind(), event.stream(), event.node()));
     forgetting = new Forgetting(links, all, maxProducers);
 
     List.copyOf(store.logs()).forEach(this::open);
@@ -188,6 +190,11 @@ public final class Replicas implements Hosting {
   }
 
   @Override
+  public List<Divergence> divergences() {
+    return conflicts.divergences();
+  }
+
+  @Override
   public Holdups holdups() {
     return Holdups.among(all, links);
   }
@@ -300,6 +307,7 @@ public final class Replicas implements Hosting {
     }
     succession.tick(led);
     feeders.forEach(Feeder::tick);
+    conflicts.tick();
     gateway.tick(nowNanos, links.isInMinority() && all.stream().noneMatch(r -> r.raft.isLeader()));
     rota.review();
   }

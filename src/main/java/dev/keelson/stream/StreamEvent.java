@@ -20,6 +20,10 @@ public record StreamEvent(Kind kind, long stream, int node) {
     /** The follower on {@code node} is being fed from disk. */
     CATCH_UP_BEGAN,
     CATCH_UP_ENDED,
+    /** The leader on {@code node} differs on a committed entry. It may be a deposed leader. */
+    CONFLICT,
+    /** That leader is not just a deposed one: the replicas disagree on what is committed. */
+    DIVERGED,
     /** Entries here failed their checksum. */
     DAMAGE_FOUND,
     /** Damaged entries were replaced with copies from {@code node}. */

@@ -513,6 +513,7 @@ components:
       properties:
         kind:
           enum: [elected, handed_off, handed_back, handed_over, lost_quorum, catch_up_began, catch_up_ended,
+            conflict, diverged,
             damage_found, repaired, started, disk_slow, disk_full, disk_recovered, lost_contact]
         node: {type: integer}
         other: {type: integer, description: "The other node concerned, or -1 for several or none."}

@@ -27,6 +27,28 @@ class LateMessageTest {
     assertThat(second.hears(3, new Append(3, 2, 3, 1, true, List.of()))).isEmpty();
     assertThat(second.hears(3, new Append(3, 1, 1, 1, true, List.of(entry(2, 3))))).isEmpty();
     assertThat(second.terms()).containsExactly(1L, 2L);
+    assertThat(second.conflicts).containsOnly(new Member.Conflict(3, 2, false));
+  }
+
+  @Test
+  void leaderThatHasCommittedAnotherEntryProvesDivergence() {
+    second.hears(1, new Append(4, 1, 1, 2, false, List.of(entry(2, 2))));
+    second.restart(0);
+
+    assertThat(second.hears(3, new Append(3, 1, 1, 2, true, List.of(entry(2, 3))))).isEmpty();
+
+    assertThat(second.terms()).containsExactly(1L, 2L);
+    assertThat(second.conflicts).containsExactly(new Member.Conflict(3, 2, true));
+  }
+
+  @Test
+  void leaderElectedAfterACommitThatItLacksProvesDivergence() {
+    second.hears(1, new Append(2, 1, 1, 2, false, List.of(entry(2, 2))));
+
+    assertThat(second.hears(3, new Append(3, 1, 1, 1, true, List.of(entry(2, 3))))).isEmpty();
+
+    assertThat(second.terms()).containsExactly(1L, 2L);
+    assertThat(second.conflicts).containsExactly(new Member.Conflict(3, 2, true));
   }
 
   @Test

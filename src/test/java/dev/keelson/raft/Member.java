@@ -15,6 +15,10 @@ final class Member implements Host, Log {
 
   long confirmedRound;
 
+  record Conflict(long leader, long index, boolean proven) {}
+
+  final List<Conflict> conflicts = new ArrayList<>();
+
   private final Group group;
   private final long id;
   private final List<Message> sent = new ArrayList<>();
@@ -198,6 +202,11 @@ final class Member implements Host, Log {
   @Override
   public void confirmed(long round) {
     confirmedRound = Math.max(confirmedRound, round);
+  }
+
+  @Override
+  public void conflicted(long leader, long index, boolean proven) {
+    conflicts.add(new Conflict(leader, index, proven));
   }
 
   @Override

@@ -10,6 +10,8 @@ public enum Invariant {
   /** A leader's majority had durable term ceilings of its term or more. */
   VOTES_STAY_UNDER_CEILINGS,
   COMMITTED_NEVER_CHANGES,
+  /** No follower reports that it and its leader disagree on what is committed. */
+  NO_DIVERGENCE_IS_REPORTED,
   /**
    * At the instant of a commit, the entry is of the leader's term and has been fsynced by a
    * majority. A copy that a rollback has since taken counts only while the leader's link is still

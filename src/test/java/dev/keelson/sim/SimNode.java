@@ -35,6 +35,7 @@ public final class SimNode {
   private final SimNetwork.Host host;
   private final Requests requests = new Requests(this);
   private final List<StreamEvent> events = new ArrayList<>();
+  private boolean mayDiverge;
   private @Nullable Running process;
   private @Nullable SimLoop lastLoop;
 
@@ -82,6 +83,11 @@ public final class SimNode {
 
   public Metadata metadata() {
     return core().cluster().metadata();
+  }
+
+  /** For a story that forges a conflict with a committed entry, to see how it is reported. */
+  public void allowDivergence() {
+    mayDiverge = true;
   }
 
   /** Every event from every process that has run here. */
@@ -319,6 +325,9 @@ public final class SimNode {
   private void happened(StreamEvent event) {
     trace(event::toString);
     events.add(event);
+    if (event.kind() == StreamEvent.Kind.DIVERGED && !mayDiverge) {
+      throw Invariant.NO_DIVERGENCE_IS_REPORTED.broken(this + " reports " + event);
+    }
     if (event.kind().name().startsWith("HANDED")) {
       reached(Moment.HAND_OFF, event.stream());
     }

@@ -1,5 +1,7 @@
 package dev.keelson.http.status;
 
+import static java.util.function.Predicate.not;
+
 import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Placement;
 import dev.keelson.peer.DiskReport.Fitness;
@@ -123,6 +125,7 @@ public record ClusterStatus(
             withoutRoom(placements, nodes),
             awaitedDisks,
             controller != null,
+            reports.stream().map(Report::divergence).filter(not(String::isEmpty)).sorted().toList(),
             events);
     return new ClusterStatus(
         diagnosis.health(),

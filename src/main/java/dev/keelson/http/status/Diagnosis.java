@@ -17,6 +17,8 @@ final class Diagnosis {
   /** No disk is slower than its peers when all are slow, but clients are waiting all the same. */
   private static final double SLOW_MILLIS = 250;
 
+  private static final int MAX_DIVERGENCES = 3;
+
   private final List<NodeView> nodes;
   private final List<Event> events;
   private final List<String> findings = new ArrayList<>();
@@ -29,6 +31,7 @@ final class Diagnosis {
       int streamsWithoutRoom,
       List<Integer> awaitedDisks,
       boolean hasController,
+      List<String> divergences,
       List<Event> events) {
     this.nodes = nodes;
     this.events = events;
@@ -37,6 +40,7 @@ final class Diagnosis {
       find(Health.UNKNOWN, why.substring(0, why.length() - 1));
       return;
     }
+    divergences.stream().limit(MAX_DIVERGENCES).forEach(finding -> find(Health.DEGRADED, finding));
     if (streams.leaderless() > 0) {
       find(Health.UNAVAILABLE, have(streams.leaderless(), "stream") + " no leader");
     }

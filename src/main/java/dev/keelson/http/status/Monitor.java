@@ -3,6 +3,7 @@ package dev.keelson.http.status;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Placement;
+import dev.keelson.cluster.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.DiskReport;
@@ -86,7 +87,7 @@ public final class Monitor {
   Report report() {
     if (report == null || loop.nanos() >= staleAtNanos) {
       replicas = hosting.replicas();
-      report = new Report(summarize(), publishes.lastSecond());
+      report = new Report(summarize(), publishes.lastSecond(), describeDivergence());
       staleAtNanos = loop.nanos() + FRESH_NANOS;
     }
     return report;
@@ -113,6 +114,31 @@ public final class Monitor {
             .filter(
                 placement -> placement.holders().stream().allMatch(s -> down.contains(s.node())))
             .count();
+  }
+
+  int divergedStreams() {
+    return hosting.divergences().size();
+  }
+
+  private String describeDivergence() {
+    List<Hosting.Divergence> all = hosting.divergences();
+    if (all.isEmpty()) {
+      return "";
+    }
+    String others = all.size() == 1 ? "" : " (and of %,d more)".formatted(all.size() - 1);
+    return "the replicas of %s%s disagree on what is saved: node %d differs from the leader, node %d"
+        .formatted(
+            nameOf(all.getFirst().stream()), others, cluster.self(), all.getFirst().leader());
+  }
+
+  private String nameOf(long stream) {
+    for (Topic topic : cluster.metadata().topics()) {
+      int partition = topic.streams().indexOf(stream);
+      if (partition >= 0) {
+        return "partition " + partition + " of " + topic.name();
+      }
+    }
+    return stream == Cluster.CONTROLLER_STREAM ? "the controller" : "a deleted stream";
   }
 
   Publishes publishes() {
@@ -161,7 +187,8 @@ public final class Monitor {
   private void note(StreamEvent event) {
     StreamEvent.Kind kind = event.kind();
     boolean damage = kind == StreamEvent.Kind.DAMAGE_FOUND || kind == StreamEvent.Kind.REPAIRED;
-    if (event.stream() != Cluster.CONTROLLER_STREAM || damage) {
+    boolean conflict = kind == StreamEvent.Kind.CONFLICT || kind == StreamEvent.Kind.DIVERGED;
+    if (event.stream() != Cluster.CONTROLLER_STREAM || damage || conflict) {
       noteDisk();
       timeline.add(kind, event.node(), loop.nanos());
       unlogged.merge(kind, 1, Integer::sum);

@@ -86,6 +86,10 @@ public final class NodeMetrics {
         "Streams led here that have messages to save, and have saved none for five seconds.",
         () -> monitor.status().holdups().stuck());
     metrics.gauge(
+        "streams_diverged",
+        "Replicas here that disagree with their leader on what is committed.",
+        monitor::divergedStreams);
+    metrics.gauge(
         "replica_lag_entries",
         "Saved entries of streams led here that are not yet durable on a follower.",
         "follower",
@@ -115,6 +119,10 @@ public final class NodeMetrics {
         "damage_found",
         "Times that stored entries failed their checksum.",
         () -> timeline.total(Kind.DAMAGE_FOUND));
+    metrics.counter(
+        "commit_conflicts",
+        "Times that a replica here ignored a leader that differs on a committed entry.",
+        () -> timeline.total(Kind.CONFLICT));
     metrics.counter(
         "repairs",
         "Times that damaged entries were replaced from a peer.",

@@ -12,13 +12,15 @@ import java.util.TreeMap;
  * A node's answer to a survey of status.
  *
  * @param latencies those behind its {@link Traffic}: quantiles cannot be added up, but these can
+ * @param divergence says which replicas on the node disagree with their leaders; empty if none do
  */
-record Report(NodeStatus status, Latencies latencies) {
+record Report(NodeStatus status, Latencies latencies, String divergence) {
   ByteBuffer encode() {
     int eventBytes = status.events().stream().mapToInt(event -> 25 + event.kind().length()).sum();
     Holdups holdups = status.holdups();
     int nodeBytes = 12 * status.lagByFollower().size() + 4 * holdups.slowNodes().size();
-    var out = ByteBuffer.allocate(268 + nodeBytes + eventBytes);
+    byte[] finding = divergence.getBytes(US_ASCII);
+    var out = ByteBuffer.allocate(2 + finding.length + 268 + nodeBytes + eventBytes);
     NodeStatus.Disk disk = status.disk();
     out.putInt(status.node()).put((byte) disk.fitness().ordinal());
     out.putDouble(disk.latencyMillis()).putDouble(disk.pendingMillis()).putLong(disk.freeBytes());
@@ -39,7 +41,7 @@ record Report(NodeStatus status, Latencies latencies) {
       out.putInt(event.other()).putInt(event.count());
       out.putLong(event.ageMillis()).putLong(event.durationMillis());
     }
-    return out.flip();
+    return out.putChar((char) finding.length).put(finding).flip();
   }
 
   static Report decode(ByteBuffer in) {
@@ -69,6 +71,8 @@ record Report(NodeStatus status, Latencies latencies) {
       String kind = new String(name, US_ASCII);
       events.add(new Event(kind, node, in.getInt(), in.getInt(), in.getLong(), in.getLong()));
     }
+    var finding = new byte[in.getChar()];
+    in.get(finding);
     return new Report(
         new NodeStatus(
             node,
@@ -82,6 +86,7 @@ record Report(NodeStatus status, Latencies latencies) {
             lag,
             traffic,
             events),
-        latencies);
+        latencies,
+        new String(finding, US_ASCII));
   }
 }

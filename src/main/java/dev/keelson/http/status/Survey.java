@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * large the cluster is, and only copies the answers that pass through it.
  */
 final class Survey {
-  private static final byte VERSION = 3;
+  private static final byte VERSION = 4;
   private static final int HEAD_BYTES = 17;
   private static final long TIMEOUT_NANOS = Nanos.seconds(3);
 

@@ -1,0 +1,96 @@
+package dev.keelson.http;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keelson.raft.Message;
+import dev.keelson.raft.Raft;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What an operator sees when a leader contradicts a follower's committed entry. */
+class DivergenceTest {
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private final SimDoors doors = new SimDoors(cluster);
+  private final SimNode leader = cluster.leaderOf("scans");
+  private final SimNode follower = cluster.followersOf("scans").getFirst();
+
+  @BeforeEach
+  void saveAMessage() {
+    cluster.publish("scans", "parcel 7 left the depot");
+    cluster.runFor(seconds(5));
+  }
+
+  @Test
+  void statusNamesThePartitionAndTheNodesUntilTheFollowerAgreesWithALeader() {
+    follower.allowDivergence();
+
+    forgeConflict();
+
+    assertThat(reason())
+        .isEqualTo(
+            "the replicas of partition 0 of scans disagree on what is saved: node %d differs from the leader, node %d",
+            follower.id(), leader.id());
+    assertThat(doors.metric(follower, "streams_diverged")).isEqualTo(1);
+    assertThat(doors.metric(follower, "commit_conflicts_total")).isEqualTo(1);
+
+    leader.restart();
+    cluster.runFor(seconds(10));
+    assertThat(doors.metric(follower, "streams_diverged")).isZero();
+  }
+
+  @Test
+  void leaderThatMayOnlyBeDeposedIsCountedAndIsTakenForDivergenceIfItPersists() {
+    follower.allowDivergence();
+    long stream = cluster.streamOf("scans");
+    long from = requireNonNull(leader.core().raftOf(stream)).self();
+    follower.host().isolate();
+    follower.restart();
+    cluster.runFor(seconds(1));
+    Raft raft = requireNonNull(follower.core().raftOf(stream));
+    var probe = new Message.Append(raft.term(), 1, raft.term(), 0, true, List.of());
+
+    for (int second = 0; second <= 31; second++) {
+      if (second == 29) {
+        assertThat(doors.metric(follower, "commit_conflicts_total")).isEqualTo(1);
+        assertThat(doors.metric(follower, "streams_diverged")).isZero();
+      }
+      follower.loop().deliver(() -> raft.receive(from, probe));
+      cluster.runFor(seconds(1));
+    }
+
+    assertThat(doors.metric(follower, "streams_diverged")).isEqualTo(1);
+  }
+
+  @Test
+  void simulatorFailsARunInWhichDivergenceIsReported() {
+    assertThatThrownBy(this::forgeConflict).hasStackTraceContaining("NO_DIVERGENCE_IS_REPORTED");
+  }
+
+  /**
+   * The follower forgets what it had verified, as with a new leader, and hears of a rival entry.
+   */
+  private void forgeConflict() {
+    Raft raft = requireNonNull(follower.core().raftOf(cluster.streamOf("scans")));
+    long from = raft.leader();
+    follower
+        .loop()
+        .deliver(
+            () -> {
+              raft.stepDown();
+              raft.receive(
+                  from, new Message.Append(raft.term(), 2, raft.term() + 1, 2, true, List.of()));
+            });
+    cluster.runFor(millis(300));
+  }
+
+  private String reason() {
+    return doors.connect(leader).get("/v1/status").text("/reason");
+  }
+}
