@@ -108,12 +108,13 @@ final class ChangeFormat {
 
   private static Placement readPlacement(Decoder in) {
     var placement =
-        new Placement(in.number(), in.number(), readSeats(in), readSeats(in), in.list(in::bits));
+        new Placement(
+            in.number(), in.number(), readSeats(in), readSeats(in), in.shared(in.list(in::bits)));
     Decoder.require(!placement.seats().isEmpty(), "a stream has no seats");
     return placement;
   }
 
   private static List<Seat> readSeats(Decoder in) {
-    return in.list(() -> new Seat(in.integer(), in.number()));
+    return in.shared(in.list(() -> new Seat(in.integer(), in.number())));
   }
 }

@@ -6,7 +6,9 @@ import dev.keelson.peer.Address;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Decoder {
   private final ByteBuffer in;
+  private final Map<List<?>, List<?>> sharedLists = new HashMap<>();
 
   Decoder(ByteBuffer bytes) {
     in = bytes.slice();
@@ -99,6 +102,15 @@ final class Decoder {
       values.add(readOne.get());
     }
     return List.copyOf(values);
+  }
+
+  /**
+   * An equal list that has been read from these bytes before, or else {@code list}. Streams that
+   * were created together have few different lists of replicas, and a node keeps them all.
+   */
+  @SuppressWarnings("unchecked") // Equal lists have elements of the same type, or none.
+  <T> List<T> shared(List<T> list) {
+    return (List<T>) sharedLists.computeIfAbsent(list, _ -> list);
   }
 
   /** The length of something whose parts take a byte each at least. */

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * of primitives. One that outstays its place there, waiting for a commit, is moved to the heap.
  */
 final class Tail {
-  private static final int MIN_CAPACITY = 16;
+  /** Small, because most of the logs on a crowded node are idle. */
+  private static final int MIN_CAPACITY = 2;
 
   private long[] positions;
   private long[] offsets;
@@ -115,7 +116,7 @@ final class Tail {
     head = slot(firstIndex + dropped);
     firstIndex += dropped;
     count -= dropped;
-    if (positions.length > MIN_CAPACITY && count < positions.length / 8) {
+    if (positions.length > MIN_CAPACITY && 8L * count < positions.length) {
       resize();
     }
   }

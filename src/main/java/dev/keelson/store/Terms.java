@@ -9,10 +9,10 @@ final class Terms {
   /** The entries from {@code firstIndex} up to the next run have this term. */
   record Run(long firstIndex, long term) {}
 
-  private final List<Run> runs = new ArrayList<>();
+  private final List<Run> runs;
 
   Terms(List<Run> runs) {
-    this.runs.addAll(runs);
+    this.runs = new ArrayList<>(runs);
   }
 
   static Terms startingAt(Base base) {

@@ -33,8 +33,8 @@ final class Intake {
   private final Replicas node;
   private final Gateway gateway;
 
-  private final ArrayDeque<Publish> unanswered = new ArrayDeque<>();
-  private final ArrayDeque<Publish> queue = new ArrayDeque<>();
+  private final ArrayDeque<Publish> unanswered = new ArrayDeque<>(1);
+  private final ArrayDeque<Publish> queue = new ArrayDeque<>(1);
   private final List<Publish> sentBack = new ArrayList<>(0);
   private long arrivals;
   private long heldBytes;

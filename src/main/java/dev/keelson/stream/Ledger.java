@@ -72,8 +72,8 @@ final class Ledger {
    */
   private final ArrayDeque<Summary> indexed = new ArrayDeque<>(0);
 
-  private final ArrayDeque<Summary> unindexed = new ArrayDeque<>();
-  private final Long2ObjectHashMap<Published> newestByProducer = new Long2ObjectHashMap<>();
+  private final ArrayDeque<Summary> unindexed = new ArrayDeque<>(1);
+  private @Nullable Long2ObjectHashMap<Published> newestByProducer;
   private long appliedIndex;
   private long startOffset;
   private long endOffset;
@@ -165,7 +165,7 @@ final class Ledger {
             .toList();
     indexed.clear();
     unindexed.clear();
-    newestByProducer.clear();
+    newestByProducer = null;
     logEndOffset = endOffset;
     uncommittedBytes = 0;
     forgettingIndex = 0;
@@ -198,7 +198,7 @@ final class Ledger {
       producers.record(batch.key, batch.epoch, sequence, batch.records, batch.offset);
       Published newest = newestUncommitted(batch.key);
       if (newest != null && newest.index == batch.index) {
-        newestByProducer.remove(batch.key);
+        newestByProducer().remove(batch.key);
       }
     }
   }
@@ -235,7 +235,7 @@ final class Ledger {
       Summary summary = unindexed.removeFirst();
       if (summary instanceof Published batch && batch.key != Streams.NO_PRODUCER) {
         Published widened = batch.widened(nextSequence(batch.key, batch.epoch));
-        newestByProducer.put(batch.key, widened);
+        newestByProducer().put(batch.key, widened);
         summary = widened;
       }
       indexed.addLast(summary);
@@ -243,7 +243,14 @@ final class Ledger {
   }
 
   private @Nullable Published newestUncommitted(long key) {
-    return newestByProducer.isEmpty() ? null : newestByProducer.get(key);
+    return newestByProducer == null ? null : newestByProducer.get(key);
+  }
+
+  private Long2ObjectHashMap<Published> newestByProducer() {
+    if (newestByProducer == null) {
+      newestByProducer = new Long2ObjectHashMap<>();
+    }
+    return newestByProducer;
   }
 
   /** Where the producer has got to in that epoch, or -1 if it has gone on to a later one. */

@@ -59,22 +59,30 @@ final class Producers {
     }
   }
 
-  private Long2ObjectHashMap<Producer> byKey = new Long2ObjectHashMap<>();
+  /** Null until there is a producer: an empty map is a tenth of what an idle replica takes up. */
+  private @Nullable Long2ObjectHashMap<Producer> byKey;
 
   @Nullable Producer get(long key) {
-    return byKey.get(key);
+    return byKey == null ? null : byKey.get(key);
+  }
+
+  private void put(long key, Producer producer) {
+    if (byKey == null) {
+      byKey = new Long2ObjectHashMap<>();
+    }
+    byKey.put(key, producer);
   }
 
   /** For a known producer this stores no reference, which would be work for the collector. */
   void record(long key, short epoch, int sequence, int records, long offset) {
-    Producer producer = byKey.get(key);
+    Producer producer = get(key);
     if (producer == null
         || producer.epoch != epoch
         || (producer.nextSequence & SEQUENCE_MASK) != sequence) {
       producer = new Producer();
       producer.epoch = epoch;
       producer.nextSequence = sequence;
-      byKey.put(key, producer);
+      put(key, producer);
     }
     producer.add(producer.nextSequence, offset);
     producer.nextSequence += records;
@@ -84,31 +92,36 @@ final class Producers {
   }
 
   int count() {
-    return byKey.size();
+    return byKey == null ? 0 : byKey.size();
   }
 
   /** Offsets order the producers' last writes, and in the same way on every replica. */
   void keepNewest(int kept) {
-    if (count() > Math.max(0, kept)) {
+    if (byKey != null && count() > Math.max(0, kept)) {
       long[] offsets = byKey.values().stream().mapToLong(Producer::lastOffset).sorted().toArray();
       long newestForgotten = offsets[offsets.length - 1 - Math.max(0, kept)];
       var all = byKey;
-      byKey = new Long2ObjectHashMap<>();
+      byKey = null;
       all.forEachLong(
           (key, producer) -> {
             if (producer.lastOffset() > newestForgotten) {
-              byKey.put(key, producer);
+              put(key, producer);
             }
           });
     }
   }
 
   int encodedBytes() {
-    return 4 + byKey.values().stream().mapToInt(p -> 19 + 8 * p.batches.length).sum();
+    return byKey == null
+        ? 4
+        : 4 + byKey.values().stream().mapToInt(p -> 19 + 8 * p.batches.length).sum();
   }
 
   void encode(ByteBuffer out) {
-    out.putInt(byKey.size());
+    out.putInt(count());
+    if (byKey == null) {
+      return;
+    }
     byKey.forEachLong(
         (key, producer) -> {
           out.putLong(key).putShort(producer.epoch).putLong(producer.nextSequence);
@@ -122,7 +135,7 @@ final class Producers {
   void decode(ByteBuffer in) {
     for (int count = in.getInt(); count > 0; count--) {
       var producer = new Producer();
-      byKey.put(in.getLong(), producer);
+      put(in.getLong(), producer);
       producer.epoch = in.getShort();
       producer.nextSequence = in.getLong();
       producer.batches = new long[2 * in.get()];

@@ -29,7 +29,7 @@ final class Writer {
   private final Replicas node;
   private final Replica replica;
   private final ArrayDeque<Publish> inbox = new ArrayDeque<>(0);
-  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
   private final List<Parked> parked = new ArrayList<>(0);
   private long ledAtNanos;
   private long leaderKnownAtNanos;
