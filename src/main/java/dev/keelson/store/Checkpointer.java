@@ -2,6 +2,7 @@ package dev.keelson.store;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -142,7 +143,28 @@ final class Checkpointer {
    * covers its log's segments, and no memory is released.
    */
   void beginIfDue(Runnable resume, Runnable whenOver) {
-    if (running || !isDue() || !space.claim(CheckpointFiles.estimateBytes(catalog))) {
+    if (running) {
+      resume.run();
+    } else if (isDue()) {
+      begin(resume, whenOver);
+    } else {
+      boolean[] found = {false};
+      Slices.forEach(
+          loop,
+          catalog.logs.values(),
+          log -> found[0] |= hasSegmentsToDrop(log),
+          () -> {
+            if (found[0]) {
+              begin(resume, whenOver);
+            } else {
+              resume.run();
+            }
+          });
+    }
+  }
+
+  private void begin(Runnable resume, Runnable whenOver) {
+    if (!space.claim(CheckpointFiles.estimateBytes(catalog))) {
       resume.run();
       return;
     }
@@ -151,22 +173,25 @@ final class Checkpointer {
   }
 
   private boolean isDue() {
-    long nowMillis = catalog.clock.millis();
     return isUrgent()
         || !catalog.discarded.isEmpty()
         || loop.nanos() >= dueNanos + MAX_IDLE_NANOS
-        || (loop.nanos() >= dueNanos && wal.end() > cutPosition)
-        || catalog.logs.values().stream()
-            .anyMatch(
-                log ->
-                    log.state().hasFoundStart()
-                        || log.retention().expired(log.state(), nowMillis) > 0);
+        || (loop.nanos() >= dueNanos && wal.end() > cutPosition);
+  }
+
+  private boolean hasSegmentsToDrop(DiskLog log) {
+    return log.state().hasFoundStart()
+        || log.retention().expired(log.state(), catalog.clock.millis()) > 0;
   }
 
   private void takeSnapshots(Queue<DiskLog> left, Runnable then) {
     int count = 0;
     long bytes = 0;
-    while (!left.isEmpty() && count < SNAPSHOTS_PER_CYCLE && bytes < SNAPSHOT_BYTES_PER_CYCLE) {
+    int visits = Slices.ITEMS_PER_CYCLE;
+    while (!left.isEmpty()
+        && count < SNAPSHOTS_PER_CYCLE
+        && bytes < SNAPSHOT_BYTES_PER_CYCLE
+        && visits-- > 0) {
       int size = left.remove().refreshSnapshot();
       count += size > 0 ? 1 : 0;
       bytes += size;

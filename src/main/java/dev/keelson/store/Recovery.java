@@ -218,13 +218,17 @@ final class Recovery {
 
   /**
    * Moves committed entries out of memory. They go to new segments, so that old damage cannot stand
-   * between an owner and the entries that it must replay.
+   * between an owner and the entries that it must replay. A log with only a few bytes keeps them in
+   * the checkpoint: a new file and an fsync for each of thousands would make the start slow.
    */
   private void spill() throws IOException {
     bytesSinceSpill = 0;
+    long fewBytes =
+        Math.min(
+            settings.chunkBytes() / 256, settings.memoryBytes() / 8 / Math.max(1, logs.size()));
     for (LogState log : logs.values()) {
       long from = log.spilledIndex() + 1;
-      if (from > log.commitIndex()) {
+      if (from > log.commitIndex() || log.unspilledBytes() < fewBytes) {
         continue;
       }
       Segment segment = log.segmentAt(from - 1);

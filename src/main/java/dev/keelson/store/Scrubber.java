@@ -51,11 +51,12 @@ final class Scrubber {
 
   /** A round can take days, but a file that is short or missing shows without being read. */
   void start() {
-    for (DiskLog log : catalog.logs.values()) {
-      List<Segment> segments = List.copyOf(log.state().segments());
+    List<Stop> stops = allSegments();
+    if (!stops.isEmpty()) {
       worker.call(
-          () -> segments.stream().filter(files::isShort).toList(),
-          found -> found.forEach(segment -> hurry(log, segment, segment.start(), () -> {})));
+          () -> stops.stream().filter(stop -> files.isShort(stop.segment())).toList(),
+          found ->
+              found.forEach(at -> hurry(at.log(), at.segment(), at.segment().start(), () -> {})));
     }
     scheduleRound();
   }
@@ -64,11 +65,16 @@ final class Scrubber {
     loop.schedule(SWEEPS_BETWEEN_ROUNDS * sweepNanos, this::beginRound);
   }
 
-  private void beginRound() {
+  private List<Stop> allSegments() {
     List<Stop> stops = new ArrayList<>();
     for (DiskLog log : catalog.logs.values()) {
       log.state().segments().forEach(segment -> stops.add(new Stop(log, segment)));
     }
+    return stops;
+  }
+
+  private void beginRound() {
+    List<Stop> stops = allSegments();
     Collections.rotate(stops, (int) (rotation * stops.size()));
     scrub(new ArrayDeque<>(stops));
   }

@@ -1,6 +1,7 @@
 package dev.keelson.store;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Slices;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -107,21 +108,28 @@ final class Sweeper {
 
   private void step() {
     List<Spill> spills = planStep();
-    if (spills.isEmpty()) {
+    if (spills.isEmpty() && !left.isEmpty()) {
+      loop.schedule(0, this::step);
+    } else if (spills.isEmpty()) {
       release();
     } else if (space.claim(spills.stream().mapToLong(Spill::diskBytes).sum())) {
       long nowMillis = catalog.clock.millis();
       worker.call(() -> write(spills, nowMillis), grown -> onWritten(spills, grown));
-      return;
+    } else {
+      left.clear();
+      checkpointIfDue();
     }
-    left.clear();
+  }
+
+  private void checkpointIfDue() {
     checkpointer.beginIfDue(this::finish, this::sweepIfPressed);
   }
 
   private List<Spill> planStep() {
     List<Spill> spills = new ArrayList<>();
     long budgetBytes = (long) CHUNKS_PER_STEP * settings.chunkBytes();
-    while (!left.isEmpty() && budgetBytes > 0 && spills.size() < LOGS_PER_STEP) {
+    int visits = Slices.ITEMS_PER_CYCLE;
+    while (!left.isEmpty() && budgetBytes > 0 && spills.size() < LOGS_PER_STEP && visits-- > 0) {
       DiskLog log = left.remove();
       LogState state = log.state();
       Tail tail = state.tail();
@@ -191,21 +199,38 @@ final class Sweeper {
   private void release() {
     long capacity = settings.memoryBytes();
     long keptBytes = Math.clamp(targetPosition - sweptPosition, capacity / 16, capacity / 4);
-    releaseAllBut(keptBytes);
-    if (keptBytes + heapBytes > capacity / 2) {
-      releaseAllBut(capacity / 16);
-    }
-    sweptPosition = targetPosition;
+    releaseAllBut(
+        keptBytes,
+        () -> {
+          if (keptBytes + heapBytes > capacity / 2) {
+            releaseAllBut(capacity / 16, this::onReleased);
+          } else {
+            onReleased();
+          }
+        });
   }
 
-  private void releaseAllBut(long keptBytes) {
+  private void onReleased() {
+    sweptPosition = targetPosition;
+    checkpointIfDue();
+  }
+
+  /** Entries that are appended during the walk lie beyond the position that is released. */
+  private void releaseAllBut(long keptBytes, Runnable then) {
     WalMemory memory = wal.memory();
     long position = Math.max(memory.start(), targetPosition - keptBytes);
-    heapBytes = 0;
-    for (DiskLog log : catalog.logs.values()) {
-      heapBytes += log.state().tail().vacate(position, log.state().spilledIndex(), memory.view());
-    }
-    memory.release(position);
+    long[] onHeap = {0};
+    Slices.forEach(
+        loop,
+        catalog.logs.values(),
+        log ->
+            onHeap[0] +=
+                log.state().tail().vacate(position, log.state().spilledIndex(), memory.view()),
+        () -> {
+          heapBytes = onHeap[0];
+          memory.release(position);
+          then.run();
+        });
   }
 
   /** A sweep that was short of disk space leaves its cause in place, and must not spin on it. */
