@@ -8,9 +8,11 @@ import dev.keelson.stream.Assignment.Seat;
 import dev.keelson.stream.Hosting;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,9 @@ final class Holdings {
 
   /** What the metadata gives this node. */
   private final Map<Long, Holding> wanted = new TreeMap<>();
+
+  /** How many seats of those streams each node has. */
+  private final Int2IntCounterMap seatsByNode = new Int2IntCounterMap(0);
 
   private long savedVersion;
   private boolean reporting;
@@ -67,22 +72,31 @@ final class Holdings {
   /** The other nodes with which this one shares a stream. */
   Set<Integer> coReplicas() {
     var nodes = new TreeSet<Integer>();
-    for (Holding holding : wanted.values()) {
-      holding.assignment().seats().forEach(seat -> nodes.add(seat.node()));
-    }
+    seatsByNode.forEach((node, _) -> nodes.add(node));
     nodes.remove(self);
     return nodes;
   }
 
   private void refresh(long stream) {
     Holding holding = holdingOf(stream);
+    Holding before = wanted.get(stream);
+    if (Objects.equals(holding, before)) {
+      return;
+    }
+    countSeats(before, -1);
+    countSeats(holding, 1);
     if (holding == null) {
-      if (wanted.remove(stream) != null) {
-        coReplicasChanged.run();
-      }
-    } else if (!holding.equals(wanted.put(stream, holding))) {
+      wanted.remove(stream);
+    } else {
+      wanted.put(stream, holding);
       hosting.assign(holding.assignment());
-      coReplicasChanged.run();
+    }
+    coReplicasChanged.run();
+  }
+
+  private void countSeats(@Nullable Holding holding, int sign) {
+    if (holding != null) {
+      holding.assignment().seats().forEach(seat -> seatsByNode.addAndGet(seat.node(), sign));
     }
   }
 

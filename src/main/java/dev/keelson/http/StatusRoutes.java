@@ -8,6 +8,7 @@ import dev.keelson.http.status.NodeStatus;
 import dev.keelson.http.status.Overview;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** How this node and the cluster are doing. Every answer comes from memory. */
@@ -16,9 +17,13 @@ record StatusRoutes(Monitor monitor, Metrics metrics, Overview overview) {
     return List.of(
         Route.of("GET /healthz", Route.anyone(), exchange -> exchange.reply(Response.text("ok\n"))),
         Route.of("GET /readyz", Route.anyone(), this::readiness),
-        Route.of("GET /metrics", Route.onCluster(DESCRIBE), this::scrape),
-        Route.of("GET /v1/node", Route.onCluster(DESCRIBE), this::node),
+        Route.of("GET /metrics", Route.onCluster(DESCRIBE), whenFresh(this::scrape)),
+        Route.of("GET /v1/node", Route.onCluster(DESCRIBE), whenFresh(this::node)),
         Route.of("GET /v1/status", Route.onCluster(DESCRIBE), this::cluster));
+  }
+
+  private Consumer<Exchange> whenFresh(Consumer<Exchange> handler) {
+    return exchange -> monitor.whenFresh(() -> exchange.attempt(() -> handler.accept(exchange)));
   }
 
   private void readiness(Exchange exchange) {

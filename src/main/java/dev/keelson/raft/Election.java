@@ -99,7 +99,7 @@ final class Election {
   }
 
   private void canvass(boolean eligible) {
-    if (eligible && canStand()) {
+    if (eligible && canStand() && raft.host.admitElection()) {
       var role = new PreCandidate(raft, nextTerm(), retryAtNanos());
       raft.become(role);
       askVoters(new AskPreVote(nextTerm(), raft.log.lastIndex(), raft.lastTerm()));

@@ -25,6 +25,11 @@ public interface Host {
   /** How long to let better placed replicas campaign first. */
   long electionDelayNanos();
 
+  /** Asked just before a campaign that nobody ordered. If refused, the replica asks again later. */
+  default boolean admitElection() {
+    return true;
+  }
+
   /** A random duration below {@code boundNanos}. */
   long jitterNanos(long boundNanos);
 

@@ -282,10 +282,13 @@ final class Leader implements Role {
       transfer = null;
       host.changed();
     }
-    if (nowNanos >= surveyAtNanos) {
-      survey(nowNanos);
-    } else if (nowNanos >= renewAtNanos && transfer == null) {
+    if (nowNanos >= renewAtNanos
+        && transfer == null
+        && raft.election.canStand()
+        && host.admitElection()) {
       raft.election.stand();
+    } else if (nowNanos >= surveyAtNanos) {
+      survey(nowNanos);
     }
   }
 
@@ -295,7 +298,12 @@ final class Leader implements Role {
     return commitAtSurvey == last
         && transfer == null
         && renewAtNanos == NEVER
-        && followers.stream().allMatch(follower -> follower.isUpToDateWith(last));
+        && followers.stream().allMatch(follower -> needsNothing(follower, last));
+  }
+
+  /** A follower that is out of reach is probed when its link comes back. */
+  private boolean needsNothing(Progress follower, long lastIndex) {
+    return follower.isUpToDateWith(lastIndex) || !host.isReachable(follower.member);
   }
 
   /** Does what need not be prompt. Once a group is level and idle, this sends nothing. */

@@ -30,7 +30,7 @@ public record Membership(
   }
 
   public List<Long> members() {
-    return Stream.concat(voters.stream(), learners.stream()).toList();
+    return learners.isEmpty() ? voters : Stream.concat(voters.stream(), learners.stream()).toList();
   }
 
   public boolean isMajority(LongPredicate agrees) {

@@ -223,6 +223,11 @@ public final class Raft {
     return role instanceof Candidate;
   }
 
+  /** Whether this replica campaigns, or has won and has yet to commit an entry of its own term. */
+  public boolean isElecting() {
+    return !(role instanceof Follower) && !isEstablished();
+  }
+
   /** Whether this replica follows a leader that is known to hold its entries up to the index. */
   public boolean sharesWithLeader(long index) {
     return role instanceof Follower follower && follower.verifiedIndex() >= index;

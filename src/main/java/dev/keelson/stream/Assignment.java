@@ -27,6 +27,20 @@ public record Assignment(
     return Stream.concat(seats.stream(), leaving.stream());
   }
 
+  /** Whether the member is what some seat, wanted or leaving, is called at that incarnation. */
+  boolean holds(long member, int incarnation) {
+    return isAmong(seats, member, incarnation) || isAmong(leaving, member, incarnation);
+  }
+
+  private static boolean isAmong(List<Seat> seats, long member, int incarnation) {
+    for (Seat seat : seats) {
+      if (seat.member(incarnation) == member) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * A node's place among a stream's replicas.
    *

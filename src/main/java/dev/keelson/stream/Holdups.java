@@ -27,9 +27,12 @@ public record Holdups(int slowed, int stuck, List<Integer> slowNodes) {
     int slowed = 0;
     int stuck = 0;
     var slowNodes = new TreeSet<Integer>();
+    boolean anySlow =
+        isSlow(links.self(), links) || links.up().stream().anyMatch(node -> isSlow(node, links));
     for (Replica replica : replicas) {
-      if (replica.raft.isLeader()) {
-        List<Integer> needed = slowDisksNeeded(replica.raft.membership(), links);
+      if ((anySlow || replica.awake) && replica.raft.isLeader()) {
+        List<Integer> needed =
+            anySlow ? slowDisksNeeded(replica.raft.membership(), links) : List.of();
         slowNodes.addAll(needed);
         if (replica.stream != Hosting.CONTROLLER_STREAM) {
           slowed += needed.isEmpty() ? 0 : 1;

@@ -61,6 +61,9 @@ public interface Hosting {
 
   List<ReplicaStatus> replicas();
 
+  /** As {@link #replicas()}, but on a crowded node it takes several cycles, and holds up none. */
+  void describeReplicas(Consumer<List<ReplicaStatus>> done);
+
   /** How many of them are known to be damaged on this disk, and are not yet repaired. */
   int damagedReplicas();
 

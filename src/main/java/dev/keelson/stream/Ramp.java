@@ -7,6 +7,8 @@ import dev.keelson.loop.Nanos;
  * slowly until its JVM has linked and compiled that code, and only the streams it leads notice.
  */
 final class Ramp {
+  private static final long SHORTEST_GAP_NANOS = Nanos.millis(1);
+
   private long gapNanos = Nanos.millis(500);
   private long nextAtNanos;
 
@@ -15,7 +17,7 @@ final class Ramp {
       return false;
     }
     nextAtNanos = nowNanos + gapNanos;
-    gapNanos -= gapNanos / 4;
+    gapNanos = gapNanos < SHORTEST_GAP_NANOS ? 0 : gapNanos - gapNanos / 4;
     return true;
   }
 }

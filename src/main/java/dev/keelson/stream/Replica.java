@@ -26,6 +26,7 @@ final class Replica implements Host, StoredLog.Owner {
   private static final int ENVELOPE_BYTES = 16;
 
   private static final byte SNAPSHOT_VERSION = 2;
+  private static final int[] NO_NODES = {};
 
   final long stream;
   final StoredLog log;
@@ -44,11 +45,16 @@ final class Replica implements Host, StoredLog.Owner {
   /** Whether it is on the {@link Rota}. */
   boolean awake;
 
+  /** The tick at which the {@link Rota} last gave it a turn, or woke it. */
+  long lastTurn;
+
   private final Replicas node;
   private final Links links;
   private final List<Feed> feeds = new ArrayList<>(2);
   private final Runnable settle = this::settle;
   private Membership linkedFor = Membership.NONE;
+  private int[] linkedNodes = NO_NODES;
+  private long linkChangeSeen;
   private int lastEntryBytes;
   private boolean unsettled;
   private boolean handedLeadership;
@@ -60,6 +66,7 @@ final class Replica implements Host, StoredLog.Owner {
     this.links = node.links;
     this.stream = log.id();
     this.log = log;
+    linkChangeSeen = node.linkChanges.latest();
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
     if (snapshot.state().length > 0) {
@@ -97,6 +104,17 @@ final class Replica implements Host, StoredLog.Owner {
         assignment == null ? Stream.empty() : assignment.seats().stream().map(Seat::node));
   }
 
+  /** Asks for links to the {@link #nodes()}, in place of those that it asked for before. */
+  void reviewLinks() {
+    int[] wanted = deleted ? NO_NODES : nodes().mapToInt(Integer::intValue).toArray();
+    node.wantedLinks.replace(linkedNodes, wanted);
+    linkedNodes = wanted;
+  }
+
+  boolean isController() {
+    return stream == Hosting.CONTROLLER_STREAM;
+  }
+
   long startOffset() {
     return Math.max(ledger.startOffset(), log.base().offset());
   }
@@ -121,6 +139,7 @@ final class Replica implements Host, StoredLog.Owner {
     assignment = next;
     raft.found(next.founders());
     retain();
+    reviewLinks();
   }
 
   private void retain() {
@@ -134,8 +153,12 @@ final class Replica implements Host, StoredLog.Owner {
     long from = (long) fromNode << 32 | Integer.toUnsignedLong(envelope.from());
     if (envelope.to() == (int) raft.self() && takesPart()) {
       wake();
+      catchUpOnLinks();
       Message message = envelope.message();
       handedLeadership |= message instanceof Message.TakeOver;
+      if (message instanceof Message.PreVote vote && !vote.granted()) {
+        node.elections.onRefused(this);
+      }
       raft.receive(from, message);
     }
   }
@@ -162,15 +185,20 @@ final class Replica implements Host, StoredLog.Owner {
             .allMatch(peer -> peer == links.self() || links.restartWait().isOverFor(peer));
   }
 
-  void onLinkChanged(int peer) {
-    wake();
+  /** Tells Raft of the {@link LinkChanges} that it has not heard of. The replica is awake. */
+  void catchUpOnLinks() {
+    long seen = linkChangeSeen;
+    linkChangeSeen = node.linkChanges.latest();
+    if (seen == linkChangeSeen) {
+      return;
+    }
     for (long member : raft.membership().members()) {
-      if (nodeOf(member) == peer && member != raft.leader()) {
+      if (node.linkChanges.hasChangedSince(seen, nodeOf(member)) && member != raft.leader()) {
         raft.onLinkChanged(member);
       }
     }
     // A replica that is being filled may not yet know its leader as a member.
-    if (leaderNode() == peer) {
+    if (node.linkChanges.hasChangedSince(seen, leaderNode())) {
       raft.onLinkChanged(raft.leader());
     }
   }
@@ -199,14 +227,13 @@ final class Replica implements Host, StoredLog.Owner {
     endTenure();
     writer.close();
     log.delete();
+    reviewLinks();
   }
 
   /** Whether the member's node has come back as another, so that the member will never answer. */
   boolean hasLostItsDisk(long member) {
     Integer incarnation = links.incarnationOf(nodeOf(member));
-    return assignment != null
-        && incarnation != null
-        && assignment.seatsAndLeaving().noneMatch(seat -> seat.member(incarnation) == member);
+    return assignment != null && incarnation != null && !assignment.holds(member, incarnation);
   }
 
   boolean isDeleted() {
@@ -231,7 +258,7 @@ final class Replica implements Host, StoredLog.Owner {
     feeds.removeIf(feed -> !raft.followers().contains(feed.follower));
     if (!linkedFor.equals(raft.membership())) {
       linkedFor = raft.membership();
-      node.reviewLinks();
+      reviewLinks();
     }
     if (tenure != null && !tenure.continues()) {
       endTenure();
@@ -283,6 +310,11 @@ final class Replica implements Host, StoredLog.Owner {
   @Override
   public long electionDelayNanos() {
     return node.succession.electionDelayNanos(this);
+  }
+
+  @Override
+  public boolean admitElection() {
+    return node.elections.admit(this);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.keelson.stream;
 
 import dev.keelson.raft.Progress;
 import dev.keelson.stream.Assignment.Seat;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -32,7 +33,14 @@ public record ReplicaStatus(
         replica.startOffset(),
         replica.ledger.endOffset(),
         replica.log.sizeBytes(),
-        replica.raft.followers().stream().map(follower -> describe(replica, follower)).toList());
+        followersOf(replica));
+  }
+
+  private static List<Follower> followersOf(Replica replica) {
+    List<Progress> followers = replica.raft.followers();
+    var described = new Follower[followers.size()];
+    Arrays.setAll(described, i -> describe(replica, followers.get(i)));
+    return List.of(described);
   }
 
   private static Follower describe(Replica replica, Progress follower) {

@@ -1,9 +1,9 @@
 package dev.keelson.stream;
 
 import static dev.keelson.stream.Assignment.Seat.nodeOf;
-import static java.util.stream.Collectors.toSet;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Slices;
 import dev.keelson.peer.DiskReport;
 import dev.keelson.peer.DiskReport.Fitness;
 import dev.keelson.peer.Links;
@@ -27,9 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class Replicas implements Hosting {
   private static final int TICKS_PER_REVIEW = 8;
   private static final int TICKS_PER_SETTLED = 40;
+  private static final int REPLICAS_PER_COUNT = 5_000;
 
   private final List<Replica> all = new ArrayList<>();
   final Rota rota = new Rota(all);
+  final ElectionThrottle elections = new ElectionThrottle();
+  final LinkChanges linkChanges = new LinkChanges(all);
+  final WantedLinks wantedLinks;
   final Loop loop;
   final Store store;
   final Links links;
@@ -48,7 +52,6 @@ public final class Replicas implements Hosting {
   private final List<Consumer<StreamEvent>> listeners = new ArrayList<>();
   private final ArrayDeque<Replica> toNotify = new ArrayDeque<>();
   private final Runnable notifyWaiting = this::notifyWaiting;
-  private boolean linksNeedReview;
   private boolean producersMayBeTooMany;
   private long ticks;
 
@@ -58,6 +61,7 @@ public final class Replicas implements Hosting {
     this.loop = loop;
     this.store = store;
     this.links = links;
+    wantedLinks = new WantedLinks(loop, links);
     gateway = new Gateway(this, unansweredBudgetBytes);
     succession = new Succession(this);
     repairs = new Repairs(this);
@@ -66,7 +70,6 @@ public final class Replicas implements Hosting {
     forgetting = new Forgetting(links, all, maxProducers);
 
     List.copyOf(store.logs()).forEach(this::open);
-    reviewLinks();
     links.post().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.post().beforeFlush(this::beforeFlush);
     links.onNewIncarnation(() -> all.forEach(replica -> replica.raft.rename(replica.member())));
@@ -75,13 +78,13 @@ public final class Replicas implements Hosting {
           @Override
           public void up(int node) {
             succession.onLinkUp(node);
-            all.forEach(replica -> replica.onLinkChanged(node));
+            linkChanges.changed(node);
           }
 
           @Override
           public void down(int node) {
             gateway.forwarding.onLinkDown(node);
-            all.forEach(replica -> replica.onLinkChanged(node));
+            linkChanges.changed(node);
           }
         });
     loop.every(Links.TICK_NANOS, this::tick);
@@ -111,7 +114,7 @@ public final class Replicas implements Hosting {
     var replica = new Replica(this, log);
     byStream.put(log.id(), replica);
     all.add(replica);
-
+    replica.reviewLinks();
     replica.wake();
     return replica;
   }
@@ -130,7 +133,6 @@ public final class Replicas implements Hosting {
     }
     if (replica.log.generation() == generation) {
       replica.assign(assignment);
-      reviewLinks();
     }
   }
 
@@ -149,13 +151,12 @@ public final class Replicas implements Hosting {
       long generation = replica.log.generation();
       if (generation <= version && generation != generations.getOrDefault(replica.stream, -1L)) {
         byStream.remove(replica.stream);
-        all.remove(replica);
         replica.delete();
         gateway.forget(replica.stream);
-        reviewLinks();
         deleted.add(replica.stream);
       }
     }
+    all.removeIf(Replica::isDeleted);
     return deleted;
   }
 
@@ -182,6 +183,18 @@ public final class Replicas implements Hosting {
   @Override
   public List<ReplicaStatus> replicas() {
     return all.stream().map(ReplicaStatus::of).toList();
+  }
+
+  @Override
+  public void describeReplicas(Consumer<List<ReplicaStatus>> done) {
+    var described = new ArrayList<ReplicaStatus>(all.size());
+    Consumer<Replica> describe =
+        replica -> {
+          if (!replica.isDeleted()) {
+            described.add(ReplicaStatus.of(replica));
+          }
+        };
+    Slices.forEach(loop, all, describe, () -> done.accept(described));
   }
 
   @Override
@@ -263,21 +276,10 @@ public final class Replicas implements Hosting {
     }
   }
 
-  void reviewLinks() {
-    if (!linksNeedReview) {
-      linksNeedReview = true;
-      loop.atCycleEnd(this::keepLinks);
-    }
-  }
-
-  private void keepLinks() {
-    linksNeedReview = false;
-    links.keep(Service.RAFT, all.stream().flatMap(Replica::nodes).collect(toSet()));
-  }
-
   private void tick() {
     long nowNanos = loop.nanos();
     hearPeers();
+    elections.review(nowNanos);
     boolean anyFull = isFull(links.self()) || links.up().stream().anyMatch(this::isFull);
     if (anyFull || !links.health().fitness().canLead()) {
       all.forEach(Replica::wake);
@@ -288,6 +290,7 @@ public final class Replicas implements Hosting {
       if (replica.isDeleted()) {
         continue;
       }
+      replica.catchUpOnLinks();
       replica.raft.tick();
       replica.writer.tick(nowNanos);
       if (replica.raft.isLeader()) {
@@ -297,12 +300,14 @@ public final class Replicas implements Hosting {
     ticks++;
     for (Replica replica : led) {
       replica.writer.setOutOfSpace(anyFull && isOutOfSpace(replica));
-      if ((ticks + replica.stream) % TICKS_PER_REVIEW == 0) {
+      if (rota.hasPeriodEnded(replica, TICKS_PER_REVIEW)) {
         reseat(replica);
       }
     }
     producersMayBeTooMany |= !rota.awake().isEmpty();
-    if (ticks % TICKS_PER_REVIEW == 0 && producersMayBeTooMany) {
+    // Counting them takes a walk over all replicas, so the more there are, the rarer it is.
+    if (ticks % (TICKS_PER_REVIEW * (1L + all.size() / REPLICAS_PER_COUNT)) == 0
+        && producersMayBeTooMany) {
       producersMayBeTooMany = forgetting.review(nowNanos);
     }
     succession.tick(led);
@@ -322,7 +327,7 @@ public final class Replicas implements Hosting {
   private void reseat(Replica replica) {
     if (Reseating.advance(replica, links)
         && replica.assignment != null
-        && (ticks + replica.stream) % TICKS_PER_SETTLED == 0) {
+        && rota.hasPeriodEnded(replica, TICKS_PER_SETTLED)) {
       directory.settled(replica.stream, replica.assignment.version());
     }
   }

@@ -53,13 +53,17 @@ final class Reseating {
         && (now.swapping() ? now.predecessor() == self : reseating.allSeatsVote());
   }
 
-  /** Whether the voters are just the seats, with the leader in the first and nobody leaving. */
+  /**
+   * Whether the voters are just the seats, with nobody leaving, and the leader is in the first seat
+   * or has no link to it.
+   */
   static boolean isSettled(Replica replica, Links links) {
     Assignment assignment = replica.assignment;
     Membership now = replica.raft.membership();
     return assignment != null
         && assignment.leaving().isEmpty()
-        && assignment.seats().getFirst().node() == links.self()
+        && (assignment.seats().getFirst().node() == links.self()
+            || !links.isUp(assignment.seats().getFirst().node()))
         && now.learners().isEmpty()
         && now.voters().size() == assignment.seats().size()
         && !now.swapping()

@@ -29,6 +29,9 @@ final class Succession {
   private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
   private static final long FEWEST_TICKS_TO_HAND_OFF = 8;
 
+  /** Streams go back one a tick, and one more for each so many that are waiting to. */
+  private static final int WAITING_PER_HAND_BACK = 200;
+
   /** The first hand-off runs code for the first time on both nodes, so few should wait for it. */
   private static final Comparator<Replica> QUIETEST_FIRST =
       Comparator.comparingLong(replica -> replica.log.lastIndex());
@@ -88,7 +91,11 @@ final class Succession {
       }
     }
     movable.sort(QUIETEST_FIRST);
-    long allowance = own.canLead() ? 1 : Math.ceilDiv(led.size(), ticksLeftToHandOff());
+    long allowance =
+        own.canLead()
+            ? 1 + (long) movable.size() * node.rota.ticksPerRound() / WAITING_PER_HAND_BACK
+            : Math.ceilDiv((long) led.size() * node.rota.ticksPerRound(), ticksLeftToHandOff());
+    allowance = Math.min(allowance, ElectionThrottle.MAX_UNDER_WAY);
     for (int i = 0; i < movable.size() && allowance > 0; i++) {
       allowance -= giveWay(movable.get(i), own) ? 1 : 0;
     }

@@ -5,6 +5,7 @@ import dev.keelson.loop.Nanos;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class SimLoop implements Loop, Executor {
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final Runnable wake = this::wake;
   private Runnable afterCycle = () -> {};
+  private LongSupplier cycleCostNanos = () -> 0;
   private long maxCycleNanos;
   private long busyUntilNanos;
   private long wallSkewMillis;
@@ -98,6 +100,11 @@ public final class SimLoop implements Loop, Executor {
     maxCycleNanos = nanos;
   }
 
+  /** Asked after each cycle how long its work took. The next cycle waits until that has passed. */
+  public void setCycleCost(LongSupplier nanos) {
+    cycleCostNanos = nanos;
+  }
+
   /** Runs {@code observer} after every cycle, when the node's state is at rest. */
   public void afterEachCycle(Runnable observer) {
     afterCycle = observer;
@@ -166,6 +173,7 @@ public final class SimLoop implements Loop, Executor {
     run(dueTimers, dueTimers.size());
     run(cycleEnd, Integer.MAX_VALUE);
     inCycle = false;
+    busyUntilNanos = Math.max(busyUntilNanos, scheduler.nanos() + cycleCostNanos.getAsLong());
     if (!dead) {
       afterCycle.run();
     }

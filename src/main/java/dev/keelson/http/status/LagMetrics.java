@@ -7,6 +7,7 @@ import dev.keelson.group.Position;
 import dev.keelson.stream.ReplicaStatus;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -17,7 +18,12 @@ public final class LagMetrics {
   /** Bounds the loop's work for a scrape. */
   private static final int MAX_POSITIONS = 10_000;
 
-  private record End(Topic topic, ReplicaStatus led) {}
+  private record End(Topic topic, ReplicaStatus led) {
+    /** A topic's streams are numbered in the order of their creation. */
+    int partition() {
+      return Collections.binarySearch(topic.streams(), led.stream());
+    }
+  }
 
   private LagMetrics() {}
 
@@ -28,8 +34,7 @@ public final class LagMetrics {
         () -> ends(monitor, cluster),
         end ->
             new Metrics.Series(
-                labels(end.topic().name(), end.topic().streams().indexOf(end.led().stream())),
-                (double) end.led().endOffset()));
+                labels(end.topic().name(), end.partition()), (double) end.led().endOffset()));
     metrics.<Position>gauges(
         "group_committed_offset",
         "The offset that a group coordinated here will read next.",

@@ -13,6 +13,7 @@ import dev.keelson.stream.Outcome;
 import dev.keelson.stream.ReplicaStatus;
 import dev.keelson.stream.StreamEvent;
 import dev.keelson.stream.Streams;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ public final class Monitor {
   /** However many ask, the replicas are walked no more often than this. */
   private static final long FRESH_NANOS = Nanos.millis(200);
 
+  /** On a crowded node the gap is longer, so that the walks take a few percent of the time. */
+  private static final long FRESH_NANOS_PER_REPLICA = Nanos.micros(20);
+
   private static final long BELIEF_NANOS = Nanos.seconds(10);
 
   private final Loop loop;
@@ -43,6 +47,7 @@ public final class Monitor {
   private final Timeline timeline;
   private final Map<StreamEvent.Kind, Integer> unlogged = new EnumMap<>(StreamEvent.Kind.class);
   private final TreeMap<Integer, Long> neighbourSeenNanos = new TreeMap<>();
+  private final List<Runnable> awaitingFresh = new ArrayList<>();
   private Event.OfNode diskState = Event.OfNode.DISK_RECOVERED;
   private long secondBeganNanos;
 
@@ -84,12 +89,32 @@ public final class Monitor {
     return cluster.isReady() ? null : "This node has not yet joined the cluster and caught up.";
   }
 
-  Report report() {
-    if (report == null || loop.nanos() >= staleAtNanos) {
-      replicas = hosting.replicas();
-      report = new Report(summarize(), publishes.lastSecond(), describeDivergence());
-      staleAtNanos = loop.nanos() + FRESH_NANOS;
+  /** Runs {@code reader}, at once or soon, at a moment when reading the status is little work. */
+  public void whenFresh(Runnable reader) {
+    if (report != null && loop.nanos() < staleAtNanos) {
+      reader.run();
+      return;
     }
+    awaitingFresh.add(reader);
+    if (awaitingFresh.size() == 1) {
+      hosting.describeReplicas(
+          described -> {
+            refresh(described);
+            List<Runnable> readers = List.copyOf(awaitingFresh);
+            awaitingFresh.clear();
+            readers.forEach(Runnable::run);
+          });
+    }
+  }
+
+  Report report() {
+    return report == null || loop.nanos() >= staleAtNanos ? refresh(hosting.replicas()) : report;
+  }
+
+  private Report refresh(List<ReplicaStatus> described) {
+    replicas = described;
+    report = new Report(summarize(), publishes.lastSecond(), describeDivergence());
+    staleAtNanos = loop.nanos() + Math.max(FRESH_NANOS, replicas.size() * FRESH_NANOS_PER_REPLICA);
     return report;
   }
 

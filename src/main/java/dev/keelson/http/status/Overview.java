@@ -36,7 +36,7 @@ public final class Overview {
     this.cluster = cluster;
     this.monitor = monitor;
     this.faults = faults;
-    this.survey = new Survey(loop, peers, cluster::neighbours, this::decode);
+    this.survey = new Survey(loop, peers, cluster::neighbours, this::decode, monitor::whenFresh);
   }
 
   public List<Topic> topics() {

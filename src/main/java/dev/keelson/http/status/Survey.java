@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -59,10 +60,18 @@ final class Survey {
   private final Peers peers;
   private final Supplier<List<Integer>> neighbours;
   private final Answerer answerer;
+  private final Executor whenReady;
   private final Map<ByteBuffer, Own> own = new HashMap<>();
   private final LinkedHashMap<Long, Long> seenAtNanos = new LinkedHashMap<>();
 
-  Survey(Loop loop, Peers peers, Supplier<List<Integer>> neighbours, Answerer answerer) {
+  /** {@code whenReady} runs the making of each of this node's answers, at once or soon. */
+  Survey(
+      Loop loop,
+      Peers peers,
+      Supplier<List<Integer>> neighbours,
+      Answerer answerer,
+      Executor whenReady) {
+    this.whenReady = whenReady;
     this.loop = loop;
     this.peers = peers;
     this.neighbours = neighbours;
@@ -187,9 +196,12 @@ final class Survey {
               Survey::requireWhole,
               echo::add);
     }
-    ByteBuffer mine = answer.get();
-    int bytes = mine.remaining();
-    echo.add(bytes == 0 ? null : ByteBuffer.allocate(4 + bytes).putInt(bytes).put(mine).flip());
+    whenReady.execute(() -> echo.add(withLength(answer.get())));
+  }
+
+  private static @Nullable ByteBuffer withLength(ByteBuffer answer) {
+    int bytes = answer.remaining();
+    return bytes == 0 ? null : ByteBuffer.allocate(4 + bytes).putInt(bytes).put(answer).flip();
   }
 
   /** The answers on their way back through this node. */
