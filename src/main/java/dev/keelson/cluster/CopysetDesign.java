@@ -5,15 +5,17 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Chooses the groups of nodes on which streams are put (Cidon et al., "Copysets", 2013). With three
  * replicas there are as many sets as nodes, each node is in three, and two sets share one node at
  * most. So a node has six peers, whatever the size of the cluster.
+ *
+ * <p>Racks come before that: every set is spread as well as {@link Racks} says that it can be. So
+ * the nodes of a small rack are in more sets than others, and have more peers and more replicas.
  *
  * <p>A design is revised, never drawn afresh: a node that joins takes a place in two sets, and
  * forms a third with the two nodes that it displaced. That is not coded as such. It is where
@@ -21,24 +23,26 @@ import java.util.Set;
  */
 final class CopysetDesign {
   // Each of these outweighs any number of those below it.
-  private static final long COST_OF_TOO_MANY_SETS = 1_000_000_000;
-  private static final long COST_OF_SHARED_RACK = 1_000_000;
-  private static final long COST_OF_EACH_SET = 1_000;
+  private static final long COST_OF_SHARED_RACK = 1_000_000_000_000L;
+  private static final long COST_OF_EACH_SET = 1_000_000;
   private static final long COST_OF_REPEATED_PAIR = 1;
-
-  /** How many sets over its share a node in a small rack may be in: ten peers rather than six. */
-  private static final int EXTRA_SETS = 2;
 
   private static final int SWAPS_TRIED = 32;
 
   private static final class Member {
     final int id;
-    final String rack;
-    final List<Copyset> sets = new ArrayList<>();
 
-    Member(Node node) {
-      id = node.id();
-      rack = node.rack();
+    /** A number for its rack. A node with no rack has a number to itself. */
+    final int rack;
+
+    /** By the id of each other node, how many sets the two are both in. */
+    final Int2IntCounterMap setsWith = new Int2IntCounterMap(0);
+
+    int sets;
+
+    Member(int id, int rack) {
+      this.id = id;
+      this.rack = rack;
     }
   }
 
@@ -46,28 +50,39 @@ final class CopysetDesign {
     final List<Member> members = new ArrayList<>();
 
     void add(Member member) {
+      count(member, 1);
       members.add(member);
-      member.sets.add(this);
     }
 
     void remove(Member member) {
       members.remove(member);
-      member.sets.remove(this);
+      count(member, -1);
+    }
+
+    private void count(Member member, int sign) {
+      member.sets += sign;
+      for (Member other : members) {
+        member.setsWith.addAndGet(other.id, sign);
+        other.setsWith.addAndGet(member.id, sign);
+      }
     }
   }
 
   private final int replicas;
-  private final int share;
-  private final List<Member> members;
+  private final Racks racks;
+  private final List<Member> members = new ArrayList<>();
   private final List<Copyset> sets = new ArrayList<>();
-  private final Set<String> racks = new HashSet<>();
   private long draws;
 
   private CopysetDesign(List<Node> nodes, int replicas) {
     this.replicas = replicas;
-    share = replicas <= 3 ? replicas : 2;
-    members = nodes.stream().map(Member::new).toList();
-    nodes.forEach(node -> racks.add(node.rack()));
+    racks = new Racks(nodes);
+    var numbers = new HashMap<String, Integer>();
+    for (Node node : nodes) {
+      int unused = members.size();
+      int rack = node.rack().isEmpty() ? unused : numbers.computeIfAbsent(node.rack(), _ -> unused);
+      members.add(new Member(node.id(), rack));
+    }
   }
 
   /** The sets for these nodes, as like {@code previous} as may be; none if they are too few. */
@@ -86,7 +101,7 @@ final class CopysetDesign {
   private void inherit(List<List<Integer>> previous) {
     Map<Integer, Member> byId = new HashMap<>();
     members.forEach(member -> byId.put(member.id, member));
-    int wanted = Math.ceilDiv(members.size() * share, replicas);
+    int wanted = setsWanted();
     previous.stream()
         .map(ids -> ids.stream().filter(byId::containsKey).map(byId::get).toList())
         .sorted(Comparator.comparingInt(survivors -> -survivors.size()))
@@ -95,6 +110,17 @@ final class CopysetDesign {
     while (sets.size() < wanted) {
       newSet();
     }
+  }
+
+  /** Enough for each node's share, and to give every node of the largest rack a place in one. */
+  private int setsWanted() {
+    int share = replicas <= 3 ? replicas : 2;
+    var sizes = new Int2IntCounterMap(0);
+    members.forEach(member -> sizes.incrementAndGet(member.rack));
+    // The last replica to be chosen finds this many in its rack, so the largest rack has as many.
+    int surePlaces = Math.max(1, racks.fewestPairs(replicas) - racks.fewestPairs(replicas - 1));
+    return Math.max(
+        Math.ceilDiv(members.size() * share, replicas), Math.ceilDiv(sizes.maxValue(), surePlaces));
   }
 
   private Copyset newSet() {
@@ -110,7 +136,11 @@ final class CopysetDesign {
     }
   }
 
-  /** Each step lowers the total cost, so this ends. */
+  /**
+   * Each step lowers the total cost, so this ends. A set that could be spread better has a member
+   * whose rack holds at least two more than some rack with a node to spare, and {@link #replace}
+   * finds that node. So no such set is left.
+   */
   private void improve() {
     boolean improved = true;
     while (improved) {
@@ -174,15 +204,20 @@ final class CopysetDesign {
     return members.get(at);
   }
 
+  /** Neither {@code favourite} nor the result is in the set. */
   private Member cheapestFor(Copyset set, Member favourite) {
     Member best = favourite;
-    long bestCost = cost(set, favourite);
+    long bestCost = burden(favourite) + friction(set, favourite);
     long unavoidable = unavoidableFriction(set, favourite);
     int start = draw(members.size());
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get((start + i) % members.size());
-      if (burden(member) + unavoidable < bestCost && !set.members.contains(member)) {
-        long cost = cost(set, member);
+      long burden = burden(member);
+      // The cheaper tests come first, since this runs for every node and every place in a set.
+      if (burden + unavoidable < bestCost
+          && burden + rackFriction(set, member) < bestCost
+          && !set.members.contains(member)) {
+        long cost = burden + friction(set, member);
         if (cost < bestCost) {
           best = member;
           bestCost = cost;
@@ -192,36 +227,33 @@ final class CopysetDesign {
     return best;
   }
 
-  /** What putting the member in the set adds to the cost of the design. */
-  private long cost(Copyset set, Member member) {
-    return burden(member) + friction(set, member);
+  private static long burden(Member member) {
+    return member.sets * COST_OF_EACH_SET;
   }
 
-  private long burden(Member member) {
-    int held = member.sets.size();
-    return held * COST_OF_EACH_SET + (held >= share + EXTRA_SETS ? COST_OF_TOO_MANY_SETS : 0);
-  }
-
-  /** If the set's other members are in every rack, whoever joins them shares one. */
+  /** No node could be with the set's other members at less friction than this. */
   private long unavoidableFriction(Copyset set, Member member) {
-    long taken = set.members.stream().filter(m -> m != member).map(m -> m.rack).distinct().count();
-    return taken == racks.size() && !racks.contains("") ? COST_OF_SHARED_RACK : 0;
+    List<Integer> others = set.members.stream().filter(m -> m != member).map(m -> m.id).toList();
+    int pairs = racks.fewestPairs(others.size() + 1) - racks.sharedPairs(others);
+    return Math.max(0, pairs) * COST_OF_SHARED_RACK;
   }
 
   /** The cost of the member's being with the set's other members. */
   private static long friction(Copyset set, Member member) {
-    long cost = 0;
+    int here = set.members.contains(member) ? 1 : 0;
+    long cost = rackFriction(set, member);
     for (Member other : set.members) {
       if (other != member) {
-        if (!member.rack.isEmpty() && member.rack.equals(other.rack)) {
-          cost += COST_OF_SHARED_RACK;
-        }
-        for (Copyset elsewhere : member.sets) {
-          if (elsewhere != set && elsewhere.members.contains(other)) {
-            cost += COST_OF_REPEATED_PAIR;
-          }
-        }
+        cost += (member.setsWith.get(other.id) - here) * COST_OF_REPEATED_PAIR;
       }
+    }
+    return cost;
+  }
+
+  private static long rackFriction(Copyset set, Member member) {
+    long cost = 0;
+    for (Member other : set.members) {
+      cost += other != member && other.rack == member.rack ? COST_OF_SHARED_RACK : 0;
     }
     return cost;
   }

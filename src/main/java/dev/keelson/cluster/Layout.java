@@ -35,6 +35,7 @@ final class Layout {
   final int replicas;
   final List<Shelf> shelves = new ArrayList<>();
   final List<Placement> streams;
+  final Racks racks;
 
   private final List<Node> nodes;
   private final Map<List<Integer>, Shelf> shelvesByNodes = new HashMap<>();
@@ -47,6 +48,7 @@ final class Layout {
     this.replicas = replicas;
     this.nodes = nodes;
     this.streams = streams;
+    racks = new Racks(nodes);
     for (List<Integer> set : copysets) {
       var shelf = new Shelf(set);
       if (shelvesByNodes.putIfAbsent(sorted(set), shelf) == null) {
@@ -74,6 +76,10 @@ final class Layout {
 
   @Nullable Shelf shelfOf(List<Integer> lineUp) {
     return shelvesByNodes.get(sorted(lineUp));
+  }
+
+  boolean canTakeReplicas(int node) {
+    return canTakeReplicas.test(node);
   }
 
   int leads(int node) {
@@ -141,14 +147,19 @@ final class Layout {
 
   /** With a node down in every copyset, takes the best nodes there are, until it can be moved. */
   private List<Integer> improvise() {
-    var chosen = new ArrayList<Node>();
+    var chosen = new ArrayList<Integer>();
+    Comparator<Integer> better =
+        Comparator.comparing((Integer node) -> !canTakeReplicas(node))
+            .thenComparingInt(node -> racks.rackMates(node, chosen))
+            .thenComparingInt(node -> (chosen.isEmpty() ? leads : holds).get(node));
     while (chosen.size() < replicas) {
-      Comparator<Node> better =
-          Comparator.comparing((Node node) -> !canTakeReplicas.test(node.id()))
-              .thenComparing(node -> chosen.stream().anyMatch(c -> c.rack().equals(node.rack())))
-              .thenComparingInt(node -> (chosen.isEmpty() ? leads : holds).get(node.id()));
-      chosen.add(nodes.stream().filter(node -> !chosen.contains(node)).min(better).orElseThrow());
+      chosen.add(
+          nodes.stream()
+              .map(Node::id)
+              .filter(id -> !chosen.contains(id))
+              .min(better)
+              .orElseThrow());
     }
-    return chosen.stream().map(Node::id).toList();
+    return List.copyOf(chosen);
   }
 }

@@ -7,13 +7,13 @@ import dev.keelson.cluster.Rebalance.Move;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The controller's background work: it gives up on nodes that stay down, plans when something has
@@ -67,6 +67,9 @@ final class Mover {
     }
     if (looks && loop.nanos() >= planAtNanos) {
       plan(draft);
+    }
+    if (placer.improvisedIn(draft)) {
+      reconsider();
     }
     if (looks && !(planned.isEmpty() && moving.isEmpty())) {
       startMoves(draft);
@@ -126,30 +129,32 @@ final class Mover {
     }
   }
 
-  /** Replaces seats that are out of service, and adds some if the cluster began with too few. */
+  /**
+   * Replaces seats that are out of service, adds some if the cluster began with too few, and
+   * spreads them over the racks: the founders may all have been in one.
+   */
   private void planController(Placement placement, Metadata metadata) {
-    List<Node> active = Placer.active(metadata);
+    List<Integer> active = Placer.active(metadata).stream().map(Node::id).toList();
     List<Integer> seated = placement.replicas();
     if (seated.stream().anyMatch(id -> metadata.node(id) == null)
         || (placement.isMoving() && canFinish(placement))) {
       return;
     }
-    var chosen = new ArrayList<Node>();
-    seated.stream().map(metadata::node).filter(active::contains).forEach(chosen::add);
-    var spare = new ArrayList<>(active);
-    spare.removeIf(node -> chosen.contains(node) || !health.keepsUp(node.id()));
+    var candidates = new ArrayList<>(seated);
+    candidates.retainAll(active);
+    active.stream()
+        .filter(id -> !seated.contains(id) && health.keepsUp(id))
+        .forEach(candidates::add);
     int wanted =
-        chosen.size() + spare.size() >= CONTROLLER_SEATS
+        candidates.size() >= CONTROLLER_SEATS
             ? Math.max(seated.size(), CONTROLLER_SEATS)
             : seated.size();
-    while (chosen.size() < wanted && !spare.isEmpty()) {
-      spare.sort(
-          Comparator.comparing(n -> chosen.stream().anyMatch(c -> c.rack().equals(n.rack()))));
-      chosen.add(spare.removeFirst());
-    }
-    List<Integer> to = chosen.stream().map(Node::id).toList();
-    if (to.size() == wanted && !to.equals(seated)) {
-      planned.add(new Move(placement, to));
+    if (candidates.size() >= wanted) {
+      // The present seats are the first candidates, so one is given up only for a better spread.
+      List<Integer> to = new Racks(metadata.nodes()).spread(candidates, wanted);
+      if (!Set.copyOf(to).equals(Set.copyOf(seated))) {
+        planned.add(new Move(placement, to));
+      }
     }
   }
 
@@ -163,25 +168,49 @@ final class Mover {
         placement.holders().forEach(seat -> busy.incrementAndGet(seat.node()));
       }
     }
+    var racks = new Racks(draft.committed().nodes());
     var later = new ArrayList<Move>();
     for (Move move : planned) {
       long stream = move.from().stream();
-      if (!move.from().equals(draft.placement(stream))) {
+      Placement now = draft.placement(stream);
+      if (!move.from().equals(now)) {
+        if (now != null && move.from().equals(now.settled())) {
+          later.add(move); // Its previous step is still under way.
+        }
         continue;
       }
-      Placement next = move.from().movedTo(move.to(), draft.version());
-      if (!draft.isLarge()
-          && canFinish(next)
-          && next.holders().stream().allMatch(s -> busy.get(s.node()) < MOVES_AT_ONCE_PER_NODE)) {
+      Placement next = draft.isLarge() ? null : firstStep(move, racks, draft.version(), busy);
+      if (next == null) {
+        later.add(move);
+      } else {
         next.holders().forEach(seat -> busy.incrementAndGet(seat.node()));
         moving.add(stream);
         draft.add(new Change.Placed(next));
-      } else {
-        later.add(move);
+        if (!next.replicas().equals(move.to())) {
+          later.add(new Move(next.settled(), move.to()));
+        }
       }
     }
     planned.clear();
     planned.addAll(later);
+  }
+
+  /** The placement with which the move begins, or null if it must wait. */
+  private @Nullable Placement firstStep(
+      Move move, Racks racks, long version, Int2IntCounterMap busy) {
+    Placement whole = move.from().movedTo(move.to(), version);
+    if (!canFinish(whole)
+        || whole.holders().stream().anyMatch(s -> busy.get(s.node()) >= MOVES_AT_ONCE_PER_NODE)) {
+      return null;
+    } else if (move.from().isMoving()) {
+      return whole;
+    }
+    // A step that kept a seat on a node that is down could not finish.
+    return racks.firstSteps(move.from().replicas(), move.to()).stream()
+        .map(step -> move.from().movedTo(step, version))
+        .filter(this::canFinish)
+        .findFirst()
+        .orElse(whole);
   }
 
   /** Whether every seat is on a node that is up, and each new one on a node that can catch up. */

@@ -15,6 +15,7 @@ final class Placer {
   private final Map<Integer, Layout> layouts = new HashMap<>();
 
   private long surveyedVersion = -1;
+  private long improvisedVersion = -1;
 
   Placer(IntPredicate canTakeReplicas) {
     this.canTakeReplicas = canTakeReplicas;
@@ -34,7 +35,17 @@ final class Placer {
       surveyedVersion = draft.version();
       layouts.values().forEach(layout -> layout.survey(canTakeReplicas));
     }
-    return layouts.computeIfAbsent(replicas, _ -> layout(replicas, draft)).place();
+    Layout layout = layouts.computeIfAbsent(replicas, _ -> layout(replicas, draft));
+    List<Integer> nodes = layout.place();
+    if (layout.shelfOf(nodes) == null) {
+      improvisedVersion = draft.version();
+    }
+    return nodes;
+  }
+
+  /** Whether a stream of this draft could be put on no copyset, and so has to be moved later. */
+  boolean improvisedIn(Draft draft) {
+    return improvisedVersion == draft.version();
   }
 
   /** Called when streams or nodes have changed other than through {@link #place}. */
@@ -60,7 +71,7 @@ final class Placer {
     List<Node> nodes = active(draft.committed());
     long fingerprint = 0;
     for (Node node : nodes) {
-      fingerprint ^= Hash.of(node.id(), node.rack().hashCode());
+      fingerprint ^= Hash.of(node.id(), Hash.of(node.rack()));
     }
     Copysets known = draft.copysets(replicas);
     if (known != null && known.fingerprint() == fingerprint) {

@@ -38,7 +38,7 @@ final class Rebalance {
   private final Map<Integer, List<Shelf>> shelvesByNode = new HashMap<>();
   private final Map<Corner, ArrayDeque<Item>> shelved = new HashMap<>();
 
-  /** Those that are on a node which is out of service come first. */
+  /** First those on a node that is out of service, then those that share a rack needlessly. */
   private final List<Item> items = new ArrayList<>();
 
   private boolean disturbed;
@@ -76,13 +76,14 @@ final class Rebalance {
   }
 
   private void gather() {
+    var crowded = new ArrayList<Item>();
     var calm = new ArrayList<Item>();
     for (Placement placement : layout.streams) {
       List<Integer> nodes = placement.replicas();
       List<Integer> outOfService = nodes.stream().filter(n -> shelvesOf(n).isEmpty()).toList();
       if (outOfService.isEmpty()) {
         if (!placement.isMoving() && nodes.stream().allMatch(isUp::test)) {
-          calm.add(new Item(placement));
+          (layout.racks.couldSpreadBetter(nodes) ? crowded : calm).add(new Item(placement));
         }
       } else if (hasMajorityUp(placement)
           && !(placement.isMoving() && outOfService.stream().allMatch(keepsUp::test))) {
@@ -90,6 +91,7 @@ final class Rebalance {
         items.add(new Item(placement));
       }
     }
+    items.addAll(crowded);
     items.addAll(calm);
     items.forEach(this::file);
   }
@@ -102,6 +104,9 @@ final class Rebalance {
         if (shelf == null && minShared == 0) {
           shelf = layout.emptiest();
         }
+        if (shelf == null && minShared == 0) {
+          shelf = nearestWithRoom(item, 0, Integer.MAX_VALUE);
+        }
         if (shelf != null) {
           move(item, shelf);
         }
@@ -112,11 +117,21 @@ final class Rebalance {
   private @Nullable Shelf nearestWithRoom(Item item, int minShared, int quota) {
     return item.lineUp.stream()
         .flatMap(node -> shelvesOf(node).stream())
-        .filter(shelf -> shelf.open && shelf.streams < quota && shared(item, shelf) >= minShared)
+        .filter(shelf -> shelf.streams < quota && shared(item, shelf) >= minShared)
+        .filter(shelf -> shelf.open || asksNothingOfClosedNodes(item, shelf))
         .min(
             Comparator.comparingLong((Shelf shelf) -> -shared(item, shelf))
                 .thenComparingInt(shelf -> shelf.streams))
         .orElse(null);
+  }
+
+  /**
+   * The only node of a rack may be on every shelf. If its disk is full, a stream that already has a
+   * replica there must still be able to replace its others.
+   */
+  private boolean asksNothingOfClosedNodes(Item item, Shelf shelf) {
+    return shelf.nodes.stream()
+        .allMatch(n -> item.lineUp.contains(n) ? isUp.test(n) : layout.canTakeReplicas(n));
   }
 
   private static long shared(Item item, Shelf shelf) {

@@ -11,7 +11,8 @@
  *   <li>{@code Remnants} hold a deleted topic's name until its replicas are known to be gone.
  *   <li>A node joins by its {@code Registration}, which a seed's {@code Introductions} pass on.
  *   <li>Placement is pure: {@code CopysetDesign} groups the nodes, {@code Layout} puts a new stream
- *       on a group, and {@code Rebalance} plans the moves that {@code Mover} then paces.
+ *       on a group, and {@code Rebalance} plans the moves that {@code Mover} then paces. {@code
+ *       Racks} has the rule that all of them obey first.
  * </ul>
  */
 @NullMarked

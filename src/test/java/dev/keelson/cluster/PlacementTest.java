@@ -75,10 +75,12 @@ class PlacementTest {
   }
 
   @Test
-  void aLoneNodeInItsRackIsNotGivenEveryStream() {
+  void theOnlyNodeOfAThirdRackHoldsAReplicaOfEveryStream() {
     var fleet = new Fleet(41, 3, id -> id == 41 ? "lone" : "rack" + id % 2).create(410);
 
-    assertThat(fleet.peers(41)).isLessThanOrEqualTo(10);
+    assertThat(fleet.streamsWithTwoInARack()).isZero();
+    assertThat(fleet.leads(41)).isBetween(9, 11);
+    assertThat(fleet.nodes.keySet()).allMatch(node -> node == 41 || fleet.peers(node) <= 10);
     assertThat(fleet.plan()).isEmpty();
   }
 

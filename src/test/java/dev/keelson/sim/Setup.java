@@ -20,7 +20,7 @@ public final class Setup {
   long seed = 1;
   int seedNodes;
   int firstSeed = 1;
-  int racks;
+  IntFunction<String> rackOf = _ -> "";
   IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
   long unansweredBytes = 1 << 20;
   long maxProducers = Long.MAX_VALUE;
@@ -47,7 +47,12 @@ public final class Setup {
 
   /** Deals the nodes out to this many racks. */
   public Setup racks(int count) {
-    racks = count;
+    return racks(id -> count == 0 ? "" : "rack" + id % count);
+  }
+
+  /** Each node's rack, given its id. It is asked at every start of the node. */
+  public Setup racks(IntFunction<String> byNode) {
+    rackOf = byNode;
     return this;
   }
 
@@ -105,7 +110,7 @@ public final class Setup {
         IntStream.range(firstSeed, firstSeed + seedNodes).mapToObj(Setup::peerAddress).toList();
     var cluster =
         new ClusterSettings(
-            racks == 0 ? "" : "rack" + id % racks,
+            rackOf.apply(id),
             new Address("n" + machine, 9092),
             new Address("n" + machine, 8080),
             peerAddress(machine),

@@ -12,6 +12,7 @@ import dev.keelson.cluster.Topic;
 import dev.keelson.cluster.TopicSettings;
 import dev.keelson.cluster.Verdict;
 import dev.keelson.logging.LogDiversion;
+import dev.keelson.stream.Assignment.Seat;
 import dev.keelson.stream.ReadResult;
 import dev.keelson.stream.Tenure;
 import java.util.ArrayList;
@@ -204,6 +205,13 @@ public final class Simulation {
   public List<SimNode> replicasOf(String name) {
     var placement = Objects.requireNonNull(metadata().placement(streamOf(name)));
     return placement.replicas().stream().map(this::node).toList();
+  }
+
+  /** The nodes of each set of voters that decides for the stream now, or is about to. */
+  public List<List<Integer>> votersOf(long stream) {
+    return history.of(stream).votersInPlay().stream()
+        .map(voters -> voters.stream().map(Seat::nodeOf).toList())
+        .toList();
   }
 
   public List<SimNode> followersOf(String name) {
