@@ -6,29 +6,49 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the streams that have one number of replicas lie on the copysets. Every node is in equally
- * many sets, so keeping the sets equally full keeps the nodes so, and spreads each node's streams
- * over all its peers. It depends on nothing but its arguments.
+ * How the streams that have one number of replicas lie on the copysets. Where every node is in
+ * equally many sets, keeping the sets equally full keeps the nodes so, and spreads each node's
+ * streams over all its peers. Where racks rule that out, the sets are {@linkplain #weigh weighted}.
+ * It depends on nothing but its arguments.
  */
 final class Layout {
   /** Among equally empty sets, how many are compared by the load on their nodes. */
   private static final int TIES_COMPARED = 16;
+
+  private static final int WEIGHING_ROUNDS = 16;
+
+  /** No set is left so empty that its nodes, in effect, have fewer peers. */
+  private static final double LEAST_WEIGHT = 0.25;
 
   /** A copyset and how full it is. */
   static final class Shelf {
     final List<Integer> nodes;
     int streams;
 
+    /** Its share of the streams, relative to the other shelves'. */
+    double weight = 1;
+
     /** Whether all its nodes can take replicas now. */
     boolean open;
 
     Shelf(List<Integer> nodes) {
       this.nodes = nodes;
+    }
+
+    /** How full the next stream would make it, for its weight (the Sainte-Laguë method). */
+    double fullnessWithOneMore() {
+      return (streams + 0.5) / weight;
+    }
+
+    /** How full the last stream made it. */
+    double fullness() {
+      return (streams - 0.5) / weight;
     }
   }
 
@@ -39,6 +59,7 @@ final class Layout {
 
   private final List<Node> nodes;
   private final Map<List<Integer>, Shelf> shelvesByNodes = new HashMap<>();
+  private final Map<Integer, List<Shelf>> shelvesByNode = new HashMap<>();
   private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
   private final Int2IntCounterMap holds = new Int2IntCounterMap(0);
   private IntPredicate canTakeReplicas = _ -> true;
@@ -53,9 +74,51 @@ final class Layout {
       var shelf = new Shelf(set);
       if (shelvesByNodes.putIfAbsent(sorted(set), shelf) == null) {
         shelves.add(shelf);
+        set.forEach(node -> shelvesByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(shelf));
       }
     }
+    weigh();
     streams.forEach(placement -> count(placement.replicas(), 1));
+  }
+
+  /**
+   * Evens out the nodes of each rack. Ten sets give one node of a rack of three a fourth set, and
+   * so a third more than the others, unless its sets get fewer streams. Scaling each node's sets in
+   * turn (iterative proportional fitting) finds weights that stay close to 1.
+   */
+  private void weigh() {
+    var nodesByRack = new TreeMap<String, List<List<Shelf>>>();
+    for (Node node : nodes) {
+      if (!shelvesOf(node.id()).isEmpty()) {
+        nodesByRack.computeIfAbsent(node.rack(), _ -> new ArrayList<>()).add(shelvesOf(node.id()));
+      }
+    }
+    for (int round = 0; round < WEIGHING_ROUNDS; round++) {
+      for (List<List<Shelf>> rack : nodesByRack.values()) {
+        double fair = rack.stream().mapToDouble(Layout::weightOf).sum() / rack.size();
+        for (List<Shelf> ofNode : rack) {
+          double scale = fair / weightOf(ofNode);
+          ofNode.forEach(shelf -> shelf.weight = Math.max(LEAST_WEIGHT, shelf.weight * scale));
+        }
+      }
+    }
+  }
+
+  static double weightOf(List<Shelf> shelves) {
+    double weight = 0;
+    for (Shelf shelf : shelves) {
+      weight += shelf.weight;
+    }
+    return weight;
+  }
+
+  /** None for a node that is not active. */
+  List<Shelf> shelvesOf(int node) {
+    return shelvesByNode.getOrDefault(node, List.of());
+  }
+
+  int nodesOnShelves() {
+    return shelvesByNode.size();
   }
 
   /** Notes which nodes can take replicas now. */
@@ -96,7 +159,7 @@ final class Layout {
     lineUp.forEach(node -> holds.addAndGet(node, sign));
   }
 
-  /** The open shelf with the fewest streams. */
+  /** The open shelf with the fewest streams for its weight. */
   @Nullable Shelf emptiest() {
     Shelf best = null;
     int ties = 0;
@@ -104,10 +167,11 @@ final class Layout {
       if (!shelf.open) {
         continue;
       }
-      if (best == null || shelf.streams < best.streams) {
+      if (best == null || shelf.fullnessWithOneMore() < best.fullnessWithOneMore()) {
         best = shelf;
         ties = 0;
-      } else if (shelf.streams == best.streams && ties++ < TIES_COMPARED) {
+      } else if (shelf.fullnessWithOneMore() == best.fullnessWithOneMore()
+          && ties++ < TIES_COMPARED) {
         best = load(shelf) < load(best) ? shelf : best;
       }
     }

@@ -35,7 +35,6 @@ final class Rebalance {
   private final Layout layout;
   private final IntPredicate isUp;
   private final IntPredicate keepsUp;
-  private final Map<Integer, List<Shelf>> shelvesByNode = new HashMap<>();
   private final Map<Corner, ArrayDeque<Item>> shelved = new HashMap<>();
 
   /** First those on a node that is out of service, then those that share a rack needlessly. */
@@ -47,9 +46,6 @@ final class Rebalance {
     this.layout = layout;
     this.isUp = isUp;
     this.keepsUp = keepsUp;
-    for (Shelf shelf : layout.shelves) {
-      shelf.nodes.forEach(n -> shelvesByNode.computeIfAbsent(n, _ -> new ArrayList<>()).add(shelf));
-    }
   }
 
   /** The most urgent come first. Uses up the layout. */
@@ -80,7 +76,8 @@ final class Rebalance {
     var calm = new ArrayList<Item>();
     for (Placement placement : layout.streams) {
       List<Integer> nodes = placement.replicas();
-      List<Integer> outOfService = nodes.stream().filter(n -> shelvesOf(n).isEmpty()).toList();
+      List<Integer> outOfService =
+          nodes.stream().filter(n -> layout.shelvesOf(n).isEmpty()).toList();
       if (outOfService.isEmpty()) {
         if (!placement.isMoving() && nodes.stream().allMatch(isUp::test)) {
           (layout.racks.couldSpreadBetter(nodes) ? crowded : calm).add(new Item(placement));
@@ -97,7 +94,7 @@ final class Rebalance {
   }
 
   private void shelveStrays(int minShared) {
-    int quota = Math.ceilDiv(layout.streams.size(), layout.shelves.size());
+    double quota = layout.streams.size() / Layout.weightOf(layout.shelves);
     for (Item item : items) {
       if (layout.shelfOf(item.lineUp) == null) {
         Shelf shelf = nearestWithRoom(item, minShared, quota);
@@ -105,7 +102,7 @@ final class Rebalance {
           shelf = layout.emptiest();
         }
         if (shelf == null && minShared == 0) {
-          shelf = nearestWithRoom(item, 0, Integer.MAX_VALUE);
+          shelf = nearestWithRoom(item, 0, Double.POSITIVE_INFINITY);
         }
         if (shelf != null) {
           move(item, shelf);
@@ -114,14 +111,15 @@ final class Rebalance {
     }
   }
 
-  private @Nullable Shelf nearestWithRoom(Item item, int minShared, int quota) {
+  /** {@code quota} is the streams that a shelf of weight 1 has room for. */
+  private @Nullable Shelf nearestWithRoom(Item item, int minShared, double quota) {
     return item.lineUp.stream()
-        .flatMap(node -> shelvesOf(node).stream())
-        .filter(shelf -> shelf.streams < quota && shared(item, shelf) >= minShared)
+        .flatMap(node -> layout.shelvesOf(node).stream())
+        .filter(shelf -> shelf.streams < quota * shelf.weight && shared(item, shelf) >= minShared)
         .filter(shelf -> shelf.open || asksNothingOfClosedNodes(item, shelf))
         .min(
             Comparator.comparingLong((Shelf shelf) -> -shared(item, shelf))
-                .thenComparingInt(shelf -> shelf.streams))
+                .thenComparingDouble(Shelf::fullnessWithOneMore))
         .orElse(null);
   }
 
@@ -143,7 +141,9 @@ final class Rebalance {
     while (true) {
       Shelf emptiest = layout.emptiest();
       Shelf fullest = fullest();
-      if (emptiest == null || fullest == null || fullest.streams - emptiest.streams <= slack) {
+      if (emptiest == null
+          || fullest == null
+          || fullest.fullness() - emptiest.fullnessWithOneMore() <= slack - 1) {
         return;
       }
       move(corner(fullest, busiestLeader(fullest)).remove(), emptiest);
@@ -154,7 +154,7 @@ final class Rebalance {
   private @Nullable Shelf fullest() {
     Shelf fullest = null;
     for (Shelf shelf : layout.shelves) {
-      if ((fullest == null || shelf.streams > fullest.streams) && busiestLeader(shelf) >= 0) {
+      if ((fullest == null || shelf.fullness() > fullest.fullness()) && busiestLeader(shelf) >= 0) {
         fullest = shelf;
       }
     }
@@ -162,7 +162,7 @@ final class Rebalance {
   }
 
   private void levelLeaders() {
-    int slack = disturbed ? 1 : 1 + slack(shelvesByNode.size());
+    int slack = disturbed ? 1 : 1 + slack(layout.nodesOnShelves());
     boolean moved = true;
     while (moved) {
       moved = false;
@@ -221,9 +221,5 @@ final class Rebalance {
 
   private ArrayDeque<Item> corner(Shelf shelf, int leader) {
     return shelved.computeIfAbsent(new Corner(shelf.nodes, leader), _ -> new ArrayDeque<>());
-  }
-
-  private List<Shelf> shelvesOf(int node) {
-    return shelvesByNode.getOrDefault(node, List.of());
   }
 }

@@ -18,6 +18,10 @@ import java.util.function.ToIntFunction;
 /** Nodes and streams on paper, placed by the pure functions, where every move is instant. */
 final class Fleet {
   final Map<Integer, Node> nodes = new TreeMap<>();
+
+  /** Those that have been retired too. */
+  final Map<Integer, Node> everNodes = new TreeMap<>();
+
   final List<Placement> streams = new ArrayList<>();
   final Set<Integer> down = new TreeSet<>();
   private final int replicas;
@@ -102,6 +106,7 @@ final class Fleet {
   }
 
   private void revise() {
+    everNodes.putAll(nodes);
     copysets = CopysetDesign.revise(copysets, List.copyOf(nodes.values()), replicas);
   }
 

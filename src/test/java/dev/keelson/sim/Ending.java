@@ -10,6 +10,7 @@ import dev.keelson.cluster.HeldNames;
 import dev.keelson.cluster.Metadata;
 import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Placement;
+import dev.keelson.cluster.Racks;
 import dev.keelson.cluster.Topic;
 import dev.keelson.peer.DiskReport.Fitness;
 import dev.keelson.store.StoredLog;
@@ -223,6 +224,9 @@ final class Ending {
     SimNode leader = simulation.currentLeaderOf(placement.stream());
     if (leader == null || placement.isMoving()) {
       return leader == null ? "has no leader" : "is still moving";
+    }
+    if (new Racks(simulation.metadata().nodes()).couldSpreadBetter(placement.replicas())) {
+      return "shares a rack needlessly, on " + placement.replicas();
     }
     var members = new ArrayList<Long>();
     for (int id : placement.replicas()) {
