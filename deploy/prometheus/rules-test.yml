@@ -58,6 +58,19 @@ tests:
           - {labels: '{alertname="KeelsonNodeIsDown", severity="ticket"}', value: 1}
           - {labels: '{alertname="KeelsonStreamsHaveTooFewReplicas", severity="page"}', value: 1}
 
+  - name: streams that share a rack are a ticket, unless they are being moved
+    interval: 1m
+    input_series:
+      - {series: 'keelson_streams_misplaced{job="keelson", instance="n1"}', values: 600-10x50 100x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 50m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 100m
+        exp_samples:
+          - {labels: '{alertname="KeelsonStreamsShareARack", severity="ticket"}', value: 1}
+
   - name: a cluster of which no node answers pages
     interval: 1m
     input_series:

@@ -87,6 +87,15 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} streams have been a replica short for half an hour."
+      # Moving every stream to a new rack may take hours, so this waits until the number stops falling.
+      - alert: KeelsonStreamsShareARack
+        expr: |
+          max by (job) (keelson_streams_misplaced) > 0
+          unless max by (job) (keelson_streams_misplaced) < max by (job) (keelson_streams_misplaced offset 15m)
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} streams share a rack needlessly, and are not being moved. Look for a slow or full node."
       - alert: KeelsonDiskIsSlow
         expr: keelson_disk_fitness{fitness="slow"} == 1 or ignoring (fitness) keelson_disk_pending_seconds > 1
         for: 2m

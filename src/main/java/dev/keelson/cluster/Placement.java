@@ -30,6 +30,14 @@ public record Placement(
     return isMoving() ? Stream.concat(seats.stream(), leaving.stream()).toList() : seats;
   }
 
+  /**
+   * The nodes that the stream is moving from. If one move has overtaken another, these are more
+   * than its replicas, and any of them may have a vote.
+   */
+  public List<Integer> replicasBeforeMove() {
+    return holders().stream().filter(seat -> seat.generation() < version).map(Seat::node).toList();
+  }
+
   @Nullable Seat seatOf(int node) {
     for (Seat seat : holders()) {
       if (seat.node() == node) {

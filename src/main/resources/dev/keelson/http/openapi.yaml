@@ -556,6 +556,8 @@ components:
             underReplicated: {type: integer}
             slowed: *slowed
             stuck: *stuck
+            misplaced: {type: integer, description: Streams that could be spread over the racks better than they are.}
+            exposedToRackLoss: {type: integer, description: Streams that would lose their majority with one rack.}
         traffic: {$ref: "#/components/schemas/Traffic"}
         nodes:
           type: array

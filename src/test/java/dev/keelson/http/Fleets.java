@@ -24,7 +24,7 @@ final class Fleets {
         1,
         true,
         1,
-        new ClusterStatus.StreamCounts(16 * size, 0, 32, 0, 0),
+        new ClusterStatus.StreamCounts(16 * size, 0, 32, 0, 0, 0, 0),
         new Traffic(2_900L * size, 2_900_000L * size, 0, 3.1, 6.2),
         IntStream.rangeClosed(1, size).mapToObj(id -> node(id, racks, random)).toList(),
         List.of(

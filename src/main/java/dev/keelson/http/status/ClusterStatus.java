@@ -49,9 +49,18 @@ public record ClusterStatus(
     UNKNOWN
   }
 
-  /** Each partition counts as a stream. See {@link Holdups} for the last two. */
+  /**
+   * Each partition counts as a stream. See {@link Holdups} for {@code slowed} and {@code stuck},
+   * and {@link RackAudit} for the last two.
+   */
   public record StreamCounts(
-      int total, int leaderless, int underReplicated, int slowed, int stuck) {}
+      int total,
+      int leaderless,
+      int underReplicated,
+      int slowed,
+      int stuck,
+      int misplaced,
+      int exposedToRackLoss) {}
 
   /**
    * One node.
@@ -77,7 +86,11 @@ public record ClusterStatus(
   record Asker(int node, @Nullable String obstacle, boolean faults) {}
 
   static ClusterStatus of(
-      Asker asker, List<Member> members, List<Placement> placements, List<Report> reports) {
+      Asker asker,
+      List<Member> members,
+      List<Placement> placements,
+      RackAudit racks,
+      List<Report> reports) {
     int streams = placements.size();
     var heard = new TreeMap<Integer, NodeStatus>();
     var latencies = new Latencies();
@@ -105,7 +118,9 @@ public record ClusterStatus(
             // The controller's own stream must show even if there is no other.
             (int) Math.min(Math.max(streams, 1), sum(heard, NodeStatus::underReplicated)),
             (int) sum(heard, status -> status.holdups().slowed()),
-            (int) sum(heard, status -> status.holdups().stuck()));
+            (int) sum(heard, status -> status.holdups().stuck()),
+            racks.misplaced().streams(),
+            racks.exposed().streams());
     List<Integer> awaitedDisks =
         heard.values().stream()
             .flatMap(status -> status.holdups().slowNodes().stream())
@@ -124,6 +139,7 @@ public record ClusterStatus(
             counts,
             withoutRoom(placements, nodes),
             awaitedDisks,
+            racks,
             controller != null,
             reports.stream().map(Report::divergence).filter(not(String::isEmpty)).sorted().toList(),
             events);

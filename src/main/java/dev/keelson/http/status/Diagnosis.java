@@ -30,6 +30,7 @@ final class Diagnosis {
       StreamCounts streams,
       int streamsWithoutRoom,
       List<Integer> awaitedDisks,
+      RackAudit racks,
       boolean hasController,
       List<String> divergences,
       List<Event> events) {
@@ -65,6 +66,7 @@ final class Diagnosis {
     }
     findNodes(Health.DEGRADED, has(Fitness.FULL), "has a full disk", "have full disks");
     findAwaitedDisks(streams.slowed(), awaitedDisks);
+    findRacks(racks);
     findSlowDisks();
     findNodes(
         Health.HEALTHY,
@@ -100,6 +102,31 @@ final class Diagnosis {
                   streams > 1 ? "depend" : "depends",
                   ids.size() == 1 ? "disk" : "disks",
                   Words.nodes(ids)));
+    }
+  }
+
+  /** What cannot be helped is said, but is no fault: a cluster may have two racks by design. */
+  private void findRacks(RackAudit racks) {
+    int misplaced = racks.misplaced().total();
+    if (misplaced > 0) {
+      String are = misplaced == 1 ? " is" : " are";
+      find(Health.DEGRADED, racks.misplaced().subject() + are + " yet to be spread over the racks");
+    }
+    if (racks.exposed().total() > 0) {
+      find(
+          Health.HEALTHY,
+          "%s would not survive the loss of rack %s%s"
+              .formatted(
+                  racks.exposed().subject(),
+                  Words.list(racks.criticalRacks(), "or"),
+                  misplaced > 0 ? "" : ", as there are too few nodes in other racks"));
+    }
+    if (nodes.stream().anyMatch(node -> !node.rack().isEmpty())) {
+      findNodes(
+          Health.HEALTHY,
+          node -> node.rack().isEmpty(),
+          "has no rack, and is taken to share none",
+          "have no rack, and are taken to share none");
     }
   }
 

@@ -3,6 +3,7 @@ package dev.keelson.http.status;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Placement;
+import dev.keelson.cluster.Racks;
 import dev.keelson.cluster.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -164,6 +166,13 @@ public final class Monitor {
       }
     }
     return stream == Cluster.CONTROLLER_STREAM ? "the controller" : "a deleted stream";
+  }
+
+  /** To be finished off the loop. It is empty unless this node leads the controller. */
+  Supplier<RackAudit> rackAudit() {
+    var racks = new Racks(cluster.metadata().nodes());
+    List<Placement> all = status().leadsController() ? cluster.metadata().placements() : List.of();
+    return () -> RackAudit.of(racks, all);
   }
 
   Publishes publishes() {

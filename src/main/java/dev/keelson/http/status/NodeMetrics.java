@@ -2,7 +2,9 @@ package dev.keelson.http.status;
 
 import dev.keelson.peer.DiskReport.Fitness;
 import dev.keelson.stream.StreamEvent.Kind;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -22,6 +24,7 @@ public final class NodeMetrics {
     publishes(metrics, monitor.publishes());
     disk(metrics, monitor);
     streams(metrics, monitor);
+    racks(metrics, monitor);
     events(metrics, monitor.timeline());
   }
 
@@ -94,6 +97,21 @@ public final class NodeMetrics {
         "Saved entries of streams led here that are not yet durable on a follower.",
         "follower",
         () -> monitor.status().lagByFollower());
+  }
+
+  private static void racks(Metrics metrics, Monitor monitor) {
+    metrics.gauges(
+        "streams_misplaced",
+        "Streams, the controller's included, that could be spread over the racks better than they"
+            + " are. Only the controller's leader counts them.",
+        () -> List.of(monitor.rackAudit()),
+        audit -> new Metrics.Series(Labels.EMPTY, audit.get().misplaced().total()));
+    metrics.gauges(
+        "streams_exposed_to_rack_loss",
+        "Streams, the controller's included, that would lose their majority with one rack. Only the"
+            + " controller's leader counts them.",
+        () -> List.of(monitor.rackAudit()),
+        audit -> new Metrics.Series(Labels.EMPTY, audit.get().exposed().total()));
   }
 
   private static void events(Metrics metrics, Timeline timeline) {

@@ -3,6 +3,7 @@ package dev.keelson.http.status;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Placement;
+import dev.keelson.cluster.Racks;
 import dev.keelson.cluster.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.Peers;
@@ -77,12 +78,14 @@ public final class Overview {
           List<Member> members = members();
           copyMetadata();
           List<Placement> all = placements;
+          var racks = new Racks(cluster.metadata().nodes());
           done.accept(
               () ->
                   ClusterStatus.of(
                       asker,
                       members,
                       all.stream().filter(p -> p.stream() != Cluster.CONTROLLER_STREAM).toList(),
+                      RackAudit.of(racks, all),
                       Survey.split(answers).stream().map(Report::decode).toList()));
         });
   }

@@ -42,14 +42,19 @@ public final class Words {
 
   /** As in "node 4", or "nodes 1, 2, 3, 5, 8 and 14 more". */
   static String nodes(List<Integer> ids) {
-    if (ids.size() == 1) {
-      return "node " + ids.getFirst();
+    return (ids.size() == 1 ? "node " : "nodes ") + list(ids, "and");
+  }
+
+  /** As in "a, b or c". There is at least one item. */
+  static String list(List<?> items, String conjunction) {
+    if (items.size() == 1) {
+      return "" + items.getFirst();
     }
-    int named = Math.min(ids.size() - 1, MAX_NAMED);
-    String last = ids.size() == named + 1 ? "" + ids.getLast() : ids.size() - named + " more";
-    return ids.stream()
+    int named = Math.min(items.size() - 1, MAX_NAMED);
+    String last = items.size() == named + 1 ? "" + items.getLast() : items.size() - named + " more";
+    return items.stream()
         .limit(named)
         .map(String::valueOf)
-        .collect(Collectors.joining(", ", "nodes ", " and " + last));
+        .collect(Collectors.joining(", ", "", " " + conjunction + " " + last));
   }
 }

@@ -1,0 +1,81 @@
+package dev.keelson.http;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Placement;
+import dev.keelson.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What an operator is told about racks. */
+class RackStatusTest {
+  /** The rack of each node, from node 1 on. A node reads its own when it starts. */
+  private final List<String> racks = new ArrayList<>(List.of("a", "a", "b", "b"));
+
+  private final Simulation cluster =
+      Simulation.setup(4).racks(id -> racks.get(id - 1)).start().withStreams("s", 40);
+  private final SimDoors doors = new SimDoors(cluster);
+
+  @Test
+  void twoRacksAreHealthyButAreNotSaidToSurviveTheLossOfOne() {
+    cluster.runFor(seconds(10));
+
+    assertThat(verdict())
+        .isEqualTo(
+            "healthy: 40 streams and the controller would not survive the loss of rack a or b,"
+                + " as there are too few nodes in other racks");
+    assertThat(metric("streams_misplaced")).isZero();
+    assertThat(metric("streams_exposed_to_rack_loss")).isEqualTo(41);
+  }
+
+  @Test
+  void aShortfallIsReportedUntilTheLastStreamHasArrived() {
+    racks.add("c");
+    cluster.addNode();
+    cluster.awaitReady().runFor(seconds(1));
+
+    assertThat(verdict())
+        .isEqualTo(
+            "degraded: 40 streams and the controller are yet to be spread over the racks;"
+                + " 40 streams and the controller would not survive the loss of rack a or b");
+    assertThat(status().json().at("/streams/misplaced").asInt()).isEqualTo(40);
+    assertThat(metric("streams_misplaced")).isEqualTo(41);
+
+    for (int polls = 0; !verdict().startsWith("healthy"); polls++) {
+      assertThat(polls).isLessThan(1_000);
+      cluster.runFor(millis(20));
+    }
+    for (Placement placement : cluster.metadata().placements()) {
+      assertThat(cluster.votersOf(placement.stream())).allMatch(voters -> voters.contains(5));
+    }
+    assertThat(verdict()).isEqualTo("healthy: 5 nodes, 40 streams, all is well");
+    assertThat(metric("streams_misplaced")).isZero();
+    assertThat(metric("streams_exposed_to_rack_loss")).isZero();
+  }
+
+  @Test
+  void aNodeWithNoRackAmongNodesThatHaveOneIsNamed() {
+    racks.add("");
+    cluster.addNode();
+    cluster.runFor(seconds(30));
+
+    assertThat(verdict()).isEqualTo("healthy: node 5 has no rack, and is taken to share none");
+  }
+
+  private double metric(String name) {
+    return doors.metric(cluster.leaderOf(Cluster.CONTROLLER_STREAM), name);
+  }
+
+  private Answer status() {
+    return doors.connect(cluster.node(1)).get("/v1/status");
+  }
+
+  private String verdict() {
+    Answer status = status();
+    return status.text("/health") + ": " + status.text("/reason");
+  }
+}
