@@ -90,7 +90,7 @@ final class ServerCommand implements Callable<Integer> {
   @Option(
       names = "--rack",
       paramLabel = "NAME",
-      description = "A stream's replicas go to different racks where they can.")
+      description = "A stream's replicas go to different racks, even at the cost of uneven load.")
   String rack = "";
 
   // bin/keelson has the same default.

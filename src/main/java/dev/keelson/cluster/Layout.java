@@ -23,6 +23,12 @@ final class Layout {
 
   private static final int WEIGHING_ROUNDS = 16;
 
+  /**
+   * How far a node may be from its rack's mean. To aim for the mean itself would shift the weight
+   * of most sets, and so copy streams all over the cluster, each time that a node came or went.
+   */
+  private static final double TOLERANCE = 0.1;
+
   /** No set is left so empty that its nodes, in effect, have fewer peers. */
   private static final double LEAST_WEIGHT = 0.25;
 
@@ -97,7 +103,8 @@ final class Layout {
       for (List<List<Shelf>> rack : nodesByRack.values()) {
         double fair = rack.stream().mapToDouble(Layout::weightOf).sum() / rack.size();
         for (List<Shelf> ofNode : rack) {
-          double scale = fair / weightOf(ofNode);
+          double load = weightOf(ofNode);
+          double scale = Math.clamp(load, fair * (1 - TOLERANCE), fair * (1 + TOLERANCE)) / load;
           ofNode.forEach(shelf -> shelf.weight = Math.max(LEAST_WEIGHT, shelf.weight * scale));
         }
       }

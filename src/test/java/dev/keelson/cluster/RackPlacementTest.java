@@ -33,6 +33,8 @@ class RackPlacementTest {
       List<String> racks = RACKS.subList(0, random.nextInt(1, RACKS.size() + 1));
       int size = random.nextInt(replicas, MAX_NODES + 1);
       var fleet = new Fleet(size, replicas, _ -> pick(racks, random)).create(random.nextInt(1, 80));
+      // Leaders are chosen one stream at a time, so a plan may still find a better one.
+      assertThat(fleet.rebalance()).as("replicas copied at once, seed %d", seed).isZero();
       expectBestSpread(fleet, replicas, "seed " + seed);
 
       for (int event = 1; event <= EVENTS; event++) {
@@ -65,12 +67,22 @@ class RackPlacementTest {
               .mapToInt(other -> fleet.holds(other.id()))
               .average()
               .orElseThrow();
-      assertThat((double) fleet.holds(node.id())).isBetween(0.9 * fair, 1.05 * fair);
+      // A tenth is tolerated, and each of a node's sets holds a whole number of streams.
+      assertThat((double) fleet.holds(node.id())).isBetween(0.9 * fair - 2, 1.1 * fair + 2);
       assertThat(fleet.leads(node.id())).isBetween(58, 62);
       // Two for each set, and a node is in no more sets than its rack's share of them, rounded up.
       int sets = Math.ceilDiv(racks.size(), Collections.frequency(racks, node.rack()));
       assertThat(fleet.peers(node.id())).isLessThanOrEqualTo(2 * Math.max(sets, 4));
     }
+  }
+
+  @Test
+  void aNodeThatMakesTheRacksUnevenMovesLittleButItsOwnShare() {
+    var fleet = new Fleet(120, 3, id -> "rack" + id % 3).create(2400);
+
+    fleet.add(121, "rack0");
+
+    assertThat(fleet.rebalance()).isLessThan(3 * 60);
   }
 
   @Test
