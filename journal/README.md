@@ -27,6 +27,6 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Safety** | [breaking each rule](safety-rules.md) · [what the simulator found](simulator-bugs.md) · [the audit](audit.md) · [lost memory](stream-lost-memory.md) · [an absent witness](peer-absent-witness.md) · [trusted or new](peer-restart-rule.md) · [nothing goes early](store-nothing-goes-early.md) · [damage or a tear, and copied folders](store-damage-or-tear.md) · [fuzzing the peer port](peer-fuzzing.md) · [bad input or a bug](peer-bad-input-or-bug.md) |
 | **Limits** | [overload](stream-overload.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [what clients can cost](kafka-bounds.md) |
 | **Storage** | [one log, sweeps and checkpoints](store-design.md) · [segments or a sorted log](store-segment-layout.md) |
-| **Cluster** | [the controller](cluster-controller.md) · [using a name again](cluster-name-reuse.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) |
+| **Cluster** | [the controller](cluster-controller.md) · [using a name again](cluster-name-reuse.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) · [racks before load](cluster-racks.md) |
 | **Real machines** | [why the first runs missed](fleet-first-runs.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) |
 | **Doors** | [errors](kafka-errors.md) · [fetches](kafka-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [HTTP](http-door.md) · [status](http-status.md) · [signing in](security-sign-in.md) · [an operator's trial](operator-trial.md) |
