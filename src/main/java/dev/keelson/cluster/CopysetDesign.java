@@ -19,7 +19,7 @@ import org.agrona.collections.Int2IntCounterMap;
  *
  * <p>A design is revised, never drawn afresh: a node that joins takes a place in two sets, and
  * forms a third with the two nodes that it displaced. That is not coded as such. It is where
- * lowering {@link #cost} leads, which also copes with racks and with any number of changes at once.
+ * lowering the cost leads, which also copes with racks and with any number of changes at once.
  */
 final class CopysetDesign {
   // Each of these outweighs any number of those below it.

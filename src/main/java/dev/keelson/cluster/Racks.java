@@ -72,7 +72,7 @@ public final class Racks {
     var chosen = new ArrayList<Integer>();
     while (chosen.size() < count) {
       Integer best = Collections.min(left, Comparator.comparingInt(n -> rackMates(n, chosen)));
-      left.remove(best);
+      left.remove(/* element */ best);
       chosen.add(best);
     }
     return List.copyOf(chosen);
