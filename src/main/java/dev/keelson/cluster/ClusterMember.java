@@ -191,7 +191,10 @@ public final class ClusterMember implements Cluster {
   private void tenureBegan(Tenure tenure) {
     gossip.leaders.learn(self(), tenure.stream(), self(), tenure.epoch());
     if (tenure.stream() == CONTROLLER_STREAM) {
-      controller = new Controller(loop, tenure, copy, gossip.health, settings.rebuildAfterNanos());
+      var takeovers = new Takeovers(peers.duplicateIds(), gossip.health);
+      controller =
+          new Controller(
+              loop, tenure, copy, gossip.health, takeovers, settings.rebuildAfterNanos());
     }
   }
 

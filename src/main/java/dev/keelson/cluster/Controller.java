@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One tenure as the controller. It reads its stream to the end, then decides all waiting requests
@@ -20,7 +21,8 @@ final class Controller {
   private static final long PAUSE_AFTER_FAILURE_NANOS = Nanos.millis(50);
   private static final int MAX_WAITING = 10_000;
 
-  private record Waiting(Request request, Consumer<Reply> reply) {}
+  /** {@code checked} if the request has been through {@link Takeovers}. */
+  private record Waiting(Request request, Consumer<Reply> reply, boolean checked) {}
 
   private record Answer(Reply reply, Consumer<Reply> to) {}
 
@@ -28,6 +30,7 @@ final class Controller {
   private final Tenure tenure;
   private final LocalCopy copy;
   private final Health health;
+  private final Takeovers takeovers;
   private final ControllerLog log;
   private final Placer placer;
   private final Mover mover;
@@ -35,11 +38,18 @@ final class Controller {
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private boolean busy;
 
-  Controller(Loop loop, Tenure tenure, LocalCopy copy, Health health, long rebuildAfterNanos) {
+  Controller(
+      Loop loop,
+      Tenure tenure,
+      LocalCopy copy,
+      Health health,
+      Takeovers takeovers,
+      long rebuildAfterNanos) {
     this.loop = loop;
     this.tenure = tenure;
     this.copy = copy;
     this.health = health;
+    this.takeovers = takeovers;
     log = new ControllerLog(loop, tenure, copy);
     placer = new Placer(health::canTakeReplicas);
     mover = new Mover(loop, health, placer, rebuildAfterNanos);
@@ -56,7 +66,7 @@ final class Controller {
     if (waiting.size() >= MAX_WAITING) {
       reply.accept(new Reply.NotNow());
     } else {
-      waiting.add(new Waiting(request, reply));
+      waiting.add(new Waiting(request, reply, false));
       step.ask();
     }
   }
@@ -91,7 +101,13 @@ final class Controller {
     var answers = new ArrayList<Answer>();
     while (!waiting.isEmpty() && !draft.isLarge()) {
       Waiting next = waiting.remove();
-      answers.add(new Answer(decider.decide(next.request()), next.reply()));
+      if (!next.checked()
+          && next.request() instanceof Request.Register(var nodes)
+          && nodes.stream().anyMatch(node -> Takeovers.isTakeover(node, draft))) {
+        takeovers.check(nodes, draft, verdicts -> registerChecked(nodes, verdicts, next.reply()));
+      } else {
+        answers.add(new Answer(decider.decide(next.request()), next.reply()));
+      }
     }
     mover.contribute(draft);
     if (!draft.changes().isEmpty()) {
@@ -102,6 +118,22 @@ final class Controller {
     } else {
       busy = false;
     }
+  }
+
+  private void registerChecked(List<Node> nodes, List<Verdict> verdicts, Consumer<Reply> reply) {
+    List<Node> accepted =
+        IntStream.range(0, nodes.size())
+            .filter(index -> verdicts.get(index) == Verdict.DONE)
+            .mapToObj(nodes::get)
+            .toList();
+    Consumer<Reply> withVerdicts =
+        answer ->
+            reply.accept(
+                answer instanceof Reply.Decided(long version, _)
+                    ? new Reply.Decided(version, verdicts)
+                    : answer);
+    waiting.add(new Waiting(new Request.Register(accepted), withVerdicts, true));
+    step.ask();
   }
 
   private void answer(List<Answer> answers, boolean stands, Draft draft) {

@@ -159,7 +159,7 @@ final class ControllerClient {
           }
           callLater(node, from);
         }
-        case Reply.NotNow _ -> callLater(NOBODY, from);
+        case Reply.NotNow _, Reply.IdInUse _ -> callLater(NOBODY, from);
         case Reply.Interrupted _ -> {
           mayBeCarriedOut = true;
           callLater(NOBODY, from);

@@ -43,7 +43,11 @@ final class Decider {
       case Request.Submit submit -> {
         return decideOnce(submit);
       }
-      case Request.Register(var nodes) -> nodes.forEach(this::register);
+      case Request.Register(var nodes) -> {
+        nodes.forEach(this::register);
+        return new Reply.Decided(
+            draft.versionSoFar(), nodes.stream().map(_ -> Verdict.DONE).toList());
+      }
       case Request.Settled(var arrivals) -> arrivals.forEach(this::settle);
       case Request.Saved(int node, long version) -> {
         if (draft.committed().remnants().awaits(node, version)) {

@@ -65,12 +65,24 @@ final class Introductions {
 
   /** By now this node's copy has reached the version in which the request was decided. */
   private void answer(List<Visitor> party, Result result) {
-    Reply reply =
-        result instanceof Result.Decided(var verdicts)
-            ? new Reply.Decided(copy.version(), verdicts)
-            : new Reply.NotNow();
-    party.forEach(visitor -> visitor.reply().accept(reply.encode()));
+    for (int i = 0; i < party.size(); i++) {
+      Visitor visitor = party.get(i);
+      Reply reply =
+          result instanceof Result.Decided(var verdicts) && verdicts.size() == party.size()
+              ? replyTo(visitor.node(), verdicts.get(i))
+              : new Reply.NotNow();
+      visitor.reply().accept(reply.encode());
+    }
     long gapNanos = GAP_PER_NODE_NANOS * copy.metadata().nodes().size();
     loop.schedule(Math.min(gapNanos, LONGEST_GAP_NANOS), this::introduce);
+  }
+
+  private Reply replyTo(Node visitor, Verdict verdict) {
+    if (verdict == Verdict.DONE) {
+      return new Reply.Decided(copy.version(), List.of(verdict));
+    }
+    Node holder = copy.metadata().node(visitor.id());
+    holder = holder != null ? holder : copy.metadata().removedNode(visitor.id());
+    return holder == null ? new Reply.NotNow() : new Reply.IdInUse(holder.peer());
   }
 }

@@ -14,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the controller of this node at each start, and whenever the metadata has it wrong. It does
- * so by a visit, to a seed if it knows no better, and opens no link. Its neighbours then find it in
- * the metadata, call it, and bring it up to date.
+ * Tells the controller of this node at each start, when it has no link, and whenever the metadata
+ * has it wrong. It does so by a visit, to a seed if it knows no better, and opens no link. Its
+ * neighbours then find it in the metadata, call it, and bring it up to date.
  */
 final class Registration {
   private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
@@ -24,6 +24,9 @@ final class Registration {
 
   /** If no neighbour has called by then, the node may have been given up for lost meanwhile. */
   private static final long AWAIT_METADATA_NANOS = Nanos.seconds(25);
+
+  /** A node that has been replaced is given no link, and so no metadata that would tell it. */
+  private static final long ALONE_NANOS = Nanos.seconds(2);
 
   /** A whole cluster may hear of a new controller at once. */
   private static final long SPREAD_PER_NODE_NANOS = Nanos.millis(5);
@@ -39,6 +42,7 @@ final class Registration {
   private long firstAnsweredVersion = Long.MAX_VALUE;
   private long awaitedVersion;
   private long awaitUntilNanos;
+  private long inTouchAtNanos;
   private long warnAtNanos;
   private boolean registering;
   private int turn;
@@ -77,8 +81,13 @@ final class Registration {
   }
 
   void check() {
-    if (loop.nanos() >= warnAtNanos) {
-      warnIfDisplaced();
+    if (loop.nanos() >= warnAtNanos && isDismissed()) {
+      warnAtNanos = loop.nanos() + WARNING_GAP_NANOS;
+      LOG.warn(
+          "this node was removed from the cluster. Stop it, or start it with an empty folder.");
+    }
+    if (!peers.up().isEmpty() || copy.metadata().nodes().size() <= 1) {
+      inTouchAtNanos = loop.nanos();
     }
     if (!registering && (copy.version() >= awaitedVersion || loop.nanos() >= awaitUntilNanos)) {
       turn = 0;
@@ -87,29 +96,14 @@ final class Registration {
     }
   }
 
-  private void warnIfDisplaced() {
-    Node known = copy.metadata().node(peers.self());
-    if (isDismissed()) {
-      LOG.warn(
-          "this node was removed from the cluster. Stop it, or start it with an empty folder.");
-    } else if (wasAnswered() && known != null && !known.peer().equals(settings.peer())) {
-      LOG.warn(
-          "the process at {} also claims to be node {}. Stop whichever of the two was replaced.",
-          known.peer(),
-          peers.self());
-    } else {
-      return;
-    }
-    warnAtNanos = loop.nanos() + WARNING_GAP_NANOS;
-  }
-
   private boolean isDismissed() {
     Node removed = copy.metadata().removedNode(peers.self());
     return removed != null && removed.incarnation() == peers.incarnation();
   }
 
   private boolean isNeeded() {
-    return !isDismissed() && !(wasAnswered() && isCurrent());
+    boolean isAlone = loop.nanos() - inTouchAtNanos >= ALONE_NANOS;
+    return !isDismissed() && (isAlone || !wasAnswered() || !isCurrent());
   }
 
   /** A visit to a node that has died would otherwise wait out its time. */
@@ -137,7 +131,8 @@ final class Registration {
     if (registering) {
       int thisVisit = ++visits;
       var request = new Encoder().number(Request.FORMAT);
-      ChangeFormat.write(request, self(State.ACTIVE));
+      Node claim = self(State.ACTIVE);
+      ChangeFormat.write(request, claim);
       List<Address> hosts = whomToVisit();
       peers
           .visits()
@@ -145,18 +140,23 @@ final class Registration {
               hosts.get(turn++ % hosts.size()),
               request.written(),
               Reply::decode,
-              reply -> answered(thisVisit, reply));
+              reply -> answered(thisVisit, claim, reply));
     }
   }
 
-  private void answered(int visit, @Nullable Reply reply) {
+  private void answered(int visit, Node claim, @Nullable Reply reply) {
     if (reply instanceof Reply.Decided decided) {
       firstAnsweredVersion = Math.min(firstAnsweredVersion, decided.version());
       awaitedVersion = Math.max(awaitedVersion, decided.version());
       awaitUntilNanos = loop.nanos() + AWAIT_METADATA_NANOS;
+      inTouchAtNanos = loop.nanos();
       registering = false;
       visits++;
       nextVisit.cancel();
+    } else if (reply instanceof Reply.IdInUse(Address holder)
+        // If it has drawn a new incarnation meanwhile, the other process may be this very one.
+        && claim.incarnation() == peers.incarnation()) {
+      peers.duplicateIds().giveWayTo(holder);
     } else if (visit == visits) {
       visitAfter(pauses.nextNanos());
     }

@@ -21,13 +21,17 @@ sealed interface Reply {
   /** So much has happened since it was first sent that nobody can tell what became of it. */
   record Forgotten() implements Reply {}
 
+  /** Told to a node that registers: the process at {@code holder} is running under its id. */
+  record IdInUse(Address holder) implements Reply {}
+
   /** The ordinal is sent. */
   enum Kind {
     DECIDED,
     ELSEWHERE,
     NOT_NOW,
     INTERRUPTED,
-    FORGOTTEN
+    FORGOTTEN,
+    ID_IN_USE
   }
 
   default ByteBuffer encode() {
@@ -40,6 +44,7 @@ sealed interface Reply {
       case NotNow _ -> out.constant(Kind.NOT_NOW);
       case Interrupted _ -> out.constant(Kind.INTERRUPTED);
       case Forgotten _ -> out.constant(Kind.FORGOTTEN);
+      case IdInUse(Address holder) -> out.constant(Kind.ID_IN_USE).address(holder);
     }
     return out.written();
   }
@@ -52,6 +57,7 @@ sealed interface Reply {
       case NOT_NOW -> new NotNow();
       case INTERRUPTED -> new Interrupted();
       case FORGOTTEN -> new Forgotten();
+      case ID_IN_USE -> new IdInUse(in.address());
     };
   }
 }

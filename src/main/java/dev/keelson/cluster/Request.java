@@ -17,6 +17,7 @@ sealed interface Request {
    */
   record Submit(long id, long sinceVersion, boolean repeated, Command command) implements Request {}
 
+  /** Answered with a verdict for each node. */
   record Register(List<Node> nodes) implements Request {}
 
   record Settled(List<Arrival> arrivals) implements Request {}

@@ -156,13 +156,20 @@ final class Formation {
     visits.<Hello>pay(
         seed,
         helloTo.apply(to),
+        Visits.PATIENCE_NANOS,
         frame -> (Hello) Greeting.decode(frame),
         answer -> {
-          if (answer != null && answer.founding() != null) {
+          if (founding == null && answer != null && hasSameId(answer)) {
+            settings.refusal().accept(DuplicateIds.explain(settings.node(), seed));
+          } else if (answer != null && answer.founding() != null) {
             join(answer.founding());
           }
           done.accept(answer);
         });
+  }
+
+  private boolean hasSameId(Hello seed) {
+    return seed.node() == settings.node() && !seed.boot().equals(helloTo.apply(ANY_SEED).boot());
   }
 
   private void join(Founding theirs) {

@@ -140,6 +140,7 @@ final class Handshakes {
       onVisit(handshake, hello);
       return;
     }
+    admitted = admitted && links.duplicateIds().admits(hello);
     if (admitted && !yieldsTo(hello.node())) {
       handshake.abandon();
       return;

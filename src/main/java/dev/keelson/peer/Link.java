@@ -21,6 +21,7 @@ final class Link implements Batch.Reader, Post.Path {
   /** Tells this link from every other that its node has had, in this run or an earlier one. */
   final long number;
 
+  final Greeting.Hello hello;
   final int incarnation;
   private final Links links;
   private final Peer peer;
@@ -47,6 +48,7 @@ final class Link implements Batch.Reader, Post.Path {
     this.peer = peer;
     this.control = control;
     this.data = data;
+    this.hello = hello;
     this.incarnation = hello.incarnation();
     this.mark = links.witness.open(hello.node(), hello.incarnation(), hello.boot());
     this.number = hello.session();

@@ -39,6 +39,7 @@ public final class Links implements Peers {
   private final DiskHealth health;
   private final Visits visits;
   private final Handshakes handshakes;
+  private final DuplicateIds duplicateIds;
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
@@ -61,6 +62,7 @@ public final class Links implements Peers {
     health = new DiskHealth(loop, store, witness.isFirstRun());
     handshakes = new Handshakes(loop, network, this);
     visits = new Visits(loop, network, settings.node());
+    duplicateIds = new DuplicateIds(this, settings);
     formation = new Formation(loop, visits, store, settings, to -> hello(Greeting.NO_SESSION, to));
     formation.whenFounded(this::onFounded);
     ceiling.sawTerm(ceiling.bootTerm());
@@ -76,6 +78,7 @@ public final class Links implements Peers {
 
   private void onFounded(Founding founding) {
     restartWait.begin();
+    duplicateIds.checkOwnId(founding);
     founding
         .founders()
         .forEach(founder -> addresses.putIfAbsent(founder.node(), founder.address()));
@@ -126,6 +129,15 @@ public final class Links implements Peers {
   @Override
   public void locate(int node, Address address) {
     addresses.put(node, address);
+  }
+
+  @Nullable Address addressOf(int node) {
+    return addresses.get(node);
+  }
+
+  @Override
+  public DuplicateIds duplicateIds() {
+    return duplicateIds;
   }
 
   @Override

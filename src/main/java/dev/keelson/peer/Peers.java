@@ -57,6 +57,9 @@ public interface Peers {
   /** For a question that is not worth a link. */
   Visits visits();
 
+  /** For a second process that uses the id of a running one. */
+  DuplicateIds duplicateIds();
+
   /** Says where a node listens. Founders, and nodes that have called, are known already. */
   void locate(int node, Address address);
 

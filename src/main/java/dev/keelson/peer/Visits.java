@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Visits {
   /** Long, because to give up on a node that is only busy is to ask it for the same work again. */
-  private static final long PATIENCE_NANOS = Nanos.seconds(10);
+  static final long PATIENCE_NANOS = Nanos.seconds(10);
 
   private static final int MAX_VISITORS = 2_048;
 
@@ -47,7 +47,7 @@ public final class Visits {
     if (clusterId == null) {
       throw new IllegalStateException("this node has no cluster yet");
     }
-    pay(address, new Question(clusterId, self, request), decoder, done);
+    pay(address, new Question(clusterId, self, request), PATIENCE_NANOS, decoder, done);
   }
 
   /**
@@ -60,6 +60,7 @@ public final class Visits {
   <T> void pay(
       Address address,
       Greeting greeting,
+      long patienceNanos,
       Function<ByteBuffer, T> decoder,
       Consumer<@Nullable T> done) {
     Channel channel = Channel.dial(network, address);
@@ -68,7 +69,7 @@ public final class Visits {
           channel.close();
           done.accept(null);
         };
-    Loop.Timer patience = loop.schedule(PATIENCE_NANOS, fail);
+    Loop.Timer patience = loop.schedule(patienceNanos, fail);
     channel.readWith(
         decoder,
         answer -> {

@@ -12,6 +12,7 @@ import dev.keelson.cluster.Topic;
 import dev.keelson.cluster.TopicSettings;
 import dev.keelson.cluster.Verdict;
 import dev.keelson.logging.LogDiversion;
+import dev.keelson.store.SimDisk;
 import dev.keelson.stream.Assignment.Seat;
 import dev.keelson.stream.ReadResult;
 import dev.keelson.stream.Tenure;
@@ -142,6 +143,20 @@ public final class Simulation {
     nodes.add(node);
     node.start();
     return node;
+  }
+
+  /** Starts an empty node in the place of {@code old}, whose process is left as it is. */
+  public SimNode replaceOnMachine(SimNode old, int machine) {
+    var node = new SimNode(this, old.id(), machine);
+    nodes.set(old.id() - 1, node);
+    node.tamper(SimDisk::wipe);
+    node.start();
+    return node;
+  }
+
+  /** A process, not yet started, that has the id of one of the nodes but is on another machine. */
+  public SecondProcess secondProcessOf(SimNode node, int machine) {
+    return new SecondProcess(this, node.id(), machine);
   }
 
   /** Processes that start from now on have as many seeds as before, but from this id on. */

@@ -1,0 +1,90 @@
+package dev.keelson.sim;
+
+import dev.keelson.node.Core;
+import dev.keelson.store.DiskStore;
+import dev.keelson.store.SimDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A production node that is started under an id which a {@link SimNode} already has. The invariants
+ * do not see its disk, so a story must not let it make up a majority.
+ */
+public final class SecondProcess {
+  private final Simulation simulation;
+  private final int id;
+  private final SimDisk disk;
+  private final SimNetwork.Host host;
+  private int advertisedMachine;
+  private @Nullable Core core;
+  private @Nullable String exitReason;
+
+  SecondProcess(Simulation simulation, int id, int machine) {
+    this.simulation = simulation;
+    this.id = id;
+    advertisedMachine = machine;
+    disk = new SimDisk(simulation.world);
+    host = simulation.network().host(Setup.peerAddress(machine));
+  }
+
+  /** It is empty until the story fills it. */
+  public SimDisk disk() {
+    return disk;
+  }
+
+  public SimNetwork.Host host() {
+    return host;
+  }
+
+  /** Gives it the addresses of another machine, as a copied file of settings would. */
+  public SecondProcess advertising(int machine) {
+    advertisedMachine = machine;
+    return this;
+  }
+
+  public SecondProcess start() {
+    simulation.observed(this::boot);
+    return this;
+  }
+
+  public Core core() {
+    return Objects.requireNonNull(core, "it is not running");
+  }
+
+  /** Why it stopped of its own accord; null if it did not. */
+  public @Nullable String exitReason() {
+    return exitReason;
+  }
+
+  private void boot() {
+    var loop = new SimLoop(simulation.scheduler, "second n" + id);
+    DiskStore store;
+    try {
+      store =
+          DiskStore.open(
+              loop,
+              disk,
+              disk.lanes(loop),
+              simulation.setup.store.apply(id),
+              failure -> {
+                throw new AssertionError(failure);
+              });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Core.Settings settings =
+        simulation.setup.settingsOf(
+            id, advertisedMachine, reason -> simulation.after(0, () -> exit(loop, reason)));
+    core = new Core(loop, host.start(loop), store, settings);
+  }
+
+  private void exit(SimLoop loop, String reason) {
+    host.killProcess();
+    disk.crash();
+    loop.kill();
+    core = null;
+    exitReason = reason;
+  }
+}
