@@ -15,6 +15,7 @@ import dev.keelson.store.StoreSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,8 +40,12 @@ public final class Server {
   private Server(NodeSettings settings) throws IOException {
     this.settings = settings;
     var preloaded = Preload.start();
+    // Peers check no name, so the peer address may be one that the certificate does not have.
+    var clientHosts = List.of(settings.cluster().kafka().host(), settings.cluster().http().host());
     NodeSecrets secrets =
-        settings.security() == null ? null : NodeSecrets.read(settings.security());
+        settings.security() == null
+            ? null
+            : NodeSecrets.read(settings.security(), clientHosts, Instant.now());
     Wire wire = secrets == null ? new Wire.Plain() : new Wire.Encrypted(secrets.tls());
     loop = new EventLoop(Server::crash);
 

@@ -5,6 +5,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
@@ -17,16 +18,24 @@ public record NodeSecrets(Tls tls, Administrator administrator, Instant expiry) 
   static final String KEY = "node.key";
   static final String ADMINISTRATOR = "admin.scram";
 
-  public static NodeSecrets read(Path folder) throws IOException {
+  /** {@code hosts} are the names and addresses at which the node tells clients to reach it. */
+  public static NodeSecrets read(Path folder, List<String> hosts, Instant now) throws IOException {
     try {
       List<X509Certificate> chain = Pem.certificates(folder.resolve(CERTIFICATE));
       X509TrustManager authority = Tls.trustIn(folder.resolve(AUTHORITY));
-      // Peers would refuse such a certificate too, but could not say why as clearly.
-      new NodeTrust(authority).checkClientTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
+      PrivateKey key = Pem.privateKey(folder.resolve(KEY), chain.getFirst());
+      CertificateChecks.requireCurrent(chain, now);
+      CertificateChecks.requireTrusted(chain, authority);
+      CertificateChecks.requireKeyOf(chain.getFirst(), key);
+      for (String host : hosts) {
+        CertificateChecks.requireName(chain.getFirst(), host);
+      }
       return new NodeSecrets(
-          new Tls(chain, Pem.privateKey(folder.resolve(KEY), chain.getFirst()), authority),
+          new Tls(chain, key, authority),
           Administrator.parse(Files.readString(folder.resolve(ADMINISTRATOR))),
           chain.getFirst().getNotAfter().toInstant());
+    } catch (CertificateChecks.UnusableException e) {
+      throw new IOException("cannot use %s: %s".formatted(folder, e.getMessage()), e);
     } catch (AccessDeniedException e) {
       throw new IOException(
           "cannot read %s. Make %s the owner of %s and all in it."

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
+import dev.keelson.security.Keyring;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -48,6 +50,44 @@ class ServerIT {
       assertThat(node.log().replace("keelson: building...\n", "").lines())
           .as("no JVM warnings")
           .allMatch(line -> line.contains(" INFO "));
+    }
+  }
+
+  @Test
+  void aNodeDoesNotStartUnderANameThatItsCertificateLacks() throws Exception {
+    var keyring = new Keyring(scratch.resolve("secrets"));
+    keyring.create("admin");
+    String node =
+        "--id 1 --seeds 127.0.0.1:1 --data %s --security %s"
+            .formatted(scratch.resolve("data"), keyring.issueNode(List.of("n1.test")));
+
+    assertRefuses(node + " --advertise-kafka n2.test:9092", "reach it at n2.test");
+    assertRefuses(node + " --advertise-http n3.test:8080", "reach it at n3.test");
+  }
+
+  @Test
+  void aSecondProcessWithALiveNodesIdStops() throws Exception {
+    try (var cluster = LocalCluster.ofNodes(1).start()) {
+      LocalNode live = cluster.addNode();
+      String command =
+          "server --id 2 --data %s --seeds %s --listen %s --http-listen %s --peer-listen %s"
+              .formatted(
+                  scratch,
+                  cluster.node(1).peer(),
+                  "127.0.0.2:" + live.kafka().port(),
+                  "127.0.0.2:" + live.http().port(),
+                  "127.0.0.2:" + live.peer().port());
+
+      Process second = keelson(command);
+      try {
+        assertThat(second.inputReader().lines().toList())
+            .last(InstanceOfAssertFactories.STRING)
+            .contains("another process is running as node 2, at " + live.peer());
+        assertThat(second.waitFor()).isOne();
+        assertThat(live.isRunning()).isTrue();
+      } finally {
+        second.destroyForcibly();
+      }
     }
   }
 

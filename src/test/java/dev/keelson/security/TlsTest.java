@@ -1,18 +1,24 @@
 package dev.keelson.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TlsTest {
   @TempDir Path folder;
@@ -25,7 +31,7 @@ class TlsTest {
     keyring = new Keyring(folder);
     keyring.create("admin");
     nodeFolder = keyring.issueNode(List.of("n1.example.com"));
-    node = NodeSecrets.read(nodeFolder).tls();
+    node = read("n1.example.com").tls();
   }
 
   @Test
@@ -47,7 +53,43 @@ class TlsTest {
     var foreign = Authority.create().issue(List.of(NodeTrust.MARK));
     Files.writeString(nodeFolder.resolve("node.pem"), Pem.of(foreign.certificate()));
 
-    assertThatThrownBy(() -> NodeSecrets.read(nodeFolder)).hasMessageContaining("keelson secure");
+    assertThatThrownBy(this::read)
+        .hasMessageContainingAll("not a certificate that the authority", "keelson secure");
+  }
+
+  @Test
+  void aNodeStartsUnderEveryNameThatAClientWouldAccept() throws Exception {
+    nodeFolder = keyring.issueNode(List.of("n1.example.com", "*.brokers.test", "10.0.0.1", "::1"));
+
+    assertThatNoException()
+        .isThrownBy(() -> read("N1.Example.com.", "n1.brokers.test", "10.0.0.1", "[::1]", "::1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n2.example.com", "n1", "a.n1.brokers.test", "brokers.test", "10.0.0.2"})
+  void aNodeDoesNotStartUnderANameThatItsCertificateLacks(String host) throws Exception {
+    nodeFolder = keyring.issueNode(List.of("n1.example.com", "*.brokers.test", "10.0.0.1"));
+
+    assertThatThrownBy(() -> read("n1.example.com", host))
+        .hasMessageContainingAll("reach it at " + host, "[n1.example.com, ", "--advertise");
+  }
+
+  @Test
+  void aNodeDoesNotStartWithAnotherCertificatesKey() throws Exception {
+    var other = keyring.authority().issue(List.of(NodeTrust.MARK));
+    Files.writeString(nodeFolder.resolve("node.key"), Pem.of(other.key()));
+
+    assertThatThrownBy(this::read).hasMessageContaining("node.key is not the key of node.pem");
+  }
+
+  @Test
+  void aNodeDoesNotStartBeforeOrAfterItsCertificatesLife() {
+    Duration years = Duration.ofDays(1_000);
+
+    assertThatThrownBy(() -> NodeSecrets.read(nodeFolder, List.of(), Instant.now().plus(years)))
+        .hasMessageContainingAll("expired at", "Renew it");
+    assertThatThrownBy(() -> NodeSecrets.read(nodeFolder, List.of(), Instant.now().minus(years)))
+        .hasMessageContainingAll("not valid until", "clock");
   }
 
   @Test
@@ -62,6 +104,10 @@ class TlsTest {
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
     assertThat(nodeFolder).isDirectoryNotContaining("glob:**/{ca.key,admin.password}");
+  }
+
+  private NodeSecrets read(String... hosts) throws IOException {
+    return NodeSecrets.read(nodeFolder, List.of(hosts), Instant.now());
   }
 
   private boolean dials(Tls listener) {
