@@ -282,10 +282,10 @@ By someone new, with the same recorder. Findings 20 and 21 do not recur. No late
 |---|---|---|---|
 | 22 | **A saved message was lost to a copy that was judged by its own old plan.** 575a483 [widened an older hole](peer-absent-witness.md). | simulator, with 10 to 30 ms of lag: 19 of 20 seeds in the new case | fixed, 61029c7 |
 | 23 | **The same, when the copy's node had left the stream and been given it again.** On a slow disk its probation ended before the new replica was made, which then voted with an empty log. | simulator: 14 of 14 | fixed, 3ba5478 |
-| 24 | **One send of an idempotent Java producer failed** with `InvalidProducerEpochException` while one disk was slow. It was not stored, and the producer went on. Probably the client had raised its epoch while that batch was on its way. | once in these seven runs | open |
+| 24 | **One send of an idempotent Java producer failed** with `InvalidProducerEpochException` while one disk was slow. It was not stored, and the producer went on. Probably the client had raised its epoch while that batch was on its way. | once in these seven runs | [fixed](kafka-false-gap.md) |
 
 The auditor proposed both fixes. The random runs could find neither 22 nor 23.
 
 Someone else then read the second fix, and checked 3ba5478 with the same recorder. Seeds 937173 and 992876 passed, with 839,882 messages saved and 70 power cuts
-of a node, and the stories of 22 and 23 lost nothing. Finding 24 did not recur, and is not fixed. In 350 simulated runs that put copies back during moves,
+of a node, and the stories of 22 and 23 lost nothing. Finding 24 did not recur, and was not fixed yet. In 350 simulated runs that put copies back during moves,
 42 streams stopped and 5 moves stuck, as before these two fixes. `bin/chaos --minutes 8` (seed 380873) kept every promise too.

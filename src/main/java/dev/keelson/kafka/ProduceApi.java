@@ -205,6 +205,8 @@ final class ProduceApi implements Api<ProduceRequestData> {
       private @Nullable Topic topic;
       private long stream = -1;
       private int messages;
+      private long position;
+      private boolean isResent;
 
       Part(TopicProduceData named, PartitionProduceData partition) {
         this.named = named;
@@ -282,6 +284,8 @@ final class ProduceApi implements Api<ProduceRequestData> {
             // The search by time trusts this field, and some clients leave it unset.
             batch.setMaxTimestamp(TimestampType.CREATE_TIME, sound.maxTimeMillis());
             messages = batch.countOrNull();
+            position = Resends.position(batch.producerEpoch(), batch.baseSequence());
+            isResent = producer.arrived(stream, position);
             outcomes.begin();
             streams.publish(stream, producer.keyOf(batch.producerId(), sha256), bytes, this);
             bytes = NO_BYTES;
@@ -307,7 +311,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
 
       @Override
       public void accept(Outcome outcome) {
-        Errors error = producer.errorFor(outcome);
+        Errors error = producer.errorFor(outcome, stream, position, isResent, loop.nanos());
         answer.setErrorCode(error.code());
         if (outcome instanceof Outcome.Saved(long offset)) {
           answer.setBaseOffset(offset);

@@ -11,7 +11,11 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** A client as a producer: whose sequence numbers it uses, and which errors it understands. */
 final class Producer {
+  /** Every client takes this to mean "not stored", and sends the batch again as it is. */
+  private static final Errors TRY_AGAIN = Errors.NOT_ENOUGH_REPLICAS;
+
   private final Client client;
+  private final Resends resends = new Resends();
   private long id = RecordBatch.NO_PRODUCER_ID;
   private String user = Client.ANONYMOUS;
   private long key;
@@ -44,33 +48,53 @@ final class Producer {
     return client.isJava() ? Errors.NETWORK_EXCEPTION : Errors.REQUEST_TIMED_OUT;
   }
 
-  Errors errorFor(Outcome outcome) {
+  /** See {@link Resends#arrived}. To be called as each batch is published, in their order. */
+  boolean arrived(long stream, long position) {
+    return resends.arrived(stream, position);
+  }
+
+  Errors errorFor(Outcome outcome, long stream, long position, boolean isResent, long nowNanos) {
     Errors error =
         switch (outcome) {
           case Outcome.Saved _ -> Errors.NONE;
           case Outcome.Duplicate(long offset, _) ->
               offset < 0 ? Errors.DUPLICATE_SEQUENCE_NUMBER : Errors.NONE;
-          case Outcome.OutOfSequence(int expected) -> outOfSequence(expected);
+          case Outcome.OutOfSequence(int expected) ->
+              outOfSequence(expected, stream, position, isResent, nowNanos);
           case Outcome.Unknown _ -> maybeSaved();
           case Outcome.Refused(Outcome.Reason reason) ->
               switch (reason) {
                 case NO_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
-                case OVERLOADED -> Errors.NOT_ENOUGH_REPLICAS;
+                case OVERLOADED -> TRY_AGAIN;
                 case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
-                case FENCED -> Errors.INVALID_PRODUCER_EPOCH;
+                // The Java client raises its epoch without waiting for the batches on their way.
+                // It has renumbered them, but would fail one that was told of its old epoch.
+                case FENCED -> client.isJava() ? TRY_AGAIN : Errors.INVALID_PRODUCER_EPOCH;
               };
         };
-    everFailed |= error != Errors.NONE;
+    if (error == Errors.NONE) {
+      resends.saved(stream);
+    } else {
+      everFailed = true;
+    }
     return error;
   }
 
   /**
-   * A stream that expects 0 has either forgotten the producer or refused its first batch. The Java
-   * client tells which for itself. librdkafka survives each only if it gets the matching error.
+   * A client that is told of a gap raises its epoch and renumbers its batches, after which the
+   * stream cannot recognize a duplicate of them. So it is not told while the missing batch may yet
+   * be saved: the Java client may have sent it through another node, and any client retries one
+   * that has failed.
    */
-  private Errors outOfSequence(int expected) {
-    return expected == 0 && !everFailed && !client.isJava()
-        ? Errors.UNKNOWN_PRODUCER_ID
-        : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+  private Errors outOfSequence(
+      int expected, long stream, long position, boolean isResent, long nowNanos) {
+    if (!client.isJava() && !everFailed) {
+      // A stream that expects 0 has forgotten the producer. librdkafka survives only this error.
+      return expected == 0 ? Errors.UNKNOWN_PRODUCER_ID : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+    } else if (isResent) {
+      return Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+    }
+    resends.foundGap(stream, position, nowNanos);
+    return TRY_AGAIN;
   }
 }

@@ -156,6 +156,9 @@ class ProduceTest {
         .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     assertThat(errorAfter(new Outcome.OutOfSequence(0)))
         .as("behind a refused batch")
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(errorAfter(new Outcome.OutOfSequence(0)))
+        .as("sent again, with nothing before it")
         .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
