@@ -150,6 +150,12 @@ public final class Post {
     return link == null ? 0 : link.creditBytes();
   }
 
+  /** The bytes for a node that its socket has not taken yet. */
+  public long queuedBytes(int node) {
+    Link link = links.link(node);
+    return link == null ? 0 : link.queuedBytes();
+  }
+
   /** Runs {@code task} before each flush, so that what it sends shares the frames. */
   public void beforeFlush(Runnable task) {
     beforeFlush = task;

@@ -2,6 +2,7 @@ package dev.keelson.stream;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -84,7 +85,10 @@ final class Leadership implements Tenure {
       if (index >= 0) {
         done.accept(batches(replica.cached(index, replica.log.commitIndex(), maxBytes)));
       } else {
-        fromDisk(then -> gateway.replays.read(replica.log, offset, maxBytes, then), done);
+        fromDisk(
+            maxBytes,
+            (bytes, then) -> replica.log.readFromOffset(offset, bytes, Priority.BACKGROUND, then),
+            done);
       }
     }
   }
@@ -109,12 +113,25 @@ final class Leadership implements Tenure {
       done.accept(new ReadResult.Unavailable());
     } else {
       loop.runOrFail(
-          () -> fromDisk(then -> replica.log.findByTime(timeMillis, startOffset(), then), done));
+          () ->
+              fromDisk(
+                  0, (_, then) -> replica.log.findByTime(timeMillis, startOffset(), then), done));
     }
   }
 
-  private void fromDisk(Consumer<Consumer<Read>> reading, Consumer<ReadResult> done) {
-    diskReads.begin(reading, read -> done.accept(resultOf(read)));
+  private void fromDisk(int maxBytes, Replays.Source source, Consumer<ReadResult> done) {
+    // By the time that its turn comes, the tenure may be over and the log deleted.
+    Replays.Source whileLeading =
+        (bytes, then) -> {
+          if (over) {
+            loop.schedule(0, () -> then.accept(new Read.Gone()));
+          } else {
+            source.read(bytes, then);
+          }
+        };
+    diskReads.begin(
+        then -> gateway.replays.read(maxBytes, whileLeading, then),
+        read -> done.accept(resultOf(read)));
   }
 
   private ReadResult resultOf(Read read) {

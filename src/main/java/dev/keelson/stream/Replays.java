@@ -2,8 +2,6 @@ package dev.keelson.stream;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.store.StoredLog;
-import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -12,18 +10,33 @@ import java.util.function.Consumer;
  * Consumers' reads of what has left memory. The disk is read on another thread, but the loop must
  * still copy and send the bytes. So while there are publishes to serve, these reads are small and
  * take turns, at a rate that stays several times that of the publishes.
+ *
+ * <p>A read brings back a whole batch, however little it asks for, and the disk can be far quicker
+ * than the loop. So only {@link #MAX_READS} are on the disk or on their way back at a time.
  */
 final class Replays {
+  /** Two, so that the disk has the next read while the loop takes the last. */
+  static final int MAX_READS = 2;
+
+  static final int MAX_WAITING = 10_000;
+
+  /** Starts a read of a log, which must call {@code done} later. */
+  interface Source {
+    void read(int maxBytes, Consumer<Read> done);
+  }
+
+  private static final long BEFORE_REFUSAL_NANOS = Nanos.millis(100);
   private static final int CHUNK_BYTES = 128 << 10;
   private static final long BASE_BYTES_PER_MILLI = 48 << 10;
   private static final int TIMES_LIVE_RATE = 4;
   private static final long BURST_BYTES = 4L * CHUNK_BYTES;
   private static final long QUIET_AFTER_NANOS = Nanos.millis(200);
 
-  private record Replay(StoredLog log, long offset, int maxBytes, Consumer<Read> done) {}
+  private record Replay(Source source, int maxBytes, Consumer<Read> done) {}
 
   private final Loop loop;
   private final ArrayDeque<Replay> waiting = new ArrayDeque<>();
+  private int reads;
   private long allowanceBytes = BURST_BYTES;
   private long refilledAtNanos;
   private long busyUntilNanos;
@@ -38,8 +51,12 @@ final class Replays {
     busyUntilNanos = loop.nanos() + QUIET_AFTER_NANOS;
   }
 
-  void read(StoredLog log, long offset, int maxBytes, Consumer<Read> done) {
-    waiting.addLast(new Replay(log, offset, maxBytes, done));
+  void read(int maxBytes, Source source, Consumer<Read> done) {
+    if (waiting.size() >= MAX_WAITING) {
+      loop.schedule(BEFORE_REFUSAL_NANOS, () -> done.accept(new Read.Gone()));
+      return;
+    }
+    waiting.addLast(new Replay(source, maxBytes, done));
     start();
   }
 
@@ -48,13 +65,20 @@ final class Replays {
     allowanceBytes = Math.min(allowanceBytes + elapsedMillis * BASE_BYTES_PER_MILLI, BURST_BYTES);
     refilledAtNanos = loop.nanos();
     boolean busy = loop.nanos() < busyUntilNanos;
-    while (!waiting.isEmpty() && (allowanceBytes > 0 || !busy)) {
+    while (!waiting.isEmpty() && reads < MAX_READS && (allowanceBytes > 0 || !busy)) {
       Replay replay = waiting.removeFirst();
       int bytes = busy ? Math.min(replay.maxBytes, CHUNK_BYTES) : replay.maxBytes;
       allowanceBytes -= busy ? bytes : 0;
-      replay.log.readFromOffset(replay.offset, bytes, Priority.BACKGROUND, replay.done);
+      reads++;
+      replay.source.read(
+          bytes,
+          read -> {
+            reads--;
+            replay.done.accept(read);
+            start();
+          });
     }
-    if (!waiting.isEmpty() && !retryScheduled) {
+    if (!waiting.isEmpty() && reads < MAX_READS && !retryScheduled) {
       retryScheduled = true;
       loop.schedule(
           Nanos.millis(1),

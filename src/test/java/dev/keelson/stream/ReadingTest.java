@@ -50,6 +50,26 @@ class ReadingTest {
   }
 
   @Test
+  void largeRepliesAreHeldToTheSameRateAsSmallOnes() {
+    var big =
+        Simulation.setup(3)
+            .store(node -> SimDisk.settings(node, 64 << 20))
+            .unansweredBytes(32 << 20)
+            .start()
+            .withStream("films");
+    big.await("the publish", big.publish("films", "x".repeat(8_000_000))::isSaved);
+    big.runFor(millis(500));
+
+    for (int reader = 0; reader < 10; reader++) {
+      big.read(big.followersOf("films").getFirst(), big.streamOf("films"), 0, 1, 0, results::add);
+      big.runFor(millis(51));
+    }
+    big.runFor(seconds(1));
+
+    assertThat(results).filteredOn(ReadResult.Batches.class::isInstance).hasSizeBetween(1, 6);
+  }
+
+  @Test
   void replyIsOfBoundedSizeHoweverMuchIsAskedFor() {
     var producer = cluster.producer("scans");
     for (int message = 0; message < 30; message++) {
