@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * old commit cannot overwrite a newer one that has been acknowledged.
  */
 final class Courier {
-  private static final int MAX_BYTES = 8 << 20;
+
   private static final int ERRAND_OVERHEAD_BYTES = 256;
   private static final long PROBE_TIMEOUT_NANOS = Nanos.seconds(1);
   private static final long GIVE_UP_NANOS = Nanos.seconds(5);
@@ -60,14 +60,15 @@ final class Courier {
   private final Cluster cluster;
   private final long stream;
   private final Set<Errand> errands = new LinkedHashSet<>();
-  private long heldBytes;
+  private final Budget budget;
   private @Nullable Target target;
   private boolean searching;
 
   /** Counts searches. What was sent before the latest began is no longer listened to. */
   private long search;
 
-  Courier(Loop loop, Peers peers, Cluster cluster, long stream) {
+  Courier(Loop loop, Peers peers, Cluster cluster, long stream, Budget budget) {
+    this.budget = budget;
     this.loop = loop;
     this.peers = peers;
     this.cluster = cluster;
@@ -80,14 +81,17 @@ final class Courier {
       long timeoutNanos,
       Function<ByteBuffer, Answer> decoder,
       Consumer<Answer> done) {
-    if (heldBytes + weightBytes(message) > MAX_BYTES) {
-      Errors error = heldBytes == 0 ? Errors.INVALID_REQUEST : Errors.COORDINATOR_LOAD_IN_PROGRESS;
+    if (!budget.hasRoomFor(weightBytes(message))) {
+      Errors error =
+          budget.couldEverHold(weightBytes(message))
+              ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+              : Errors.INVALID_REQUEST;
       done.accept(Answer.refusal(error));
       return;
     }
     var errand = new Errand(message, loop.nanos(), timeoutNanos, decoder, done);
     errands.add(errand);
-    heldBytes += weightBytes(message);
+    budget.charge(weightBytes(message));
     if (target != null) {
       dispatch(errand, target);
     } else if (!searching) {
@@ -170,7 +174,7 @@ final class Courier {
 
   private void finish(Errand errand, Answer answer) {
     errands.remove(errand);
-    heldBytes -= weightBytes(errand.message);
+    budget.charge(-weightBytes(errand.message));
     errand.done.accept(answer);
   }
 

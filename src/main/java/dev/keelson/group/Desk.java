@@ -20,7 +20,7 @@ import org.apache.kafka.common.protocol.Errors;
  * leaves once all that it could reflect is saved. If the tenure ends first, it is NOT_COORDINATOR.
  */
 final class Desk {
-  private static final int MAX_OPEN_BYTES = 16 << 20;
+
   private static final int TICKET_OVERHEAD_BYTES = 256;
 
   /** Tells this tenure from every other, on this node or another. */
@@ -34,15 +34,16 @@ final class Desk {
   private final Compaction compaction;
   private final Set<Ticket> open = new LinkedHashSet<>();
   private final Deque<Ticket> unstarted = new ArrayDeque<>();
-  private long openBytes;
+  private final Budget budget;
   private boolean loaded;
 
-  Desk(Loop loop, Cluster cluster, Tenure tenure) {
+  Desk(Loop loop, Cluster cluster, Tenure tenure, long stateBytes, Budget budget) {
+    this.budget = budget;
     this.id = loop.random().nextLong(Envelope.PROBE + 1, Long.MAX_VALUE);
     this.loop = loop;
     this.cluster = cluster;
     this.tenure = tenure;
-    this.ledger = new Ledger(loop, tenure);
+    this.ledger = new Ledger(loop, tenure, stateBytes);
     this.coordinator = new Coordinator(loop, cluster, tenure, ledger);
     this.compaction = new Compaction(ledger, tenure);
   }
@@ -69,13 +70,13 @@ final class Desk {
 
   void take(Envelope envelope, int sizeBytes, Consumer<ByteBuffer> reply) {
     var ticket = new Ticket(TICKET_OVERHEAD_BYTES + sizeBytes, envelope, reply);
-    boolean busy = openBytes > MAX_OPEN_BYTES || ledger.isBacklogged();
+    boolean busy = !budget.hasRoomFor(0) || ledger.isBacklogged();
     if (busy && !(loaded && unstarted.isEmpty() && ticket.api() == ApiKeys.HEARTBEAT)) {
       reply.accept(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
       return;
     }
     open.add(ticket);
-    openBytes += ticket.weightBytes;
+    budget.charge(ticket.weightBytes);
     unstarted.add(ticket);
     startRequests();
   }
@@ -87,7 +88,12 @@ final class Desk {
     while (!unstarted.isEmpty()
         && unstarted.element().envelope.metadataVersion() <= cluster.metadata().version()) {
       Ticket ticket = unstarted.remove();
-      coordinator.handle(ticket.envelope, ticket);
+      if (ticket.mayHaveLongAnswer() && !budget.hasRoomFor(-ticket.weightBytes)) {
+        // Such requests are small, so any number may have been let in while none could start.
+        ticket.send(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+      } else {
+        coordinator.handle(ticket.envelope, ticket);
+      }
     }
     compaction.startIfDue();
   }
@@ -107,6 +113,13 @@ final class Desk {
       return ApiKeys.forId(envelope.request().apiKey());
     }
 
+    boolean mayHaveLongAnswer() {
+      return switch (api()) {
+        case DESCRIBE_GROUPS, LIST_GROUPS, OFFSET_FETCH, SYNC_GROUP, JOIN_GROUP -> true;
+        default -> false;
+      };
+    }
+
     @Override
     public void answer(ApiMessage response) {
       release(envelope.answer(response));
@@ -118,8 +131,11 @@ final class Desk {
     }
 
     private void release(ByteBuffer answer) {
+      if (!open.contains(this)) {
+        return;
+      }
       weightBytes += answer.remaining();
-      openBytes += answer.remaining();
+      budget.charge(answer.remaining());
       if (api() == ApiKeys.HEARTBEAT) {
         // It promises nothing that must last, so no disk may hold it up.
         send(answer);
@@ -144,7 +160,7 @@ final class Desk {
 
     void send(ByteBuffer answer) {
       if (open.remove(this)) {
-        openBytes -= weightBytes;
+        budget.charge(-weightBytes);
         reply.accept(answer);
       }
     }

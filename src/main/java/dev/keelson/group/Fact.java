@@ -116,6 +116,7 @@ sealed interface Fact {
     @Override
     public int weightBytes() {
       int bytes = 4 * OVERHEAD_BYTES + 2 * memberId.length() + assignment.remaining();
+      bytes += 2 * caller.clientId().length();
       for (Protocol protocol : protocols) {
         bytes += OVERHEAD_BYTES + 2 * protocol.name().length() + protocol.metadata().remaining();
       }

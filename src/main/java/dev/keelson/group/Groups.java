@@ -37,6 +37,7 @@ public final class Groups {
   /** Fixed, because a group's stream follows from its name. */
   private static final int STREAMS = 8;
 
+  private static final int SHORT_ANSWER_BYTES = 8 << 10;
   private static final int MAX_AWAITING_TOPIC = 10_000;
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.seconds(10);
 
@@ -47,11 +48,23 @@ public final class Groups {
   private final Peers peers;
   private final Streams streams;
   private final Cluster cluster;
+  private final long streamBytes;
+  private final Budget forwarded;
+  private final Budget coordinated;
   private final Map<Long, Desk> desks = new TreeMap<>();
   private final Map<Long, Courier> couriers = new HashMap<>();
   private final List<Runnable> awaitingTopic = new ArrayList<>();
 
-  public Groups(Loop loop, Peers peers, Streams streams, Cluster cluster) {
+  /**
+   * Starts with no groups.
+   *
+   * @param stateBytes the heap for members and offsets. Each stream gets an equal part, since one
+   *     node may come to lead them all. Requests in progress may take about half as much again.
+   */
+  public Groups(Loop loop, Peers peers, Streams streams, Cluster cluster, long stateBytes) {
+    this.streamBytes = Math.min(Limits.MOST_STREAM_BYTES, stateBytes / STREAMS);
+    this.forwarded = Budget.ofNode(Limits.groupBytes(streamBytes));
+    this.coordinated = Budget.ofNode(Limits.groupBytes(streamBytes));
     this.loop = loop;
     this.peers = peers;
     this.streams = streams;
@@ -61,7 +74,8 @@ public final class Groups {
         .respond(
             Peers.Service.GROUPS,
             Envelope.Addressed::decode,
-            (_, message, reply) -> called(message, reply));
+            (from, message, reply) ->
+                called(message, answer -> reply.accept(unlessCrowded(from, answer))));
     streams.onTenure(this::coordinate);
     cluster.onChange(() -> List.copyOf(desks.values()).forEach(Desk::startRequests));
   }
@@ -157,7 +171,8 @@ public final class Groups {
             request);
     short apiKey = request.apiKey();
     Courier courier =
-        couriers.computeIfAbsent(stream, _ -> new Courier(loop, peers, cluster, stream));
+        couriers.computeIfAbsent(
+            stream, _ -> new Courier(loop, peers, cluster, stream, forwarded.forOneStream()));
     // A client's request may not encode. That fails only the request, since nothing has changed.
     ByteBuffer message = envelope.encode();
     loop.runOrFail(
@@ -176,6 +191,13 @@ public final class Groups {
                     reply.refuse(answer.error());
                   }
                 }));
+  }
+
+  /** A short request can have a long answer, and those must not pile up in a link. */
+  private ByteBuffer unlessCrowded(int node, ByteBuffer answer) {
+    return answer.remaining() > SHORT_ANSWER_BYTES && peers.post().queuedBytes(node) > streamBytes
+        ? Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS)
+        : answer;
   }
 
   private void called(Envelope.Addressed message, Consumer<ByteBuffer> reply) {
@@ -205,7 +227,7 @@ public final class Groups {
         || !topic.streams().contains(tenure.stream())) {
       return;
     }
-    var desk = new Desk(loop, cluster, tenure);
+    var desk = new Desk(loop, cluster, tenure, streamBytes, coordinated.forOneStream());
     desks.put(tenure.stream(), desk);
     tenure.watch(
         () -> {

@@ -28,13 +28,13 @@ final class Ledger {
   static final int PIECE_BYTES = 64 << 10;
 
   static final long RETRY_NANOS = Nanos.millis(20);
-  private static final int MAX_BACKLOG_BYTES = 4 << 20;
 
   private record Waiter(long changes, Runnable task) {}
 
   private final Loop loop;
   private final Tenure tenure;
-  private final Table table = new Table();
+  private final Table table;
+  private final long maxBacklogBytes;
   private final Deque<byte[]> unsent = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private ServiceClock clock;
@@ -44,7 +44,9 @@ final class Ledger {
   private long loggedBytes;
   private boolean writing;
 
-  Ledger(Loop loop, Tenure tenure) {
+  Ledger(Loop loop, Tenure tenure, long limitBytes) {
+    this.table = new Table(limitBytes);
+    this.maxBacklogBytes = limitBytes / 8;
     this.loop = loop;
     this.tenure = tenure;
     this.clock = new ServiceClock(loop, 0);
@@ -92,7 +94,7 @@ final class Ledger {
   }
 
   boolean isBacklogged() {
-    return unsentBytes > MAX_BACKLOG_BYTES;
+    return unsentBytes > maxBacklogBytes;
   }
 
   /** The bytes loaded, and saved since. It only grows. */

@@ -12,10 +12,10 @@ final class Limits {
   /** For a member's subscriptions together, and again for its assignment. */
   static final int MEMBER_BYTES = 1 << 20;
 
-  /** A group's members and offsets together; so also the most that one answer holds. */
-  static final int GROUP_BYTES = 8 << 20;
+  /** For the facts in one stream, on a node that has memory enough. */
+  static final int MOST_STREAM_BYTES = 32 << 20;
 
-  static final int STREAM_BYTES = 32 << 20;
+  private static final int MOST_GROUP_BYTES = 8 << 20;
 
   static final int MIN_SESSION_MILLIS = 1000;
   static final int MAX_SESSION_MILLIS = 30 * 60 * 1000;
@@ -27,4 +27,9 @@ final class Limits {
   static final long EMPTY_GROUP_MILLIS = Duration.ofMinutes(10).toMillis();
 
   private Limits() {}
+
+  /** A group's members and offsets together; so also the most that one answer holds. */
+  static long groupBytes(long streamBytes) {
+    return Math.min(MOST_GROUP_BYTES, streamBytes - streamBytes / 4);
+  }
 }

@@ -18,8 +18,13 @@ final class Table {
   private final NavigableMap<Key, Fact> facts = new TreeMap<>();
   private final NavigableMap<String, Summary> summaries = new TreeMap<>();
   private final Map<String, Integer> bytesByGroup = new HashMap<>();
+  private final long limitBytes;
   private long weightBytes;
   private long latestMillis;
+
+  Table(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
 
   /** Sets a fact, or with null removes it. */
   void apply(Key key, @Nullable Fact fact) {
@@ -52,8 +57,8 @@ final class Table {
   /** What does not grow always fits, so that a full stream still serves the groups it has. */
   boolean hasRoom(String group, long growthBytes) {
     return growthBytes <= 0
-        || (bytesByGroup.getOrDefault(group, 0) + growthBytes <= Limits.GROUP_BYTES
-            && weightBytes + growthBytes <= Limits.STREAM_BYTES
+        || (bytesByGroup.getOrDefault(group, 0) + growthBytes <= Limits.groupBytes(limitBytes)
+            && weightBytes + growthBytes <= limitBytes
             && (summaries.containsKey(group) || summaries.size() < Limits.GROUPS_PER_STREAM));
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Objects;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
@@ -13,29 +14,40 @@ import org.jspecify.annotations.Nullable;
  * sends the answers in the order of the requests. Only a call's first answer counts.
  */
 public final class Call {
+  /** Longer than a consumer's may be. The rest is dropped, so that keeping a call costs little. */
+  private static final int MAX_CLIENT_ID_CHARS = 256;
+
   private final Connection connection;
-  private final RequestHeaderData header;
+  private final short version;
+  private final int correlationId;
+  private String clientId;
   private boolean answered;
   private @Nullable Runnable onInterrupt;
 
   // The connection's own bookkeeping.
   final int frameBytes;
+  final boolean isPublish;
+  long weightBytes;
   @Nullable Call next;
   @Nullable ByteBuf answer;
 
   Call(Connection connection, RequestHeaderData header, int frameBytes) {
     this.connection = connection;
-    this.header = header;
+    this.version = header.requestApiVersion();
+    this.correlationId = header.correlationId();
+    String name = Objects.requireNonNullElse(header.clientId(), "");
+    this.clientId = name.substring(0, Math.min(name.length(), MAX_CLIENT_ID_CHARS));
+    this.isPublish = header.requestApiKey() == ApiKeys.PRODUCE.id;
     this.frameBytes = frameBytes;
   }
 
   public short version() {
-    return header.requestApiVersion();
+    return version;
   }
 
   /** The name that the client gives itself, which proves nothing. */
   public String clientId() {
-    return Objects.requireNonNullElse(header.clientId(), "");
+    return clientId;
   }
 
   public Client client() {
@@ -66,11 +78,33 @@ public final class Call {
   }
 
   /**
-   * Sets what runs if the connection ends before the call is answered. If it is the node that is
-   * ending it, a reply made from {@code task} is still sent.
+   * Charges for something that the call will keep until it is answered.
+   *
+   * @return false if there is no room for it
    */
-  void onInterrupt(Runnable task) {
+  public boolean reserve(long bytes) {
+    return !answered && connection.reserve(this, bytes);
+  }
+
+  /** Says that nothing is kept of the request, though the call is yet to be answered. */
+  void forgetRequest() {
+    clientId = "";
+    onInterrupt = null;
+    connection.refund(this);
+  }
+
+  /**
+   * Sets what runs if the connection ends before the call is answered. If it is the node that is
+   * ending it, a reply made from {@code task} is still sent. The task must let go of the request. A
+   * call with no such task stays charged for until it is answered, even after its client has gone.
+   */
+  public void onInterrupt(Runnable task) {
     onInterrupt = task;
+  }
+
+  /** Whether the connection has ended, so that no answer can be sent. */
+  boolean isAbandoned() {
+    return connection.isClosed();
   }
 
   boolean isAnswered() {
@@ -86,7 +120,7 @@ public final class Call {
 
   /** May be called on any thread. The frame must be passed to {@link #reply(ByteBuf)}. */
   ByteBuf encode(ApiMessage response) {
-    return Frames.encode(connection.allocator(), correlationId(), response, version());
+    return Frames.encode(connection.allocator()::ioBuffer, correlationId(), response, version());
   }
 
   void reply(ByteBuf frame) {
@@ -117,7 +151,7 @@ public final class Call {
   }
 
   int correlationId() {
-    return header.correlationId();
+    return correlationId;
   }
 
   void interrupt() {
@@ -125,6 +159,7 @@ public final class Call {
     onInterrupt = null;
     if (task != null && !answered) {
       task.run();
+      forgetRequest();
     }
   }
 }

@@ -9,7 +9,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -29,6 +33,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final int MAX_CALL_BYTES = 8 << 20;
   private static final int MAX_UNSENT_BYTES = 256 << 10;
 
+  /** The heap that an answer takes until it is sent, beside its bytes. */
+  private static final int ANSWER_OVERHEAD_BYTES = 256;
+
+  /**
+   * With more than this behind a call that is not answered, it counts as leaving answers unread.
+   */
+  private static final int MAX_PARKED_BYTES = 64 << 10;
+
+  /** After starting requests of this weight in one cycle, it lets other connections have a turn. */
+  private static final int TURN_BYTES = 32 << 10;
+
+  private static final class NoRoomException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private enum State {
     OPEN,
     /** No request starts any more. The socket closes after the last answer. */
@@ -43,6 +62,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Dispatcher dispatcher;
   private final Inflow inflow;
   private final Outflow outflow;
+  private final RequestHeap heap;
+  private final IntFunction<ByteBuf> answerAllocator = this::allocateAnswer;
   private final Consumer<Connection> onClosed;
   private final Client client;
   private final Inbox inbox;
@@ -53,8 +74,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Call holder;
   private int calls;
   private int callBytes;
+  private long decodedBytes;
+  private long turnNanos;
+  private long turnBytes;
   private int unsentBytes;
   private int writesInProgress;
+  private boolean parked;
   private boolean starting;
   private boolean flushDue;
   private boolean readingLargeRequest;
@@ -66,15 +91,54 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Dispatcher dispatcher,
       Inflow inflow,
       Outflow outflow,
+      RequestHeap heap,
       Consumer<Connection> onClosed) {
     this.loop = loop;
     this.channel = channel;
     this.dispatcher = dispatcher;
     this.inflow = inflow;
     this.outflow = outflow;
+    this.heap = heap;
     this.onClosed = onClosed;
     this.client = new Client(channel);
     this.inbox = new Inbox(inflow);
+  }
+
+  /** Closes those that hold the most, until they have given up {@code wantedBytes} between them. */
+  static void dropHeaviest(
+      Collection<Connection> candidates,
+      ToLongFunction<Connection> holding,
+      long wantedBytes,
+      String reason) {
+    if (wantedBytes <= 0) {
+      return;
+    }
+    long freedBytes = 0;
+    for (Connection connection :
+        candidates.stream().sorted(Comparator.comparingLong(holding).reversed()).toList()) {
+      long bytes = holding.applyAsLong(connection);
+      if (freedBytes >= wantedBytes || bytes == 0) {
+        return;
+      }
+      freedBytes += bytes;
+      connection.drop(reason);
+    }
+  }
+
+  long inboxBytes() {
+    return inbox.heldBytes();
+  }
+
+  long decodedBytes() {
+    return decodedBytes;
+  }
+
+  long unsentBytes() {
+    return unsentBytes;
+  }
+
+  long maxRequestWeightBytes() {
+    return heap.maxRequestBytes();
   }
 
   Client client() {
@@ -93,7 +157,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     var arrived = (ByteBuf) message;
     if (state == State.OPEN) {
-      inbox.add(arrived);
+      inbox.add(arrived, !inflow.isFull() || inflow.isFinisher(this));
       resume();
     } else {
       arrived.release();
@@ -157,18 +221,29 @@ final class Connection extends ChannelInboundHandlerAdapter {
         endLargeRequest();
         return false;
       }
-      ApiKeys api = dispatcher.admit(client, inbox.length(), inbox.apiKey());
+      int length = inbox.length();
+      ApiKeys api = dispatcher.admit(client, length, inbox.apiKey());
       if (!inbox.hasWholeRequest()) {
-        readingLargeRequest = inbox.length() > Inflow.SMALL_REQUEST_BYTES;
-        return !readingLargeRequest || inflow.mayKeepReading(this);
+        readingLargeRequest = length > Inflow.SMALL_REQUEST_BYTES;
+        return !readingLargeRequest || inflow.mayKeepReading(this, length);
       }
-      endLargeRequest();
-      if (api == ApiKeys.PRODUCE && !inflow.mayPublish(this, inbox.length())) {
+      if (!mayStart(api) || !dispatcher.start(this, api, inbox.peek())) {
         return false;
       }
-      dispatcher.start(this, api, inbox.take());
+      inbox.skip(length);
+      endLargeRequest();
     }
     return true;
+  }
+
+  /** A publish has a short answer, and a fetch waits for room by itself. */
+  private boolean mayStart(ApiKeys api) {
+    if (turnBytes > TURN_BYTES || heap.keepsWaiting(this)) {
+      return false;
+    }
+    return api == ApiKeys.PRODUCE
+        ? inflow.mayPublish(this)
+        : api == ApiKeys.FETCH || outflow.mayAsk(this);
   }
 
   private boolean hasRoom() {
@@ -185,8 +260,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  Call begin(RequestHeaderData header, int frameBytes) {
+  /** Null if the request must wait for memory. */
+  @Nullable Call begin(RequestHeaderData header, int frameBytes, long weightBytes) {
+    if (!heap.mayStart(this, weightBytes)) {
+      return null;
+    }
     var call = new Call(this, header, frameBytes);
+    chargeDecoded(call, weightBytes);
+    spendTurn(weightBytes);
     if (newest == null) {
       oldest = call;
     } else {
@@ -198,24 +279,59 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return call;
   }
 
-  /** A call that holds up others is keeping its request, so that still counts as inflow. */
+  private void spendTurn(long weightBytes) {
+    turnBytes = (turnNanos == loop.nanos() ? turnBytes : 0) + weightBytes;
+    turnNanos = loop.nanos();
+    if (turnBytes > TURN_BYTES) {
+      loop.schedule(
+          0,
+          () -> {
+            turnBytes = 0;
+            resume();
+          });
+    }
+  }
+
+  boolean reserve(Call call, long bytes) {
+    boolean fits = state != State.CLOSED && heap.hasRoomFor(this, bytes);
+    if (fits) {
+      chargeDecoded(call, bytes);
+    }
+    return fits;
+  }
+
+  void refund(Call call) {
+    chargeDecoded(call, -call.weightBytes);
+  }
+
+  private void chargeDecoded(Call call, long bytes) {
+    call.weightBytes += bytes;
+    decodedBytes += bytes;
+    heap.charge(bytes);
+  }
+
+  /** A publish that holds up others is keeping its batches, so those still count as inflow. */
   void holdFor(Call call) {
     if (holder == null && state != State.CLOSED) {
       holder = call;
-      inflow.chargeKept(call.frameBytes);
+      inflow.chargeKept(call.isPublish ? call.frameBytes : 0);
     }
   }
 
   void release(Call call) {
     if (call.equals(holder)) {
       holder = null;
-      inflow.chargeKept(-call.frameBytes);
+      inflow.chargeKept(call.isPublish ? -call.frameBytes : 0);
       flushAtCycleEnd();
     }
   }
 
   void outliveClient() {
     outlivesClient = true;
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
   }
 
   private boolean isHeard() {
@@ -225,8 +341,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void answer(Call call, ApiMessage response, short version) {
     if (isHeard()) {
       try {
-        answer(call, Frames.encode(channel.alloc(), call.correlationId(), response, version));
+        answer(call, Frames.encode(answerAllocator, call.correlationId(), response, version));
         return;
+      } catch (NoRoomException _) {
+        drop("there was no room for a large answer");
       } catch (RuntimeException e) {
         fail(e);
       }
@@ -234,10 +352,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
     finish(call);
   }
 
+  private ByteBuf allocateAnswer(int bytes) {
+    if (!outflow.mayEncode(bytes)) {
+      throw new NoRoomException();
+    }
+    return channel.alloc().ioBuffer(bytes);
+  }
+
   void answer(Call call, ByteBuf frame) {
     if (isHeard()) {
       call.answer = frame;
-      chargeUnsent(frame.readableBytes());
+      chargeUnsent(frame.readableBytes() + ANSWER_OVERHEAD_BYTES);
+      if (unsentBytes > MAX_PARKED_BYTES) {
+        flushAtCycleEnd();
+      }
     } else {
       frame.release();
     }
@@ -245,6 +373,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void finish(Call call) {
+    call.forgetRequest();
     release(call);
     if (call.equals(oldest)) {
       flushAtCycleEnd();
@@ -280,7 +409,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     while (oldest != null && oldest.isAnswered()) {
       ByteBuf answer = removeOldest(oldest);
       if (answer != null) {
-        bytes += answer.writerIndex();
+        bytes += answer.writerIndex() + ANSWER_OVERHEAD_BYTES;
         if (answer.isReadable()) {
           lastWrite = channel.write(answer);
         } else {
@@ -295,6 +424,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
       chargeUnsent(-bytes);
     } else {
       awaitSocket(lastWrite, bytes);
+    }
+    boolean wasParked = parked;
+    parked = state != State.CLOSED && unsentBytes > MAX_PARKED_BYTES;
+    if (parked) {
+      outflow.backedUp(this);
+    } else if (wasParked && writesInProgress == 0) {
+      outflow.cleared(this);
     }
   }
 
@@ -335,6 +471,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (state == State.OPEN) {
       state = State.CLOSING;
       inflow.forget(this);
+      heap.forget(this);
       flushAtCycleEnd();
     } else if (state == State.ORPHANED) {
       dispose();
@@ -380,7 +517,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       inbox.discard();
     }
     inflow.forget(this);
-    outflow.cleared(this);
+    heap.forget(this);
+    outflow.forget(this);
     onClosed.accept(this);
     client.disconnect();
   }

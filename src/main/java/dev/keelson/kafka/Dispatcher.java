@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -24,9 +25,10 @@ final class Dispatcher {
       return version >= signature.oldestVersion() && version <= signature.newestVersion();
     }
 
-    void start(Connection connection, short version, ByteBuffer frame) throws BadRequestException {
+    boolean start(Connection connection, short version, ByteBuffer frame)
+        throws BadRequestException {
       int frameBytes = frame.remaining();
-      var in = new RationedReader(signature.key(), frame);
+      var in = new RationedReader(signature.key(), frame, connection.maxRequestWeightBytes());
       var header = new RequestHeaderData();
       R request = signature.blank().get();
       try {
@@ -35,7 +37,18 @@ final class Dispatcher {
       } catch (RuntimeException e) {
         throw new BadRequestException("malformed " + signature.key().name + " request: " + e);
       }
-      api.handle(connection.begin(header, frameBytes), request);
+      Call call = connection.begin(header, frameBytes, in.weightBytes());
+      if (call == null) {
+        return false;
+      }
+      try {
+        api.handle(call, request);
+      } catch (RuntimeException e) {
+        // It will never be answered, which is what would have given its memory back.
+        call.forgetRequest();
+        throw e;
+      }
+      return true;
     }
   }
 
@@ -86,16 +99,23 @@ final class Dispatcher {
     return api;
   }
 
-  /** Starts an admitted request. {@code frame} is all that follows the length. */
-  void start(Connection connection, ApiKeys api, ByteBuffer frame) throws BadRequestException {
+  /**
+   * Starts an admitted request, unless it must wait for memory. Then what was decoded is thrown
+   * away, so that the node holds at most one request that has not been charged for.
+   *
+   * @param frame all that follows the length
+   */
+  boolean start(Connection connection, ApiKeys api, ByteBuffer frame) throws BadRequestException {
     Served<?> served = apis.get(api);
     short version = frame.getShort(frame.position() + 2);
     if (served != null && served.takes(version)) {
-      served.start(connection, version, frame);
+      return served.start(connection, version, frame);
     } else if (api == ApiKeys.API_VERSIONS) {
       // Nothing after the correlation ID can be read, since a later version may have changed it.
       var header = new RequestHeaderData().setCorrelationId(frame.getInt(frame.position() + 4));
-      versions.refuseVersion(connection.begin(header, frame.remaining()));
+      versions.refuseVersion(
+          Objects.requireNonNull(connection.begin(header, frame.remaining(), 0)));
+      return true;
     } else {
       throw new BadRequestException(api.name + " version " + version + " is not supported");
     }

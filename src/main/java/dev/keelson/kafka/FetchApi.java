@@ -14,8 +14,8 @@ final class FetchApi implements Api<FetchRequestData> {
 
   private final FetchSession.Shared shared;
 
-  FetchApi(Loop loop, Routing routing, News news, Outflow outflow) {
-    this.shared = new FetchSession.Shared(loop, routing, news, outflow);
+  FetchApi(Loop loop, Routing routing, News news, Outflow outflow, long sessionBytes) {
+    this.shared = new FetchSession.Shared(loop, routing, news, outflow, sessionBytes);
   }
 
   @Override
@@ -25,6 +25,8 @@ final class FetchApi implements Api<FetchRequestData> {
 
   @Override
   public void handle(Call call, FetchRequestData request) {
+    // The session keeps what it needs of the request, and has a budget of its own.
+    call.forgetRequest();
     Client client = call.client();
     client.state(SESSION, () -> FetchSession.open(shared, client)).fetch(call, request);
   }

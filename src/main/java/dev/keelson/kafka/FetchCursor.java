@@ -46,6 +46,10 @@ final class FetchCursor {
 
   private long nextOffset = -1;
   private boolean reading;
+
+  /** What its place in the outflow's line for large batches is known by. */
+  private @Nullable Runnable whenReserved;
+
   private boolean cold;
   private Errors error = Errors.NONE;
   private @Nullable Leader hint;
@@ -95,7 +99,7 @@ final class FetchCursor {
     return staged.position();
   }
 
-  /** Whether the last read had to wait for the disk. */
+  /** Whether the last read had to wait, for the disk or for memory. */
   boolean isCold() {
     return cold;
   }
@@ -194,26 +198,63 @@ final class FetchCursor {
     long offset = nextOffset;
     reading = true;
     cold = false;
-    serving.read(
-        offset,
-        bytes,
-        result -> {
-          reading = false;
-          if (!closed) {
-            accept(offset, result);
-          }
-          if (cold) {
-            poll.diskReadEnded(bytes);
-          }
-        });
+    serving.read(offset, bytes, result -> found(serving, offset, result));
     if (reading) {
       cold = true;
-      poll.diskReadBegan(bytes);
+      poll.diskReadBegan();
     }
   }
 
+  /**
+   * A read returns a whole batch, however little was asked for, so only now is its size known.
+   * Nothing has been copied yet. What there is no room for is let go, and read again later.
+   */
+  private void found(Tenure serving, long offset, ReadResult result) {
+    int bytes = result instanceof ReadResult.Batches read ? sizeOf(read.batches()) : 0;
+    boolean large = bytes > LongPoll.ANSWER_BYTES;
+    if (large && !closed && offset == nextOffset && !shared.outflow.mayTakeLarge(bytes)) {
+      whenReserved = () -> readReserved(serving, offset, bytes);
+      shared.outflow.reserve(bytes, whenReserved);
+    } else if (bytes > 0 && shared.outflow.isFull()) {
+      endRead(offset, null);
+    } else {
+      endRead(offset, result);
+    }
+  }
+
+  private void readReserved(Tenure serving, long offset, int bytes) {
+    whenReserved = null;
+    serving.read(
+        offset,
+        1,
+        result -> {
+          shared.outflow.charge(-bytes);
+          endRead(offset, result);
+        });
+  }
+
+  private void endRead(long offset, @Nullable ReadResult result) {
+    reading = false;
+    if (!closed) {
+      poll.revisit(this);
+      if (result != null) {
+        accept(offset, result);
+      }
+    }
+    if (cold) {
+      poll.diskReadEnded();
+    }
+  }
+
+  private static int sizeOf(List<ByteBuffer> batches) {
+    int bytes = 0;
+    for (ByteBuffer batch : batches) {
+      bytes += batch.remaining();
+    }
+    return bytes;
+  }
+
   private void accept(long offset, ReadResult result) {
-    poll.revisit(this);
     if (offset != nextOffset || stream < 0) {
       return;
     }
@@ -230,15 +271,12 @@ final class FetchCursor {
   }
 
   private void stage(List<ByteBuffer> batches) {
-    int bytes = 0;
-    for (ByteBuffer batch : batches) {
-      bytes += batch.remaining();
-    }
+    int bytes = sizeOf(batches);
     if (bytes == 0) {
       return;
     }
     if (bytes > staged.remaining()) {
-      staged = ByteBuffer.allocate(2 * stagedBytes() + bytes).put(staged.flip());
+      staged = ByteBuffer.allocate(stagedBytes() + stagedBytes() / 2 + bytes).put(staged.flip());
     }
     for (ByteBuffer batch : batches) {
       staged.put(staged.position(), batch, batch.position(), batch.remaining());
@@ -290,7 +328,12 @@ final class FetchCursor {
     unwatch();
   }
 
+  /** Also leaves the line for a large batch, which was to be read from this tenure. */
   private void unwatch() {
+    if (whenReserved != null && shared.outflow.cancel(whenReserved)) {
+      whenReserved = null;
+      endRead(nextOffset, null);
+    }
     if (tenure != null) {
       tenure.unwatch(watcher);
       tenure = null;

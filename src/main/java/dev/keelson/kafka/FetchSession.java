@@ -13,15 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The partitions that one connection consumes, which each fetch replaces or amends (KIP-227). */
 final class FetchSession {
-  /** Once a node has this many cursors, only small sessions may add more. */
-  private static final int CROWDED_NODE_CURSORS = 200_000;
+  /** The heap that a cursor takes, with a topic's name of up to {@link #NAME_CHARS_PER_CURSOR}. */
+  private static final int CURSOR_BYTES = 250;
+
+  private static final int NAME_CHARS_PER_CURSOR = 64;
+  private static final int MOST_CROWDED_CURSORS = 200_000;
 
   private static final int SMALL_SESSION_CURSORS = 256;
 
-  /** From here on a session may cost less than its connection, which has a bound of its own. */
-  private static final int FULL_NODE_CURSORS = 250_000;
-
+  /** Such a session costs less than its connection, which has a bound of its own. */
   private static final int TINY_SESSION_CURSORS = 4;
+
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
   private static final int MAX_TOPIC_NAME_LENGTH = 249;
 
@@ -31,9 +33,14 @@ final class FetchSession {
     final Routing routing;
     final News news;
     final Outflow outflow;
+
+    /** Once a node has this many cursors, only small sessions may add more. */
+    private final long crowdedCursors;
+
     private int cursors;
 
-    Shared(Loop loop, Routing routing, News news, Outflow outflow) {
+    Shared(Loop loop, Routing routing, News news, Outflow outflow, long limitBytes) {
+      this.crowdedCursors = Math.min(MOST_CROWDED_CURSORS, limitBytes / CURSOR_BYTES);
       this.loop = loop;
       this.routing = routing;
       this.news = news;
@@ -50,6 +57,11 @@ final class FetchSession {
   private boolean usesTopicIds;
   private long fetches;
   private long deletedStreams;
+  private int weight;
+
+  /** The most that its cursors have weighed. That stays charged, as its tables never shrink. */
+  private int chargedWeight;
+
   private boolean closed;
 
   private FetchSession(Shared shared) {
@@ -154,24 +166,33 @@ final class FetchSession {
 
   private @Nullable FetchCursor cursorFor(FetchCursor.Key key) {
     FetchCursor cursor = cursors.get(key);
-    if (cursor == null && key.topic().length() <= MAX_TOPIC_NAME_LENGTH && hasRoomForACursor()) {
+    if (cursor == null && key.topic().length() <= MAX_TOPIC_NAME_LENGTH && hasRoomFor(key)) {
       cursor = new FetchCursor(key, poll, shared);
       cursors.put(key, cursor);
-      shared.cursors++;
+      weight += weightOf(key);
+      shared.cursors += Math.max(0, weight - chargedWeight);
+      chargedWeight = Math.max(chargedWeight, weight);
     }
     return cursor;
   }
 
-  private boolean hasRoomForACursor() {
-    return shared.cursors < CROWDED_NODE_CURSORS
-        || cursors.size()
-            < (shared.cursors < FULL_NODE_CURSORS ? SMALL_SESSION_CURSORS : TINY_SESSION_CURSORS);
+  /** In cursors. A long name, in characters of two bytes, takes as much heap as more of them. */
+  private static int weightOf(FetchCursor.Key key) {
+    return 1 + key.topic().length() / NAME_CHARS_PER_CURSOR;
+  }
+
+  private boolean hasRoomFor(FetchCursor.Key key) {
+    int wanted = weight + weightOf(key);
+    boolean full = shared.cursors >= shared.crowdedCursors + shared.crowdedCursors / 4;
+    return wanted <= chargedWeight
+        || shared.cursors < shared.crowdedCursors
+        || wanted <= (full ? TINY_SESSION_CURSORS : SMALL_SESSION_CURSORS);
   }
 
   private boolean forget(@Nullable FetchCursor cursor) {
     if (cursor != null) {
       cursor.close();
-      shared.cursors--;
+      weight -= weightOf(cursor.key);
     }
     return cursor != null;
   }
@@ -181,5 +202,8 @@ final class FetchSession {
     poll.close();
     cursors.values().forEach(this::forget);
     cursors.clear();
+    shared.cursors -= chargedWeight;
+    chargedWeight = 0;
+    poll.dropClosedCursors();
   }
 }

@@ -1,7 +1,7 @@
 package dev.keelson.kafka;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -29,14 +29,15 @@ final class Frames {
     table.clear(entries + 1);
   }
 
+  /** {@code allocator} is given the frame's length, and may throw if there is no room for it. */
   static ByteBuf encode(
-      ByteBufAllocator allocator, int correlationId, ApiMessage response, short version) {
+      IntFunction<ByteBuf> allocator, int correlationId, ApiMessage response, short version) {
     short headerVersion = ApiKeys.forId(response.apiKey()).responseHeaderVersion(version);
     var header = new ResponseHeaderData().setCorrelationId(correlationId);
     var sizes = new ObjectSerializationCache();
     int length = header.size(sizes, headerVersion) + response.size(sizes, version);
     int frameBytes = LENGTH_BYTES + length;
-    ByteBuf frame = allocator.ioBuffer(frameBytes);
+    ByteBuf frame = allocator.apply(frameBytes);
     try {
       var out = new ByteBufferAccessor(frame.internalNioBuffer(0, frameBytes));
       out.writeInt(length);

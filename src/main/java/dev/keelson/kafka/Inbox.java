@@ -21,13 +21,15 @@ final class Inbox {
     this.inflow = inflow;
   }
 
-  /** Takes over {@code arrived}. */
-  void add(ByteBuf arrived) {
+  /**
+   * Takes over {@code arrived}. It makes room for more than has come only if it {@code mayGrow}.
+   */
+  void add(ByteBuf arrived, boolean mayGrow) {
     if (bytes.isReadable()) {
       int needed = bytes.readableBytes() + arrived.readableBytes();
       if (arrived.readableBytes() > bytes.writableBytes()) {
         // Room follows the bytes that have really come, never the length that the client claims.
-        int claimed = hasPrefix() ? Frames.LENGTH_BYTES + length() : needed;
+        int claimed = mayGrow && hasPrefix() ? Frames.LENGTH_BYTES + length() : needed;
         moveTo(arrived.alloc().ioBuffer(Math.max(needed, Math.min(claimed, 2 * needed))));
       }
       bytes.writeBytes(arrived);
@@ -57,14 +59,20 @@ final class Inbox {
   }
 
   /** The next request, valid until {@link #settle}. */
-  ByteBuffer take() {
-    int length = length();
-    ByteBuffer frame = bytes.nioBuffer(bytes.readerIndex() + Frames.LENGTH_BYTES, length);
-    bytes.skipBytes(Frames.LENGTH_BYTES + length);
-    return frame;
+  ByteBuffer peek() {
+    return bytes.nioBuffer(bytes.readerIndex() + Frames.LENGTH_BYTES, length());
   }
 
-  /** Lets go of what has been taken, and accounts for the rest. */
+  /** Moves on from a request of this length, which has started. */
+  void skip(int length) {
+    bytes.skipBytes(Frames.LENGTH_BYTES + length);
+  }
+
+  int heldBytes() {
+    return chargedBytes;
+  }
+
+  /** Lets go of the requests that have started, and accounts for the rest. */
   void settle() {
     if (!bytes.isReadable()) {
       bytes.release();

@@ -3,13 +3,16 @@ package dev.keelson.kafka;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.stream.Streams;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Bounds what all clients together have sent and the node has not yet dealt with. A connection that
@@ -19,7 +22,8 @@ final class Inflow {
   /** A request this small may always be completed, so large ones cannot hold up the devices. */
   static final int SMALL_REQUEST_BYTES = 8 << 10;
 
-  private static final int MAX_FINISHERS = 2;
+  /** Twice what stock clients send at most, unless they are told otherwise. */
+  private static final int HUGE_REQUEST_BYTES = 2 << 20;
 
   /** How long a large request may take to arrive, once the memory it holds is wanted. */
   private static final long ARRIVAL_NANOS = Nanos.seconds(3);
@@ -30,14 +34,18 @@ final class Inflow {
   private final Streams streams;
   private final long limitBytes;
   private final SequencedSet<Connection> waitingToPublish = new LinkedHashSet<>();
-  private final Set<Connection> waitingWithLargeRequest = new HashSet<>();
-  private final SequencedSet<Connection> waitingToRead = new LinkedHashSet<>();
+
+  /** Connections that may not read the rest of a large request yet, and that request's length. */
+  private final Map<Connection, Integer> waitingToRead = new LinkedHashMap<>();
 
   /** Connections that are reading a large request, and since when. */
   private final SequencedMap<Connection, Long> reading = new LinkedHashMap<>();
 
-  /** Those that read on beyond the limit, since parts of requests alone may have filled it. */
-  private final Set<Connection> finishers = new HashSet<>();
+  /**
+   * Those that read on beyond the limit, since parts of requests alone may have filled it, and the
+   * lengths reserved for them. Each keeps its place until its request has started.
+   */
+  private final Map<Connection, Integer> finishers = new HashMap<>();
 
   private long inboxBytes;
   private long keptBytes;
@@ -72,37 +80,37 @@ final class Inflow {
   }
 
   boolean isFinisher(Connection connection) {
-    return finishers.contains(connection);
+    return finishers.containsKey(connection);
   }
 
   /** Whether a publish may start now. If not, the connection will be resumed in its turn. */
-  boolean mayPublish(Connection connection, int requestBytes) {
+  boolean mayPublish(Connection connection) {
     boolean itsTurn = waitingToPublish.isEmpty() || waitingToPublish.getFirst().equals(connection);
     if (itsTurn && !streams.isCongested()) {
       return true;
     }
     waitingToPublish.add(connection);
-    if (requestBytes > SMALL_REQUEST_BYTES) {
-      waitingWithLargeRequest.add(connection);
-    }
+    // The request is whole, and the wait is not its client's fault.
+    reading.remove(connection);
+    waitingToRead.remove(connection);
     retrySoon();
     return false;
   }
 
   /** Whether more of a large request may be read. If not, the connection will be resumed. */
-  boolean mayKeepReading(Connection connection) {
+  boolean mayKeepReading(Connection connection, int requestBytes) {
     if (!isFull() || isFinisher(connection)) {
       waitingToRead.remove(connection);
       reading.putIfAbsent(connection, loop.nanos());
       return true;
     }
     reading.remove(connection);
-    waitingToRead.add(connection);
+    waitingToRead.put(connection, requestBytes);
     retrySoon();
     return false;
   }
 
-  /** Said when a connection's large request is whole, or has to wait for its own reasons. */
+  /** Said when a connection's large request has started, or has to wait for its own reasons. */
   void stoppedReading(Connection connection) {
     reading.remove(connection);
     finishers.remove(connection);
@@ -111,21 +119,28 @@ final class Inflow {
 
   void forget(Connection connection) {
     stoppedReading(connection);
-    leaveLine(connection);
+    waitingToPublish.remove(connection);
   }
 
-  /** Drops clients that began a large request and are sitting on memory that others need. */
-  void evictStalled() {
+  /**
+   * Drops clients that began a large request and are sitting on memory that others need. Small
+   * requests are read however full it is, so a crowd of those has a ceiling of its own.
+   */
+  void evictStalled(Collection<Connection> connections) {
     while (isFull()
         && !reading.isEmpty()
         && loop.nanos() - reading.firstEntry().getValue() > ARRIVAL_NANOS) {
       reading.pollFirstEntry().getKey().drop("its request stalled while memory was short");
     }
-  }
-
-  private void leaveLine(Connection connection) {
-    waitingToPublish.remove(connection);
-    waitingWithLargeRequest.remove(connection);
+    long ceilingBytes = limitBytes + limitBytes / 2;
+    if (inboxBytes > ceilingBytes) {
+      long finishingBytes = finishers.keySet().stream().mapToLong(Connection::inboxBytes).sum();
+      Connection.dropHeaviest(
+          connections.stream().filter(connection -> !isFinisher(connection)).toList(),
+          Connection::inboxBytes,
+          inboxBytes - finishingBytes - ceilingBytes,
+          "it had sent the most that could not start while memory was short");
+    }
   }
 
   private void retrySoon() {
@@ -140,27 +155,42 @@ final class Inflow {
     while (!waitingToPublish.isEmpty() && !streams.isCongested()) {
       Connection first = waitingToPublish.getFirst();
       first.resume();
-      leaveLine(first);
+      waitingToPublish.remove(first);
       // If it has more to publish, it now joins the back of the line.
       first.resume();
     }
     if (!isFull()) {
-      List.copyOf(waitingToRead).forEach(Connection::resume);
+      List.copyOf(waitingToRead.keySet()).forEach(Connection::resume);
     }
-    while (!waitingToRead.isEmpty() && needsFinisher()) {
-      Connection first = waitingToRead.removeFirst();
-      finishers.add(first);
-      first.resume();
+    if (!waitingToRead.isEmpty() && keptBytes <= limitBytes / 4) {
+      chooseFinishers(length -> length < HUGE_REQUEST_BYTES);
+      chooseFinishers(length -> length >= HUGE_REQUEST_BYTES);
     }
     if (waitingConnections() > 0) {
       retrySoon();
     }
   }
 
-  /** While whole requests are waiting, memory will be freed without reading any more. */
-  private boolean needsFinisher() {
-    return finishers.size() < MAX_FINISHERS
-        && waitingWithLargeRequest.isEmpty()
-        && keptBytes <= limitBytes / 4;
+  /**
+   * The finishers of each size have a quarter of the limit, or else are one at a time. So huge
+   * requests never hold up those of the usual size.
+   */
+  private void chooseFinishers(IntPredicate ofThisSize) {
+    long reservedBytes =
+        finishers.values().stream().filter(ofThisSize::test).mapToLong(length -> length).sum();
+    List<Connection> chosen = new ArrayList<>();
+    for (Map.Entry<Connection, Integer> waiter : waitingToRead.entrySet()) {
+      int length = waiter.getValue();
+      if (ofThisSize.test(length)) {
+        if (reservedBytes > 0 && reservedBytes + length > limitBytes / 4) {
+          break;
+        }
+        reservedBytes += length;
+        finishers.put(waiter.getKey(), length);
+        chosen.add(waiter.getKey());
+      }
+    }
+    chosen.forEach(waitingToRead::remove);
+    chosen.forEach(Connection::resume);
   }
 }

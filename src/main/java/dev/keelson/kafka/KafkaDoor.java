@@ -24,6 +24,7 @@ public final class KafkaDoor {
   private final Dispatcher dispatcher = new Dispatcher();
   private final Inflow inflow;
   private final Outflow outflow;
+  private final RequestHeap heap;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Consumer<Connection> onClosed = connections::remove;
   private final ProduceApi produce;
@@ -32,8 +33,9 @@ public final class KafkaDoor {
   /**
    * Makes a door that serves topics. {@link Codecs#load} must have been called.
    *
-   * @param limitBytes memory for requests that have not fully arrived or cannot start yet, and as
-   *     much again for answers that clients have not read. Connections are bounded by the caller.
+   * @param limitBytes the size of each of four budgets: for requests that have not fully arrived or
+   *     cannot start yet, for requests in progress, for fetch sessions, and for answers that
+   *     clients have not read. Connections are bounded by the caller.
    * @param background for large batches and answers. It gets at most one task a connection.
    * @param senders {@link #SENDERS} threads that help a busy loop to write answers
    * @param onLoop runs a task on the loop, from any thread
@@ -53,13 +55,14 @@ public final class KafkaDoor {
     this.inflow = new Inflow(loop, streams, limitBytes);
     this.outflow = new Outflow(loop, limitBytes, senders);
 
+    this.heap = new RequestHeap(loop, limitBytes);
     var news = new News(loop, streams, cluster);
     var routing = new Routing(loop, streams, cluster, news);
     var unpacker = new Unpacker(loop, background, onLoop);
     this.produce = new ProduceApi(loop, streams, routing, news, unpacker);
     register(produce);
     register(new InitProducerIdApi(loop));
-    register(new FetchApi(loop, routing, news, outflow));
+    register(new FetchApi(loop, routing, news, outflow, limitBytes));
     register(new ListOffsetsApi(loop, routing, unpacker));
     register(new OffsetForLeaderEpochApi(routing));
     register(new DeleteRecordsApi(routing));
@@ -94,7 +97,7 @@ public final class KafkaDoor {
       channel.close();
       return;
     }
-    var connection = new Connection(loop, channel, dispatcher, inflow, outflow, onClosed);
+    var connection = new Connection(loop, channel, dispatcher, inflow, outflow, heap, onClosed);
     connections.add(connection);
     channel.config().setRecvByteBufAllocator(new ReadSizes(connection, inflow));
     channel.pipeline().addLast(connection);
@@ -118,8 +121,9 @@ public final class KafkaDoor {
   public DoorStats stats() {
     return new DoorStats(
         connections.size(),
-        inflow.waitingConnections(),
+        inflow.waitingConnections() + heap.waitingConnections(),
         inflow.heldBytes(),
+        heap.heldBytes(),
         outflow.heldBytes(),
         dispatcher.failures());
   }
@@ -128,7 +132,8 @@ public final class KafkaDoor {
     if (streams.isCutOff()) {
       dismissClients();
     }
-    inflow.evictStalled();
-    outflow.evictStalled();
+    inflow.evictStalled(connections);
+    heap.evictHeaviest(connections);
+    outflow.evict(connections);
   }
 }

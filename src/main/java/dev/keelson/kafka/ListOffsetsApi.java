@@ -67,14 +67,12 @@ final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
     private final ListOffsetsResponseData response = new ListOffsetsResponseData();
     private final Countdown confirmations = new Countdown(this::proceed);
     private final Queue<Search> searches = new ArrayDeque<>();
-    private boolean abandoned;
 
     Listing(Call call) {
       this.call = call;
     }
 
     void start(ListOffsetsRequestData request) {
-      call.onInterrupt(this::abandon);
       Set<TopicPartition> seen = new HashSet<>();
       for (var topic : request.topics()) {
         var answers = new ListOffsetsTopicResponse().setName(topic.name());
@@ -117,22 +115,22 @@ final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
           });
     }
 
-    /** Only live connections may wait in line, since it is their number that bounds it. */
-    private void abandon() {
-      abandoned = true;
-      waitingToSearch.remove(this);
-    }
-
     private void proceed() {
       if (searches.isEmpty()) {
         call.reply(response);
-      } else if (!abandoned) {
+      } else if (call.isAbandoned()) {
+        call.finishSilently();
+      } else {
         waitingToSearch.add(this);
       }
       startSearches();
     }
 
     void searchOnce() {
+      if (call.isAbandoned()) {
+        loop.atCycleEnd(this::endSearch);
+        return;
+      }
       Search search = searches.remove();
       search.tenure().findByTime(search.timeMillis(), result -> examine(search, result));
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LongPoll {
   /** Copying and sending more at once would show in the latency of publishes. */
-  private static final int ANSWER_BYTES = 1 << 20;
+  static final int ANSWER_BYTES = 1 << 20;
 
   private static final int SMALL_ANSWER_BYTES = 32 << 10;
   private static final int MAX_MIN_BYTES = ANSWER_BYTES / 4;
@@ -108,13 +108,15 @@ final class LongPoll {
         diskReads > 0 && stagedBytes == 0
             ? Math.max(current.deadlineNanos(), current.startNanos() + DISK_PATIENCE_NANOS)
             : current.deadlineNanos();
+    // When memory is wanted, no fetch may sit on what it has read while it waits for more.
     boolean enough =
-        stagedBytes >= Math.min(current.minBytes(), roomBytes)
+        stagedBytes >= Math.min(current.minBytes(), shared.outflow.isWanted() ? 1 : roomBytes)
             && (stagedBytes > 0 || diskReads == 0);
     if (urgent || enough || loop.nanos() >= dueNanos) {
       answer();
     } else {
-      deadline.ringBy(dueNanos);
+      deadline.ringBy(
+          stagedBytes == 0 ? dueNanos : Math.min(dueNanos, loop.nanos() + UNCLAIMED_NANOS));
     }
   }
 
@@ -233,14 +235,12 @@ final class LongPoll {
     shared.outflow.charge(bytes);
   }
 
-  void diskReadBegan(int maxBytes) {
+  void diskReadBegan() {
     diskReads++;
-    shared.outflow.charge(maxBytes);
   }
 
-  void diskReadEnded(int maxBytes) {
+  void diskReadEnded() {
     diskReads--;
-    shared.outflow.charge(-maxBytes);
     wake();
     expectFetch();
   }

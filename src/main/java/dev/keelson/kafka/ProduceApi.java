@@ -12,6 +12,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -78,29 +79,32 @@ final class ProduceApi implements Api<ProduceRequestData> {
 
   @Override
   public void handle(Call call, ProduceRequestData request) {
-    new Publication(call, request).start();
+    new Publication(call, request).start(request);
   }
 
   /** One request. Its parts are published in order, and all before any of the next request. */
   private final class Publication {
     private final Call call;
-    private final ProduceRequestData request;
+    private final short acks;
+    private final boolean transactional;
     private final Producer producer;
     private final long startNanos = loop.nanos();
-    private final ProduceResponseData response = new ProduceResponseData();
-    private final List<Part> parts = new ArrayList<>(1);
+    private ProduceResponseData response = new ProduceResponseData();
+    private List<Part> parts = new ArrayList<>(1);
     private final Countdown outcomes = new Countdown(this::reply);
     private int nextPart;
     private boolean ownsBatches;
+    private boolean failed;
     private Runnable abandonScan = () -> {};
 
     Publication(Call call, ProduceRequestData request) {
       this.call = call;
-      this.request = request;
+      this.acks = request.acks();
+      this.transactional = request.transactionalId() != null;
       this.producer = call.client().producer;
     }
 
-    void start() {
+    void start(ProduceRequestData request) {
       for (TopicProduceData topic : request.topicData()) {
         var answers = new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
         response.responses().add(answers);
@@ -110,7 +114,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
           parts.add(part);
         }
       }
-      if (request.acks() == 0) {
+      if (acks == 0) {
         call.expectHangUp();
       }
       call.onInterrupt(this::interrupt);
@@ -149,15 +153,16 @@ final class ProduceApi implements Api<ProduceRequestData> {
         }
       }
       call.releaseLaterRequests();
-      if (request.acks() == 0) {
+      if (acks == 0) {
         call.finishSilently();
+        forgetParts();
       }
       outcomes.seal();
     }
 
     private void scanned(RecordScan.Result result) {
-      Part part = parts.get(nextPart++);
-      if (!call.isAnswered()) {
+      if (nextPart < parts.size()) {
+        Part part = parts.get(nextPart++);
         part.publish(Batches.view(part.bytes), result);
       }
       publishRest();
@@ -166,12 +171,21 @@ final class ProduceApi implements Api<ProduceRequestData> {
     private void interrupt() {
       abandonScan.run();
       reply();
+      forgetParts();
+    }
+
+    /** A part that awaits its outcome must not keep the others, which are charged for no more. */
+    private void forgetParts() {
+      parts = List.of();
+      nextPart = 0;
+      abandonScan = () -> {};
+      response = new ProduceResponseData();
     }
 
     private void reply() {
-      if (request.acks() != 0) {
+      if (acks != 0) {
         call.reply(response);
-      } else if (parts.stream().anyMatch(part -> part.answer.errorCode() != 0)) {
+      } else if (failed || !parts.isEmpty()) {
         // The only way to tell a client that reads no answers.
         call.disconnect();
       }
@@ -198,7 +212,8 @@ final class ProduceApi implements Api<ProduceRequestData> {
 
     /** One partition's batch. */
     private final class Part implements Consumer<Outcome> {
-      private final TopicProduceData named;
+      private final String topicName;
+      private final Uuid topicId;
       private final PartitionProduceResponse answer;
       private final int sizeBytes;
       private ByteBuffer bytes;
@@ -209,7 +224,8 @@ final class ProduceApi implements Api<ProduceRequestData> {
       private boolean isResent;
 
       Part(TopicProduceData named, PartitionProduceData partition) {
-        this.named = named;
+        this.topicName = named.name();
+        this.topicId = named.topicId();
         this.bytes =
             (partition.records() instanceof MemoryRecords records ? records : MemoryRecords.EMPTY)
                 .buffer();
@@ -224,7 +240,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
       }
 
       boolean findStream() {
-        topic = routing.topic(named.name(), named.topicId());
+        topic = routing.topic(topicName, topicId);
         stream = topic == null ? -1 : topic.stream(answer.index());
         return stream >= 0;
       }
@@ -251,18 +267,18 @@ final class ProduceApi implements Api<ProduceRequestData> {
       }
 
       private @Nullable Refusal checkRequest() {
-        if (request.acks() < -1 || request.acks() > 1) {
+        if (acks < -1 || acks > 1) {
           return Refusal.of(Errors.INVALID_REQUIRED_ACKS);
         }
-        if (request.transactionalId() != null) {
+        if (transactional) {
           return Batches.NO_TRANSACTIONS;
         }
-        String name = topic == null ? named.name() : topic.name();
+        String name = topic == null ? topicName : topic.name();
         if (!name.isEmpty() && !call.may(AclOperation.WRITE, ResourceType.TOPIC, name)) {
           return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
         }
         if (topic == null) {
-          return Refusal.of(routing.unknownTopic(named.topicId()));
+          return Refusal.of(routing.unknownTopic(topicId));
         }
         if (stream < 0) {
           return Refusal.of(routing.unknownPartition());
@@ -305,6 +321,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
       }
 
       private void refuse(Refusal refusal) {
+        failed = true;
         answer.setErrorCode(refusal.code()).setErrorMessage(refusal.message());
         bytes = NO_BYTES;
       }
@@ -312,6 +329,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
       @Override
       public void accept(Outcome outcome) {
         Errors error = producer.errorFor(outcome, stream, position, isResent, loop.nanos());
+        failed |= error != Errors.NONE;
         answer.setErrorCode(error.code());
         if (outcome instanceof Outcome.Saved(long offset)) {
           answer.setBaseOffset(offset);

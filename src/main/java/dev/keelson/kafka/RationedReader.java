@@ -8,9 +8,9 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one request, and rations what is costly to decode. Two bytes can become a whole object. And
- * Kafka's messages keep many lists as hash tables, which take cubic time to grow if their keys are
- * equal.
+ * Reads one request, weighs it, and rations what is costly to decode. Two bytes can become a whole
+ * object. And Kafka's messages keep many lists as hash tables, which take cubic time to grow if
+ * their keys are equal.
  */
 final class RationedReader extends ByteBufferAccessor {
   /** Enough to fetch from 16,000 topics at once. */
@@ -24,14 +24,30 @@ final class RationedReader extends ByteBufferAccessor {
   /** So many keys are not looked at, and so many of the rest may be repeats. */
   private static final int FREE_KEYS = 400;
 
+  /**
+   * The heap that a field takes: its part of the request, of the answer, and of the work between.
+   */
+  private static final int FIELD_BYTES = 96;
+
+  /** A name is an object of its own, and is usually the key of a table and part of the answer. */
+  private static final int ARRAY_BYTES = 128;
+
+  /** A publish of one batch weighs less, and the budget for unanswered publishes covers that. */
+  private static final int PLAIN_PUBLISH_BYTES = 2 << 10;
+
+  private final long maxWeightBytes;
+  private final int coveredBytes;
   private final boolean namesAreKeys;
+  private long weightBytes;
   private int fieldsLeft;
   private int keys;
   private int repeats;
   private @Nullable IntHashSet hashes;
 
-  RationedReader(ApiKeys api, ByteBuffer frame) {
+  RationedReader(ApiKeys api, ByteBuffer frame, long maxWeightBytes) {
     super(frame);
+    this.maxWeightBytes = maxWeightBytes;
+    coveredBytes = api == ApiKeys.PRODUCE ? PLAIN_PUBLISH_BYTES : 0;
     fieldsLeft =
         switch (api) {
           case PRODUCE -> MAX_PRODUCE_FIELDS;
@@ -51,10 +67,23 @@ final class RationedReader extends ByteBufferAccessor {
         };
   }
 
+  /** The heap that the request will take until it is answered. A publish's batches are apart. */
+  long weightBytes() {
+    return Math.max(0, weightBytes - coveredBytes);
+  }
+
+  private void weigh(long bytes) {
+    weightBytes += bytes;
+    if (weightBytes > maxWeightBytes) {
+      throw new IllegalArgumentException("the request is too large; split it, or raise --memory");
+    }
+  }
+
   private void spend() {
     if (--fieldsLeft < 0) {
       throw new IllegalArgumentException("the request has too many fields; split it");
     }
+    weigh(FIELD_BYTES);
   }
 
   private <K> K noted(K key) {
@@ -65,6 +94,13 @@ final class RationedReader extends ByteBufferAccessor {
       }
     }
     return key;
+  }
+
+  /** Strings are read through this too. Each byte counts twice, as it is copied on its way. */
+  @Override
+  public byte[] readArray(int length) {
+    weigh(ARRAY_BYTES + 2L * Math.max(0, length));
+    return super.readArray(length);
   }
 
   @Override

@@ -28,6 +28,9 @@ final class RecordScan extends InputStream {
   private static final int XERIAL_HEADER_BYTES = 16;
   private static final int MAX_SNAPPY_RATIO = 32;
 
+  /** A block is unpacked whole, on the heap. Some clients make each batch one block. */
+  private static final int MAX_SNAPPY_BLOCK_BYTES = 8 << 20;
+
   /** The first record, from {@code fromIndex} on, that is not before {@code timeMillis}. */
   record Sought(long timeMillis, long fromIndex) {
     static final Sought NOTHING = new Sought(0, Long.MAX_VALUE);
@@ -134,10 +137,15 @@ final class RecordScan extends InputStream {
   }
 
   private static void checkSnappyBlock(ByteBuffer block) throws IOException {
-    long mostBytes = Math.min(MAX_UNPACKED_BYTES, (long) block.remaining() * MAX_SNAPPY_RATIO);
+    long mostBytes = Math.min(MAX_SNAPPY_BLOCK_BYTES, (long) block.remaining() * MAX_SNAPPY_RATIO);
     int claimedBytes = ByteUtils.readUnsignedVarint(block);
     if (claimedBytes <= 0 || claimedBytes > mostBytes) {
-      throw new IOException("a snappy block claims to unpack to " + claimedBytes + " bytes");
+      throw new IOException(
+          "a snappy block claims to unpack to "
+              + claimedBytes
+              + " bytes, and "
+              + mostBytes
+              + " is the most");
     }
   }
 

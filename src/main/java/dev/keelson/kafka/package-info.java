@@ -4,7 +4,8 @@
  * <ul>
  *   <li>A {@code Connection} cuts requests from its {@code Inbox}, and the {@code Dispatcher} gives
  *       each, as a {@code Call}, to the class for its {@code Api}.
- *   <li>{@code Inflow} and {@code Outflow} bound what all connections hold together.
+ *   <li>{@code Inflow}, {@code RequestHeap} and {@code Outflow} bound what all connections hold
+ *       together: before a request starts, until it is answered, and until the answer has left.
  *   <li>{@code Routing} finds a partition's stream and leader, and {@code News} waits for word of
  *       either.
  * </ul>

@@ -38,7 +38,8 @@ final class Doors {
     Executor senders = threads("keelson-send-", KafkaDoor.SENDERS);
     long kafkaBytes = memory.kafkaDoorBytes();
     kafka = new KafkaDoor(loop, core.streams(), core.cluster(), kafkaBytes, workers, senders, loop);
-    var groups = new Groups(loop, core.peers(), core.streams(), core.cluster());
+    var groups =
+        new Groups(loop, core.peers(), core.streams(), core.cluster(), memory.groupBytes());
     GroupApis.register(kafka, groups);
 
     if (accounts == null) {
@@ -71,6 +72,7 @@ final class Doors {
         () -> kafka.stats().connections());
     long kafkaBytes = memory.kafkaDoorBytes();
     metrics.buffer("kafka_requests", () -> kafka.stats().requestBytes(), kafkaBytes);
+    metrics.buffer("kafka_requests_in_progress", () -> kafka.stats().decodedBytes(), kafkaBytes);
     metrics.buffer("kafka_responses", () -> kafka.stats().responseBytes(), kafkaBytes);
     metrics.buffer(
         "unanswered_publishes", core.hosting()::unansweredBytes, memory.unansweredBytes());

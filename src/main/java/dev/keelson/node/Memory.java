@@ -26,7 +26,15 @@ public record Memory(long totalBytes) {
     return totalBytes / 10 / PRODUCER_BYTES;
   }
 
-  /** Direct: once for requests and once for answers. */
+  /** Heap: consumer groups' members and offsets. Their requests may take half as much again. */
+  long groupBytes() {
+    return totalBytes / 10;
+  }
+
+  /**
+   * Direct: once for requests and once for answers. Heap: once for requests in progress and once
+   * for fetch sessions.
+   */
   long kafkaDoorBytes() {
     return totalBytes / 20;
   }

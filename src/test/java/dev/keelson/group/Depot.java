@@ -23,6 +23,9 @@ final class Depot {
   static final String TOPIC = "scans";
   static final int PARTITIONS = 4;
 
+  /** What a node with the least memory has. */
+  static final long STATE_BYTES = (256 << 20) / 10;
+
   final Simulation cluster;
   final long stream;
   private final Map<Integer, Groups> groupsByNode = new HashMap<>();
@@ -43,7 +46,8 @@ final class Depot {
           var core = node.core();
           var loop = new HastyLoop(node.loop(), () -> skippedNanos);
           groupsByNode.put(
-              node.id(), new Groups(loop, core.peers(), core.streams(), core.cluster()));
+              node.id(),
+              new Groups(loop, core.peers(), core.streams(), core.cluster(), STATE_BYTES));
         });
     createTopic();
     findCoordinator();

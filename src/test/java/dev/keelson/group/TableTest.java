@@ -7,16 +7,17 @@ import dev.keelson.group.Fact.Summary;
 import org.junit.jupiter.api.Test;
 
 class TableTest {
+  private static final long STREAM_BYTES = Limits.MOST_STREAM_BYTES;
+  private static final long GROUP_BYTES = Limits.groupBytes(STREAM_BYTES);
   private static final Offset OFFSET = new Offset(1, 7, 1, "x".repeat(1000), 0, 1);
 
-  private final Table table = new Table();
+  private final Table table = new Table(STREAM_BYTES);
 
   @Test
   void fullGroupCanStillMoveItsOffsetsAndLeavesRoomForOthers() {
     fill("greedy");
 
-    assertThat(table.weightBytes())
-        .isBetween(Limits.GROUP_BYTES - 4096L, (long) Limits.GROUP_BYTES);
+    assertThat(table.weightBytes()).isBetween(GROUP_BYTES - 4096, GROUP_BYTES);
     assertThat(fits(Key.offset("greedy", "scans", 0))).isTrue();
     assertThat(fits(Key.offset("modest", "scans", 0))).isTrue();
   }
@@ -26,7 +27,7 @@ class TableTest {
     for (int group = 0; group < 8; group++) {
       fill("group" + group);
     }
-    assertThat(table.weightBytes()).isLessThanOrEqualTo(Limits.STREAM_BYTES);
+    assertThat(table.weightBytes()).isLessThanOrEqualTo(STREAM_BYTES);
     assertThat(fits(Key.offset("latecomer", "scans", 0))).isFalse();
 
     table.offsetKeys("group1").forEach(key -> table.apply(key, null));

@@ -42,7 +42,7 @@ class ConnectionTest {
   @AfterEach
   void nothingIsLeftOnceClientsHaveGone() {
     node.door.dismissClients();
-    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
+    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
   }
 
   @Test

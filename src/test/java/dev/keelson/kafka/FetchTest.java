@@ -60,7 +60,7 @@ class FetchTest {
   @AfterEach
   void nothingIsLeftOnceTheConsumerHasGone() {
     consumer.hangUp();
-    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
+    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
     assertThat(scans).allMatch(tenure -> tenure.watchers.isEmpty());
   }
 
@@ -247,7 +247,7 @@ class FetchTest {
 
     consumer.hangUp();
 
-    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
+    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
   }
 
   /**

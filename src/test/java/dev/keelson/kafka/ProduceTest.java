@@ -209,7 +209,7 @@ class ProduceTest {
     node.runMillis(2);
 
     assertThat(scans.endOffset()).isEqualTo(3);
-    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
+    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
   }
 
   @Test

@@ -44,10 +44,13 @@ public class RequestFuzzTest extends PortFuzzing {
       client.pump();
     }
     node.door.dismissClients();
+    // A request is charged for until its work ends, even after its client has gone.
+    node.runBackground();
+    node.runMillis(600);
     client.channel.finishAndReleaseAll();
 
     long allocatedBytes = allocatedBytes() - allocatedBefore;
-    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0));
+    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
     assertThat(node.buffers.metric().usedDirectMemory()).isZero();
     for (MemoryStreams.Publish publish : node.streams.publishes) {
       DefaultRecordBatch batch = Batches.view(publish.batch());

@@ -88,7 +88,7 @@ final class PeerRig {
               this,
               store,
               new Core.Settings(id, ADDRESSES, cluster, 1 << 20, 100, 0, _ -> {}));
-      groups = new Groups(loop, core.peers(), core.streams(), core.cluster());
+      groups = new Groups(loop, core.peers(), core.streams(), core.cluster(), 64 << 20);
     }
 
     @Override

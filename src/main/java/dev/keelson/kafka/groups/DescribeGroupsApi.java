@@ -32,7 +32,9 @@ record DescribeGroupsApi(Relay relay) implements Api<DescribeGroupsRequestData> 
           new DescribeGroupsRequestData().setGroups(List.of(group)),
           error -> failed(group, error),
           one -> {
-            response.groups().addAll(one.groups());
+            var kept =
+                Relay.mayKeep(call, one) ? one : failed(group, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            response.groups().addAll(kept.groups());
             parts.end();
           });
     }

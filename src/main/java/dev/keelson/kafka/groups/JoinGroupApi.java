@@ -22,6 +22,6 @@ record JoinGroupApi(Relay relay) implements Api<JoinGroupRequestData> {
         request.groupId(),
         request,
         error -> new JoinGroupResponseData().setErrorCode(error.code()),
-        call::reply);
+        Relay.replyIfAwaited(call));
   }
 }

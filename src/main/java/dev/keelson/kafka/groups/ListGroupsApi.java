@@ -29,10 +29,11 @@ record ListGroupsApi(Groups groups) implements Api<ListGroupsRequestData> {
     Reply<ListGroupsResponseData> merge =
         Reply.to(
             some -> {
-              some.groups().stream()
-                  .filter(group -> shows(call, request, group))
-                  .forEach(response.groups()::add);
-              if (some.errorCode() != Errors.NONE.code()) {
+              if (some.errorCode() == Errors.NONE.code() && Relay.mayKeep(call, some)) {
+                some.groups().stream()
+                    .filter(group -> shows(call, request, group))
+                    .forEach(response.groups()::add);
+              } else {
                 // Unlike NOT_COORDINATOR, this makes a client ask the same node again.
                 response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
               }

@@ -9,10 +9,42 @@ import java.util.function.Function;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** Passes a request to its group's coordinator, if the client may make it. */
 record Relay(Groups groups) {
+  /** Holds a call for as long as its client is there. */
+  private static final class Awaited<R extends ApiMessage> implements Consumer<R> {
+    private @Nullable Call call;
+
+    Awaited(Call call) {
+      this.call = call;
+      call.onInterrupt(() -> this.call = null);
+    }
+
+    @Override
+    public void accept(R response) {
+      if (call != null) {
+        call.reply(response);
+      }
+    }
+  }
+
+  /**
+   * Answers a call that may wait minutes for other members, and lets go of it if its client goes.
+   */
+  static <R extends ApiMessage> Consumer<R> replyIfAwaited(Call call) {
+    return new Awaited<>(call);
+  }
+
+  /** Charges for one part of an answer, which is kept until the other parts have come. */
+  static boolean mayKeep(Call call, ApiMessage part) {
+    // Short names and numbers take a few times their encoded size on the heap.
+    return call.reserve(3L * part.size(new ObjectSerializationCache(), call.version()));
+  }
+
   /**
    * Calls {@code done} once.
    *

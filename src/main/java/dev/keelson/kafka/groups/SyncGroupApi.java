@@ -22,6 +22,6 @@ record SyncGroupApi(Relay relay) implements Api<SyncGroupRequestData> {
         request.groupId(),
         request,
         error -> new SyncGroupResponseData().setErrorCode(error.code()),
-        call::reply);
+        Relay.replyIfAwaited(call));
   }
 }

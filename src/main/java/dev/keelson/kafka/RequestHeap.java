@@ -1,0 +1,124 @@
+package dev.keelson.kafka;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Bounds the heap that requests take from their start to their answer: the objects that they decode
+ * to, and those that are made to answer them. {@link RationedReader} weighs each request.
+ *
+ * <p>A request that does not fit waits, and the lightest go first. The last quarter of the budget
+ * is kept for connections that hold little. If the wait goes on, connections that hold more than
+ * the waiting one would are closed.
+ */
+final class RequestHeap {
+  /** A connection that holds no more than this may use the last quarter. */
+  private static final int LIGHT_BYTES = 16 << 10;
+
+  private static final long PATIENCE_NANOS = Nanos.seconds(3);
+  private static final long RETRY_NANOS = Nanos.millis(1);
+
+  private record Wait(long bytes, long sinceNanos) {}
+
+  private final Loop loop;
+  private final long limitBytes;
+  private final Alarm retry;
+  private final Map<Connection, Wait> waiting = new LinkedHashMap<>();
+  private long heldBytes;
+
+  RequestHeap(Loop loop, long limitBytes) {
+    this.loop = loop;
+    this.limitBytes = limitBytes;
+    this.retry = new Alarm(loop, this::resumeThoseThatFit);
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  int waitingConnections() {
+    return waiting.size();
+  }
+
+  /** The most that one request may weigh. */
+  long maxRequestBytes() {
+    return limitBytes - limitBytes / 4;
+  }
+
+  void charge(long bytes) {
+    heldBytes += bytes;
+    if (bytes < 0 && !waiting.isEmpty()) {
+      retry.ringBy(loop.nanos() + RETRY_NANOS);
+    }
+  }
+
+  boolean hasRoomFor(Connection connection, long bytes) {
+    return shortfallBytes(connection, bytes) <= 0;
+  }
+
+  /** Whether a request of this weight may start. If not, the connection will be resumed. */
+  boolean mayStart(Connection connection, long bytes) {
+    if (bytes == 0 || hasRoomFor(connection, bytes)) {
+      forget(connection);
+      return true;
+    }
+    waiting.putIfAbsent(connection, new Wait(bytes, loop.nanos()));
+    return false;
+  }
+
+  /** Whether the connection's next request has been weighed, and still does not fit. */
+  boolean keepsWaiting(Connection connection) {
+    Wait wait = waiting.isEmpty() ? null : waiting.get(connection);
+    return wait != null && !hasRoomFor(connection, wait.bytes());
+  }
+
+  void forget(Connection connection) {
+    if (!waiting.isEmpty()) {
+      waiting.remove(connection);
+    }
+  }
+
+  /** Makes room for the lightest connection that waits, at the cost of heavier ones. */
+  void evictHeaviest(Collection<Connection> connections) {
+    Connection lightest =
+        waiting.keySet().stream()
+            .filter(this::keepsWaiting)
+            .min(Comparator.comparingLong(this::wantedBytes))
+            .orElse(null);
+    Wait wait = lightest == null ? null : waiting.get(lightest);
+    if (lightest == null || wait == null) {
+      return;
+    }
+    long wantedBytes = wantedBytes(lightest);
+    if (wantedBytes <= LIGHT_BYTES || loop.nanos() - wait.sinceNanos() > PATIENCE_NANOS) {
+      Connection.dropHeaviest(
+          connections.stream().filter(other -> other.decodedBytes() > wantedBytes).toList(),
+          Connection::decodedBytes,
+          shortfallBytes(lightest, wait.bytes()),
+          "its requests held the most while memory was short");
+    }
+  }
+
+  private long shortfallBytes(Connection connection, long bytes) {
+    boolean light = connection.decodedBytes() + bytes <= LIGHT_BYTES;
+    return heldBytes + bytes - (light ? limitBytes : maxRequestBytes());
+  }
+
+  /** What the connection would hold if its next request started. */
+  private long wantedBytes(Connection connection) {
+    Wait wait = waiting.get(connection);
+    return connection.decodedBytes() + (wait == null ? 0 : wait.bytes());
+  }
+
+  private void resumeThoseThatFit() {
+    waiting.keySet().stream()
+        .filter(connection -> !keepsWaiting(connection))
+        .sorted(Comparator.comparingLong(this::wantedBytes))
+        .toList()
+        .forEach(Connection::resume);
+  }
+}

@@ -1,0 +1,237 @@
+package dev.keelson.kafka;
+
+import static dev.keelson.kafka.Requests.batch;
+import static dev.keelson.kafka.Requests.errorOf;
+import static dev.keelson.kafka.Requests.fetch;
+import static dev.keelson.kafka.Requests.listOffsets;
+import static dev.keelson.kafka.Requests.metadata;
+import static dev.keelson.kafka.Requests.produce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Crowds that try to make the door hold more than its budgets, while others must be served. */
+class HostileClientsTest {
+  private static final int LIMIT_BYTES = 4 << 20;
+
+  private final TestDoor node = new TestDoor(LIMIT_BYTES);
+  private final MemoryStreams.Led scans = node.lead("scans");
+  private final MemoryStreams.Led films = node.lead("films");
+
+  @AfterEach
+  void nothingIsLeftOnceClientsHaveGone() {
+    node.door.dismissClients();
+    films.finishDiskReads();
+    node.runMillis(1_000);
+    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void readersOfALargeBatchTakeTurnsAndAllGetIt() {
+    films.save(batch("x".repeat(2_000_000)));
+    films.onDisk = true;
+    var readers = new ArrayList<>(crowd(20));
+    readers.forEach(reader -> reader.send(12, fetch("films", 0)));
+    long peakBytes = 0;
+
+    for (int millis = 0; millis < 200; millis++) {
+      films.finishDiskReads();
+      peakBytes = Math.max(peakBytes, node.door.stats().responseBytes());
+      node.runMillis(1);
+      readers.removeIf(reader -> reader.hasAnswer() && fetchedBytes(reader) > 2_000_000);
+    }
+
+    assertThat(peakBytes).isLessThan(LIMIT_BYTES);
+    assertThat(readers).isEmpty();
+  }
+
+  @Test
+  void readersThatWaitForALargeBatchHoldUpNoLiveConsumer() {
+    films.save(batch("x".repeat(2_000_000)));
+    scans.save(batch("parcel 7 left the depot"));
+    for (TestDoor.Wire reader : crowd(20)) {
+      reader.stopReading();
+      reader.send(12, fetch("films", 0));
+    }
+
+    assertOthersAreServed();
+    assertThat(node.door.stats().responseBytes()).isLessThan(LIMIT_BYTES);
+  }
+
+  @Test
+  void readsThatWaitForTheDiskHoldUpNoLiveConsumer() {
+    films.save(batch("old"));
+    films.onDisk = true;
+    scans.save(batch("parcel 7 left the depot"));
+    crowd(200).forEach(reader -> reader.send(12, fetch("films", 0)));
+
+    assertOthersAreServed();
+  }
+
+  @Test
+  void longPollsCannotSitOnWhatTheyHaveRead() {
+    films.save(batch("x".repeat(30_000)));
+    scans.save(batch("parcel 7 left the depot"));
+    var greedy = fetch("films", 0).setMinBytes(1 << 20).setMaxWaitMs(30_000);
+    crowd(300).forEach(reader -> reader.send(12, greedy));
+
+    assertOthersAreServed();
+  }
+
+  @Test
+  void answersCannotBeParkedBehindARequestThatWaits() {
+    films.save(batch("x".repeat(900_000)));
+    scans.save(batch("parcel 7 left the depot"));
+    node.streams.savesAtOnce = false;
+    crowd(20).forEach(parker -> parker.send(12, produce("scans", batch("a")), fetch("films", 0)));
+    node.streams.savesAtOnce = true;
+
+    node.runMillis(100);
+
+    assertOthersAreServed();
+  }
+
+  @Test
+  void requestsThatDecodeToManyObjectsTakeTurns() {
+    scans.save(batch("parcel 7 left the depot"));
+    ListOffsetsRequestData wide = listOffsets("missing", -1);
+    wide.topics()
+        .getFirst()
+        .setPartitions(
+            IntStream.range(0, 4_000)
+                .mapToObj(index -> new ListOffsetsPartition().setPartitionIndex(index))
+                .toList());
+    List<TestDoor.Wire> askers = crowd(20);
+
+    askers.forEach(asker -> asker.send(1, wide));
+
+    assertThat(node.door.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
+    assertOthersAreServed();
+    node.runMillis(5_000);
+    assertThat(askers).allMatch(TestDoor.Wire::hasAnswer);
+  }
+
+  @Test
+  void pipelineOfHeavyRequestsLetsOthersHaveATurn() {
+    var heavy = produce("films", batch("a"));
+    var topic = heavy.topicData().iterator().next();
+    topic.setPartitionData(Collections.nCopies(200, topic.partitionData().getFirst()));
+    byte[] frame = TestDoor.frame(heavy, 12, 1);
+    byte[] light = TestDoor.frame(produce("scans", batch("a")), 12, 1);
+    List<TestDoor.Wire> clients = crowd(2);
+
+    node.loop.deliver(
+        () -> {
+          clients.getFirst().channel.writeInbound(Unpooled.copiedBuffer(frame, frame, frame));
+          clients.getLast().channel.writeInbound(Unpooled.copiedBuffer(light));
+        });
+    node.runMillis(1);
+
+    assertThat(node.streams.publishes).hasSize(601);
+    assertThat(node.streams.publishes.get(200).stream()).isEqualTo(scans.stream());
+  }
+
+  @Test
+  void requestThatWouldNotFitEvenAloneClosesItsConnection() {
+    TestDoor.Wire asker = node.connect();
+
+    asker.send(
+        1, metadata(IntStream.range(0, 90_000).mapToObj(n -> "t" + n).toArray(String[]::new)));
+
+    assertThat(asker.isOpen()).isFalse();
+  }
+
+  @Test
+  void widePublishesToAStalledPartitionGiveWayToOthers() {
+    scans.save(batch("parcel 7 left the depot"));
+    node.streams.savesAtOnce = false;
+    ProduceRequestData wide = produce("films", batch("a"));
+    var topic = wide.topicData().iterator().next();
+    topic.setPartitionData(new ArrayList<>(topic.partitionData()));
+    IntStream.range(0, 1_000).forEach(_ -> topic.partitionData().add(new PartitionProduceData()));
+    crowd(50).forEach(publisher -> publisher.send(12, wide, wide));
+    node.streams.savesAtOnce = true;
+
+    assertThat(node.door.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
+    assertOthersAreServed();
+
+    TestDoor.Wire honest = node.connect();
+    honest.send(12, metadata(Stream.generate(() -> "scans").limit(1_200).toArray(String[]::new)));
+    node.runMillis(4_000);
+    assertThat(honest.answer(MetadataResponseData.class).topics()).hasSize(1);
+  }
+
+  @Test
+  void thousandsOfUnfinishedSmallRequestsAreBoundedToo() {
+    scans.save(batch("parcel 7 left the depot"));
+    byte[] unfinished = ByteBuffer.allocate(8_000).putInt(8_100).array();
+
+    crowd(4_000).forEach(idler -> idler.sendBytes(unfinished));
+    node.runMillis(50);
+
+    assertThat(node.door.stats().requestBytes()).isLessThan(2 * LIMIT_BYTES);
+    assertOthersAreServed();
+  }
+
+  @Test
+  void onlyOneHugeRequestIsReadBeyondTheLimit() {
+    byte[] start = ByteBuffer.allocate(3 << 20).putInt(16 << 20).array();
+    List<TestDoor.Wire> senders = crowd(4);
+    senders.forEach(sender -> sender.sendBytes(ByteBuffer.allocate(8).putInt(16 << 20).array()));
+    node.connect().sendBytes(start);
+    node.connect().sendBytes(start);
+    senders.forEach(sender -> sender.sendBytes(new byte[8]));
+
+    node.runMillis(10);
+
+    assertThat(senders).filteredOn(sender -> sender.channel.config().isAutoRead()).hasSize(1);
+  }
+
+  @Test
+  void sessionsAreChargedForTheMostPartitionsThatTheyEverHad() {
+    List<TestDoor.Wire> consumers = crowd(20);
+
+    for (TestDoor.Wire consumer : consumers) {
+      consumer.send(12, fetch("missing", new long[4_000]).setMaxWaitMs(0));
+      node.runMillis(10);
+      consumer.send(12, fetch("missing", 0).setMaxWaitMs(0));
+      node.runMillis(10);
+    }
+
+    assertThat(consumers).filteredOn(TestDoor.Wire::isOpen).hasSize(4);
+  }
+
+  private List<TestDoor.Wire> crowd(int connections) {
+    return Stream.generate(node::connect).limit(connections).toList();
+  }
+
+  private void assertOthersAreServed() {
+    TestDoor.Wire client = node.connect();
+    assertThat(client.ask(12, metadata("scans"), MetadataResponseData.class).topics()).hasSize(1);
+    assertThat(errorOf(client.ask(12, produce("scans", batch("a")), ProduceResponseData.class)))
+        .isEqualTo(Errors.NONE);
+    client.send(12, fetch("scans", 0));
+    assertThat(fetchedBytes(client)).isPositive();
+  }
+
+  private static int fetchedBytes(TestDoor.Wire reader) {
+    var topic = reader.answer(FetchResponseData.class).responses().getFirst();
+    return topic.partitions().getFirst().records().sizeInBytes();
+  }
+}
