@@ -2,67 +2,184 @@ package dev.keelson.http;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A share of memory for all connections together. Large things wait or are refused once half of it
- * is used, which leaves the rest for small ones. The last taker may overdraw it.
+ * A share of memory for all connections together, which is reserved before it is allocated. Small
+ * and large reservations have half each, so that neither kind can crowd out the other. A half
+ * grants a reservation of any size while it is not full, so it is overdrawn by one at most. When it
+ * is full, requests wait, and the smallest goes first.
  */
 final class Budget {
-  private static final int SMALL_BYTES = 64 << 10;
-
   /** How long a client may keep memory from others by sending or reading slowly. */
   static final long GRACE_NANOS = Nanos.seconds(2);
 
+  private static final int SMALL_BYTES = 64 << 10;
+  private static final int GRANTS_PER_CYCLE = 32;
+  private static final long RECHECK_NANOS = Nanos.millis(50);
+
+  private record Waiter(long bytes, long arrival, Consumer<Reservation> granted) {}
+
+  private record Stall(long sinceNanos, Runnable evict) {}
+
   private final Loop loop;
   private final long capacityBytes;
-  private final LinkedHashMap<Runnable, Long> dawdlingSinceNanos = new LinkedHashMap<>();
-  private long usedBytes;
+  private final Half small = new Half();
+  private final Half large = new Half();
+  private long arrivals;
 
   Budget(Loop loop, long capacityBytes) {
     this.loop = loop;
     this.capacityBytes = capacityBytes;
   }
 
-  /** Whether something may grow to {@code bytes}, of which it holds {@code heldBytes} already. */
-  boolean hasRoomFor(long bytes, long heldBytes) {
-    return hasRoomBelow((bytes <= SMALL_BYTES ? capacityBytes : capacityBytes / 2) + heldBytes);
+  /** Null if the caller would have to wait. */
+  @Nullable Reservation tryReserve(long bytes) {
+    Half half = halfFor(bytes);
+    boolean itsTurn = half.waiters.isEmpty() || bytes < half.waiters.first().bytes();
+    if (itsTurn && half.makeRoom()) {
+      return new Reservation(half, bytes);
+    }
+    half.serveSoon();
+    return null;
   }
 
-  boolean hasRoomForAnything() {
-    return hasRoomBelow(capacityBytes / 2);
-  }
-
-  void take(long bytes) {
-    usedBytes += bytes;
-  }
-
-  void giveBack(long bytes) {
-    usedBytes -= bytes;
-  }
-
-  /** Says that memory is waiting on a client, and how to get it back if others need it. */
-  void dawdles(Runnable evict) {
-    dawdlingSinceNanos.putIfAbsent(evict, loop.nanos());
-  }
-
-  void caughtUp(Runnable evict) {
-    dawdlingSinceNanos.remove(evict);
+  /** Calls {@code granted} in a later cycle, when there is room, unless the wait is cancelled. */
+  Loop.Timer await(long bytes, Consumer<Reservation> granted) {
+    Half half = halfFor(bytes);
+    var waiter = new Waiter(bytes, arrivals++, granted);
+    half.waiters.add(waiter);
+    half.serveSoon();
+    return () -> half.waiters.remove(waiter);
   }
 
   long usedBytes() {
-    return usedBytes;
+    return small.usedBytes + large.usedBytes;
   }
 
-  /** An eviction waits for the cycle's end, because whoever asks may be the one evicted. */
-  private boolean hasRoomBelow(long limitBytes) {
-    if (usedBytes < limitBytes) {
-      return true;
+  long capacityBytes() {
+    return capacityBytes;
+  }
+
+  private Half halfFor(long bytes) {
+    return bytes <= SMALL_BYTES ? small : large;
+  }
+
+  /** Memory that one request may use until it releases it. */
+  static final class Reservation {
+    private final Half half;
+    private long bytes;
+
+    private Reservation(Half half, long bytes) {
+      this.half = half;
+      this.bytes = bytes;
+      half.usedBytes += bytes;
     }
-    while (!dawdlingSinceNanos.isEmpty()
-        && loop.nanos() - dawdlingSinceNanos.firstEntry().getValue() > GRACE_NANOS) {
-      loop.atCycleEnd(dawdlingSinceNanos.pollFirstEntry().getKey());
+
+    long bytes() {
+      return bytes;
     }
-    return false;
+
+    /** The holder waits for someone else. After the grace, {@code evict} may run to end that. */
+    void markStalled(Runnable evict) {
+      half.markStalled(this, evict);
+    }
+
+    /** The holder can do without the memory. {@code drop} runs as soon as another needs it. */
+    void markSpare(Runnable drop) {
+      half.spare.put(this, drop);
+    }
+
+    /** Takes back either mark. */
+    void markInUse() {
+      half.stalled.remove(this);
+      half.spare.remove(this);
+    }
+
+    void shrinkTo(long fewerBytes) {
+      half.usedBytes -= bytes - fewerBytes;
+      bytes = fewerBytes;
+      if (!half.waiters.isEmpty()) {
+        half.serveSoon();
+      }
+    }
+
+    /** May be called more than once. */
+    void release() {
+      markInUse();
+      shrinkTo(0);
+    }
+  }
+
+  private final class Half {
+    final TreeSet<Waiter> waiters =
+        new TreeSet<>(Comparator.comparingLong(Waiter::bytes).thenComparingLong(Waiter::arrival));
+    final SequencedMap<Reservation, Stall> stalled = new LinkedHashMap<>();
+    final SequencedMap<Reservation, Runnable> spare = new LinkedHashMap<>();
+    long usedBytes;
+    private boolean serveDue;
+    private boolean evicted;
+    private Loop.Timer recheck = () -> {};
+
+    void markStalled(Reservation reservation, Runnable evict) {
+      stalled.putIfAbsent(reservation, new Stall(loop.nanos(), evict));
+    }
+
+    /** Drops spare reservations, oldest first, and returns whether there is room. */
+    boolean makeRoom() {
+      while (isFull() && !spare.isEmpty()) {
+        spare.pollFirstEntry().getValue().run();
+      }
+      return !isFull();
+    }
+
+    void serveSoon() {
+      if (!serveDue) {
+        serveDue = true;
+        recheck.cancel();
+        loop.schedule(0, this::serve);
+      }
+    }
+
+    private boolean isFull() {
+      return usedBytes >= capacityBytes / 2;
+    }
+
+    /**
+     * Those who came with a client that stalled may all stall too, each for the whole grace. So the
+     * room that an eviction makes goes to the newest of the smallest, and any other to the oldest.
+     */
+    private Waiter takeNextWaiter() {
+      Waiter next = waiters.first();
+      if (evicted) {
+        evicted = false;
+        next = waiters.headSet(new Waiter(next.bytes(), Long.MAX_VALUE, _ -> {})).last();
+      }
+      waiters.remove(next);
+      return next;
+    }
+
+    private void serve() {
+      serveDue = false;
+      for (int i = 0; i < GRANTS_PER_CYCLE && !waiters.isEmpty() && makeRoom(); i++) {
+        Waiter next = takeNextWaiter();
+        next.granted().accept(new Reservation(this, next.bytes()));
+      }
+      // One at a time: the memory comes back later, and that brings the next round.
+      if (isFull()
+          && !stalled.isEmpty()
+          && loop.nanos() - stalled.firstEntry().getValue().sinceNanos() > GRACE_NANOS) {
+        evicted = true;
+        stalled.pollFirstEntry().getValue().evict().run();
+      }
+      if (!waiters.isEmpty() && !serveDue) {
+        recheck = loop.schedule(makeRoom() ? 0 : RECHECK_NANOS, this::serveSoon);
+      }
+    }
   }
 }

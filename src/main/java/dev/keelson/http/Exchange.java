@@ -2,36 +2,46 @@ package dev.keelson.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * An admitted request, and the means to answer it: once, or with a stream of events. Answers to a
- * client that has gone are dropped.
+ * client that has gone are dropped. An exchange may outlive its connection by half a minute, when
+ * nothing pays for the connection or the request any more, so it lets go of both.
  */
 final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
-  private final HttpConnection connection;
   private final Workers workers;
-  private final Request request;
+  private final Route route;
   private final String user;
-  private byte[] body;
+  private final Body body;
+  private @Nullable HttpConnection connection;
+  private @Nullable Request request;
   private Runnable onAnswer = () -> {};
+  private Runnable onAbandoned = () -> {};
   private boolean streaming;
   private boolean answered;
 
-  Exchange(HttpConnection connection, Workers workers, Request request, String user, byte[] body) {
+  Exchange(HttpConnection connection, Workers workers, Request request, String user, Body body) {
     this.connection = connection;
     this.workers = workers;
     this.request = request;
+    this.route = request.route();
     this.user = user;
     this.body = body;
   }
 
+  /** Throws a {@link Problem}, which ends the route's work, once the client has gone. */
   Request request() {
+    if (request == null) {
+      throw Problem.clientGone();
+    }
     return request;
   }
 
@@ -39,26 +49,54 @@ final class Exchange {
     return user;
   }
 
-  byte[] body() {
+  /** It is dropped with the answer, if not before. */
+  Body body() {
     return body;
-  }
-
-  /** Gives the body's memory back before the answer, which may be long in coming. */
-  void dropBody() {
-    body = new byte[0];
-    connection.releaseBody();
   }
 
   void whenAnswered(Runnable task) {
     onAnswer = task;
   }
 
-  void reply(Response response) {
+  /** For a route that can stop waiting when its client has gone. */
+  void whenAbandoned(Runnable task) {
+    onAbandoned = task;
+  }
+
+  void abandon() {
+    connection = null;
+    request = null;
     if (!answered) {
-      answered = true;
-      onAnswer.run();
+      attempt(onAbandoned);
+    }
+  }
+
+  void reply(Response response) {
+    if (end() && connection != null) {
       connection.reply(response);
     }
+  }
+
+  /**
+   * Answers with what {@code room} was reserved for, and releases that once the answer has left.
+   */
+  void reply(Response response, Budget.Reservation room) {
+    if (end() && connection != null) {
+      connection.reply(response, room);
+    } else {
+      room.release();
+    }
+  }
+
+  /** False if the exchange had ended already. */
+  private boolean end() {
+    if (answered) {
+      return false;
+    }
+    answered = true;
+    body.drop();
+    onAnswer.run();
+    return true;
   }
 
   /**
@@ -105,16 +143,14 @@ final class Exchange {
     if (failure instanceof Problem expected) {
       problem = expected;
     } else {
-      LOG.error("A request for {} failed", String.join("/", request.route().path()), failure);
+      LOG.error("A request for {} failed", String.join("/", route.path()), failure);
       problem =
           new Problem(
               Problem.Kind.INTERNAL, "This is a bug; see the node's log. The outcome is unknown.");
     }
     if (!streaming) {
       reply(problem.response());
-    } else if (!answered) {
-      answered = true;
-      onAnswer.run();
+    } else if (end() && connection != null) {
       String event = "event: problem\ndata: " + new String(problem.json(), UTF_8) + "\n\n";
       connection.endEvents(event.getBytes(UTF_8));
     }
@@ -122,20 +158,33 @@ final class Exchange {
 
   /** True once the client has gone. A route that holds a body or a place must still answer. */
   boolean isAbandoned() {
-    return connection.isClosing();
+    return connection == null || connection.isClosing();
   }
 
   /** Asks the gate again, for a request that may have outlasted its permission. */
   void ifStillAllowed(Runnable step) {
-    connection.admit(request, _ -> attempt(step), this::fail);
+    connection().admit(request(), _ -> attempt(step), this::fail);
   }
 
-  /** Sends server-sent events. {@code next} runs once they have left. */
-  void sendEvents(byte[] events, Runnable next) {
-    if (!streaming) {
+  /**
+   * Sends server-sent events. Once they have left, {@code room} is released and {@code next} runs.
+   */
+  void sendEvents(ByteBuf events, Budget.Reservation room, Runnable next) {
+    if (!streaming && connection != null) {
       streaming = true;
       connection.beginEvents();
     }
-    connection.sendEvents(events, () -> attempt(next));
+    if (connection == null) {
+      room.release();
+      throw Problem.clientGone();
+    }
+    connection.sendEvents(events, room, () -> attempt(next));
+  }
+
+  private HttpConnection connection() {
+    if (connection == null) {
+      throw Problem.clientGone();
+    }
+    return connection;
   }
 }

@@ -65,7 +65,7 @@ final class FaultRoutes {
             Route.onCluster(ALTER),
             exchange ->
                 exchange.offLoop(
-                    () -> Json.read(exchange.body(), Wanted.class).encode(),
+                    () -> Json.read(exchange.body().bytes(), Wanted.class).encode(),
                     fault -> send(exchange, fault))),
         Route.of(
             "DELETE /v1/nodes/*/fault",

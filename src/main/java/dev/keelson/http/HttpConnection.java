@@ -2,7 +2,7 @@ package dev.keelson.http;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -23,15 +23,19 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import java.io.ByteArrayOutputStream;
-import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's socket. It takes requests one at a time, as RFC 9112 (9.3.2) asks for those that
  * change something, and begins the next only when the last answer has left. So a client that
  * pipelines or stops reading holds one read of input and one answer, and those for a limited time.
+ *
+ * <p>Bodies of messages and long answers have reservations in a {@link Budget}. All else that the
+ * connection holds is reported to the node, which closes connections if together they hold too
+ * much.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** What all connections of a node have in common. */
@@ -48,12 +52,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private record AwaitingHead() implements State {}
 
-  private record AwaitingRoom(Runnable proceed) implements State {}
+  private record AwaitingGate(Request request) implements State {}
 
-  private record AwaitingBody(Request request, String user, ByteArrayOutputStream body)
-      implements State {}
+  /** For the node's publishes to drain, and then for memory for the body. */
+  private record AwaitingRoom(Loop.Timer place) implements State {}
 
-  /** The gate, the route or the socket has the next move. */
+  private record AwaitingBody(Request request, String user, Body body) implements State {}
+
+  /** The route or the socket has the next move. */
   private record Busy() implements State {}
 
   private record Closing() implements State {}
@@ -61,7 +67,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final long FIRST_REQUEST_NANOS = Nanos.seconds(10);
   private static final long IDLE_NANOS = Nanos.seconds(300);
   static final long TRANSFER_NANOS = Nanos.seconds(60);
-  private static final long CONGESTION_NANOS = Nanos.seconds(10);
+  private static final long ROOM_NANOS = Nanos.seconds(10);
   private static final long LINGER_NANOS = Nanos.seconds(2);
   private static final long DEADLINE_CHECK_NANOS = Nanos.seconds(10);
   private static final long NO_DEADLINE = Long.MAX_VALUE;
@@ -69,55 +75,52 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Every answer to a change is shorter, so that what was done is never reported as not done. */
   private static final int ALWAYS_SENT_BYTES = 1024;
 
-  /** More than one read can hold. Only a client that hangs up gets its input read regardless. */
-  private static final int MAX_INBOX_PARTS = 4096;
-
   private final Shared shared;
   private final Channel channel;
   private final Gate gate;
-  private final ArrayDeque<HttpObject> inbox = new ArrayDeque<>(2);
-  private final Runnable evict = this::close;
+  private final LongConsumer onHeldBytes;
+  private final RequestParser parser = new RequestParser();
+  private final Runnable evict = this::abort;
   private State state = new AwaitingHead();
   private long deadlineNanos;
   private Loop.Timer deadlineCheck;
   private boolean advancing;
 
   // Of the request in hand.
+  private @Nullable Exchange exchange;
   private boolean keepAlive;
   private boolean headOnly;
+  private boolean expectsContinue;
+  private boolean openToAnyone;
   private boolean bodyUnread;
   private long declaredBytes;
-  private long bodyBytesHeld;
+  private int unreservedBodyBytes;
+  private int unreservedAnswerBytes;
 
-  HttpConnection(Shared shared, Channel channel, Gate gate) {
+  HttpConnection(Shared shared, Channel channel, Gate gate, LongConsumer onHeldBytes) {
     this.gate = gate;
     this.shared = shared;
     this.channel = channel;
+    this.onHeldBytes = onHeldBytes;
     deadlineNanos = shared.loop().nanos() + FIRST_REQUEST_NANOS;
     deadlineCheck = shared.loop().schedule(DEADLINE_CHECK_NANOS, this::checkDeadline);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    inbox.add((HttpObject) message);
-    if (inbox.size() > MAX_INBOX_PARTS) {
-      close();
-    }
+    parser.add(context, (ByteBuf) message);
     advance();
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (state instanceof AwaitingRoom waiting) {
-      shared.congestion().cancel(waiting.proceed());
-    }
-    // A route keeps its body until it answers, whether or not anyone is left to hear.
-    if (!(state instanceof Busy)) {
-      releaseBody();
-    }
     deadlineCheck.cancel();
+    releaseUnstarted();
     enter(new Closing(), NO_DEADLINE);
     advance();
+    if (exchange != null) {
+      exchange.abandon();
+    }
   }
 
   /** A reset or a failed handshake is the client's affair, and not worth a line in the log. */
@@ -135,20 +138,38 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     advancing = true;
     try {
-      while (!inbox.isEmpty() && !(state instanceof Busy || state instanceof AwaitingRoom)) {
-        take(inbox.remove());
+      ChannelHandlerContext context = channel.pipeline().lastContext();
+      for (HttpObject part; wantsInput() && (part = parser.next(context)) != null; ) {
+        take(part);
       }
     } finally {
       advancing = false;
     }
-    channel.config().setAutoRead(inbox.isEmpty());
+    if (isClosing()) {
+      parser.discard();
+    }
+    // Reading goes on while a route works, so that the usual request costs no system call here.
+    boolean reads = wantsInput() || !(parser.hasInput() || state instanceof AwaitingRoom);
+    channel.config().setAutoRead(reads);
+    reportHeldBytes();
+  }
+
+  private boolean wantsInput() {
+    return state instanceof AwaitingHead || state instanceof AwaitingBody;
+  }
+
+  private void reportHeldBytes() {
+    if (!advancing) {
+      onHeldBytes.accept(parser.compact() + unreservedBodyBytes + unreservedAnswerBytes);
+    }
   }
 
   private void take(HttpObject part) {
     try {
-      if (part.decoderResult().isFailure() && !isClosing()) {
+      if (part.decoderResult().isFailure()) {
         keepAlive = false;
-        throw Problem.badRequest("This is not HTTP/1.1, or its address or headers are too long.");
+        throw Problem.badRequest(
+            "This is not HTTP/1.1, or its address or headers are too long or too many.");
       } else if (state instanceof AwaitingHead && part instanceof HttpRequest head) {
         begin(head);
       } else if (state instanceof AwaitingBody awaited && part instanceof HttpContent content) {
@@ -166,21 +187,42 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().equals(HttpVersion.HTTP_1_1);
     headOnly = head.method().equals(HttpMethod.HEAD);
     bodyUnread = declaredBytes > 0 || HttpUtil.isTransferEncodingChunked(head);
+    expectsContinue = HttpUtil.is100ContinueExpected(head);
     Request request = shared.router().match(head);
     checkSize(request, declaredBytes);
-    enter(new Busy(), NO_DEADLINE);
-    admit(
-        request,
-        user -> {
-          Runnable proceed = () -> awaitBody(head, request, user);
-          if (request.route().carriesMessages() && !isClosing()) {
-            enter(new AwaitingRoom(proceed), CONGESTION_NANOS);
-            shared.congestion().pass(proceed);
-          } else {
-            proceed.run();
-          }
-        },
-        this::refuse);
+    openToAnyone = request.needed() instanceof Permission.None;
+    // The request is kept in the state alone, so a slow gate holds none of a closed connection's.
+    enter(new AwaitingGate(request), NO_DEADLINE);
+    admit(request, this::admitted, this::refuse);
+  }
+
+  private void admitted(String user) {
+    if (!(state instanceof AwaitingGate(Request request))) {
+      return;
+    }
+    if (!request.route().carriesMessages()) {
+      awaitBody(request, user, null);
+    } else if (shared.congestion().isOpen()) {
+      reserveBody(request, user);
+    } else {
+      Runnable proceed = () -> reserveBody(request, user);
+      shared.congestion().queue(proceed);
+      awaitRoom(() -> shared.congestion().cancel(proceed));
+    }
+  }
+
+  private void reserveBody(Request request, String user) {
+    Budget.Reservation room = shared.bodies().tryReserve(declaredBytes);
+    if (room != null) {
+      awaitBody(request, user, room);
+    } else {
+      awaitRoom(shared.bodies().await(declaredBytes, later -> awaitBody(request, user, later)));
+    }
+  }
+
+  private void awaitRoom(Loop.Timer place) {
+    enter(new AwaitingRoom(place), ROOM_NANOS);
+    advance();
   }
 
   void admit(Request request, Consumer<String> admitted, Consumer<Problem> refused) {
@@ -198,37 +240,50 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     gate.admit(authorization, needed, decided);
   }
 
-  private void awaitBody(HttpRequest head, Request request, String user) {
-    if (HttpUtil.is100ContinueExpected(head)) {
+  private void awaitBody(Request request, String user, Budget.@Nullable Reservation room) {
+    var body = new Body();
+    body.growTo((int) declaredBytes, room);
+    unreservedBodyBytes = body.unreservedBytes();
+    body.awaitClient(evict);
+    enter(new AwaitingBody(request, user, body), TRANSFER_NANOS);
+    if (expectsContinue) {
       write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
-    enter(new AwaitingBody(request, user, new ByteArrayOutputStream(0)), TRANSFER_NANOS);
     advance();
   }
 
   private void receive(AwaitingBody awaited, HttpContent content) {
-    Route route = awaited.request().route();
-    int bytes = content.content().readableBytes();
-    checkSize(awaited.request(), (long) awaited.body().size() + bytes);
-    if (route.carriesMessages()) {
-      long sizeBytes = Math.max(declaredBytes, bodyBytesHeld + bytes);
-      if (!shared.bodies().hasRoomFor(sizeBytes, bodyBytesHeld)) {
-        throw Problem.unavailable("This node is receiving too much at once. Nothing was stored.");
-      }
-      shared.bodies().take(bytes);
-      bodyBytesHeld += bytes;
+    Body body = awaited.body();
+    int neededBytes = body.length() + content.content().readableBytes();
+    if (neededBytes > body.capacity()) {
+      growChunkedBody(awaited.request(), body, neededBytes);
     }
-    awaited.body().writeBytes(ByteBufUtil.getBytes(content.content()));
+    body.append(content.content());
     if (content instanceof LastHttpContent) {
       bodyUnread = false;
-      shared.bodies().caughtUp(evict);
+      body.end();
       enter(new Busy(), NO_DEADLINE);
-      byte[] body = awaited.body().toByteArray();
-      var exchange = new Exchange(this, shared.workers(), awaited.request(), awaited.user(), body);
-      exchange.attempt(() -> route.handler().accept(exchange));
-    } else if (bodyBytesHeld > 0) {
-      shared.bodies().dawdles(evict);
+      var begun = new Exchange(this, shared.workers(), awaited.request(), awaited.user(), body);
+      exchange = begun;
+      begun.attempt(() -> awaited.request().route().handler().accept(begun));
     }
+  }
+
+  /** It cannot wait for room: bodies that all hold some and wait for more would wait for ever. */
+  private void growChunkedBody(Request request, Body body, int neededBytes) {
+    checkSize(request, neededBytes);
+    int capacity = Math.clamp(2L * body.capacity(), neededBytes, request.route().maxBodyBytes());
+    Budget.Reservation room = null;
+    if (request.route().carriesMessages()) {
+      body.releaseReservation();
+      room = shared.bodies().tryReserve(capacity);
+      if (room == null) {
+        throw Problem.unavailable("This node is receiving too much at once. Nothing was stored.");
+      }
+    }
+    body.growTo(capacity, room);
+    body.awaitClient(evict);
+    unreservedBodyBytes = body.unreservedBytes();
   }
 
   private static void checkSize(Request request, long bytes) {
@@ -240,22 +295,34 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuse(Problem problem) {
-    reply(problem.response());
+    reply(problem.response(), null);
   }
 
+  /** What a stranger can ask for is charged to its connection, so it takes no room from users. */
   void reply(Response response) {
-    releaseBody();
-    FullHttpResponse message = response.message();
-    int bytes = message.content().readableBytes();
-    if (bytes > ALWAYS_SENT_BYTES && !shared.answers().hasRoomFor(0, 0)) {
-      message = Problem.unavailable("This node has too many answers unread.").response().message();
+    int bytes = response.message().content().readableBytes();
+    if (bytes <= ALWAYS_SENT_BYTES || openToAnyone) {
+      reply(response, null);
+      return;
     }
+    Budget.Reservation room = shared.answers().tryReserve(bytes);
+    if (room == null) {
+      refuse(Problem.unavailable("This node has too many answers unread."));
+    } else {
+      reply(response, room);
+    }
+  }
+
+  /** Releases {@code room} when the answer has left. */
+  void reply(Response response, Budget.@Nullable Reservation room) {
+    releaseUnstarted();
+    FullHttpResponse message = response.message();
     if (headOnly) {
       message = message.replace(Unpooled.EMPTY_BUFFER);
     }
     boolean last = !keepAlive || bodyUnread || !shared.keepsAlive().getAsBoolean();
     HttpUtil.setKeepAlive(message, !last);
-    send(message, message.content().readableBytes(), last ? this::finish : this::awaitHead);
+    send(message, room, last ? this::finish : this::awaitHead);
   }
 
   /** The end of an event stream is the end of its connection, so it needs no chunks. */
@@ -271,12 +338,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void sendEvents(byte[] events, Runnable whenSent) {
-    send(new DefaultHttpContent(Unpooled.wrappedBuffer(events)), events.length, whenSent);
+  void sendEvents(ByteBuf events, Budget.Reservation room, Runnable whenSent) {
+    send(new DefaultHttpContent(events), room, whenSent);
   }
 
   void endEvents(byte[] events) {
-    send(new DefaultLastHttpContent(Unpooled.wrappedBuffer(events)), events.length, this::close);
+    send(new DefaultLastHttpContent(Unpooled.wrappedBuffer(events)), null, this::close);
   }
 
   boolean isClosing() {
@@ -284,33 +351,43 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** {@code next} runs when the message has left, or never will. */
-  private void send(HttpObject message, int bytes, Runnable next) {
-    if (isClosing()) {
-      next.run();
+  private void send(HttpContent message, Budget.@Nullable Reservation room, Runnable next) {
+    int bytes = message.content().readableBytes();
+    enter(new Busy(), TRANSFER_NANOS);
+    ChannelFuture written = isClosing() ? null : channel.writeAndFlush(message);
+    if (written == null || written.isDone()) {
+      sent(written != null && written.isSuccess(), room, next);
       return;
     }
-    enter(new Busy(), TRANSFER_NANOS);
-    shared.answers().take(bytes);
-    ChannelFuture written = channel.writeAndFlush(message);
-    if (!written.isDone()) {
-      shared.answers().dawdles(evict);
+    written.addListener(_ -> sent(written.isSuccess(), room, next));
+    if (room != null) {
+      room.markStalled(evict);
+    } else {
+      unreservedAnswerBytes = bytes;
+      reportHeldBytes();
     }
-    written.addListener(
-        _ -> {
-          shared.answers().caughtUp(evict);
-          shared.answers().giveBack(bytes);
-          enter(written.isSuccess() ? new Busy() : new Closing(), NO_DEADLINE);
-          if (!written.isSuccess()) {
-            close();
-          }
-          next.run();
-        });
+  }
+
+  private void sent(boolean left, Budget.@Nullable Reservation room, Runnable next) {
+    if (room != null) {
+      room.release();
+    }
+    unreservedAnswerBytes = 0;
+    enter(left ? new Busy() : new Closing(), NO_DEADLINE);
+    if (!left) {
+      close();
+    }
+    next.run();
   }
 
   /** A request that came with the last one waits a cycle, or one client could fill this one. */
   private void awaitHead() {
-    if (inbox.isEmpty() && !advancing) {
+    exchange = null;
+    unreservedBodyBytes = 0;
+    parser.endRequest();
+    if (!parser.hasInput() && !advancing) {
       enter(new AwaitingHead(), IDLE_NANOS);
+      advance();
       return;
     }
     Runnable next =
@@ -346,18 +423,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (shared.loop().nanos() < deadlineNanos) {
       return;
     }
-    if (state instanceof AwaitingRoom waiting) {
-      shared.congestion().cancel(waiting.proceed());
+    if (state instanceof AwaitingRoom) {
       refuse(Problem.unavailable("This node has too many publishes waiting. Nothing was stored."));
     } else {
       close();
     }
   }
 
-  void releaseBody() {
-    shared.bodies().caughtUp(evict);
-    shared.bodies().giveBack(bodyBytesHeld);
-    bodyBytesHeld = 0;
+  /** Gives up what a request holds before it reaches its route. After that, the route holds it. */
+  private void releaseUnstarted() {
+    if (state instanceof AwaitingRoom(Loop.Timer place)) {
+      place.cancel();
+    } else if (state instanceof AwaitingBody awaited) {
+      awaited.body().drop();
+    }
   }
 
   private void write(HttpObject message) {
@@ -366,5 +445,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void close() {
     channel.close();
+  }
+
+  /** Starts below any TLS handler, which would wait for the client to read its goodbye. */
+  private void abort() {
+    ChannelHandlerContext lowest = channel.pipeline().firstContext();
+    (lowest == null ? channel : lowest).close();
   }
 }

@@ -17,11 +17,11 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Speaks HTTP on the connections that it is given. Use it only on the loop. */
@@ -30,7 +30,7 @@ public final class HttpDoor {
   public record Parts(
       Loop loop, Store store, Peers peers, Streams streams, Hosting hosting, Cluster cluster) {}
 
-  /** Short reads bound how many pipelined requests are decoded before reading stops. */
+  /** A connection that has to wait keeps its last read, so reads are short. */
   private static final AdaptiveRecvByteBufAllocator READ_SIZES =
       new AdaptiveRecvByteBufAllocator(512, 2048, 16 << 10);
 
@@ -47,7 +47,8 @@ public final class HttpDoor {
   /**
    * Makes a door with every route.
    *
-   * @param bufferBytes memory for bodies that are not yet answered, and as much again for answers
+   * @param bufferBytes memory for the bodies of publishes, as much for pages of messages, and half
+   *     as much for other answers and for the messages that readers at a stream's end share
    * @param faults the disk's fault layer, or null if the node was not started with one
    * @param background where requests are parsed and answers rendered
    * @param onLoop runs a task on the loop, from any thread
@@ -64,10 +65,12 @@ public final class HttpDoor {
     var overview = new Overview(loop, node.peers(), cluster, monitor, faults != null);
     var catalog = new Catalog(loop, cluster);
     var bodies = new Budget(loop, bufferBytes);
-    var answers = new Budget(loop, bufferBytes);
+    var pages = new Budget(loop, bufferBytes);
+    var tails = new Budget(loop, bufferBytes / 4);
+    var answers = new Budget(loop, bufferBytes / 4);
 
     routes.addAll(new PublishRoutes(loop, node.streams(), catalog, monitor).routes());
-    routes.addAll(new ReadRoutes(loop, node.streams(), catalog, answers, bufferBytes / 2).routes());
+    routes.addAll(new ReadRoutes(loop, node.streams(), catalog, pages, tails).routes());
     routes.addAll(new StreamRoutes(cluster, catalog, overview).routes());
     routes.addAll(new NodeRoutes(new Commands(cluster), overview).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, overview).routes());
@@ -86,7 +89,10 @@ public final class HttpDoor {
     NodeMetrics.register(metrics, monitor);
     metrics.gauge("http_connections", "Open connections to the HTTP port.", () -> connections);
     metrics.buffer("http_requests", bodies::usedBytes, bufferBytes);
-    metrics.buffer("http_responses", answers::usedBytes, bufferBytes);
+    metrics.buffer(
+        "http_responses",
+        () -> pages.usedBytes() + tails.usedBytes() + answers.usedBytes(),
+        pages.capacityBytes() + tails.capacityBytes() + answers.capacityBytes());
   }
 
   /** Where the other door reports its publishes. */
@@ -99,12 +105,17 @@ public final class HttpDoor {
     return metrics;
   }
 
-  /** Takes a new connection, behind whatever handlers (such as TLS) its pipeline already has. */
-  public void serve(Channel channel, Gate gate) {
+  /**
+   * Takes a new connection, behind whatever handlers (such as TLS) its pipeline already has.
+   *
+   * @param onHeldBytes hears how much the connection holds that is in none of this door's budgets:
+   *     input, a large head, a short answer. It may close the connection.
+   */
+  public void serve(Channel channel, Gate gate, LongConsumer onHeldBytes) {
     connections++;
     channel.closeFuture().addListener(_ -> connections--);
     channel.config().setRecvByteBufAllocator(READ_SIZES);
-    attach(channel, gate);
+    attach(channel, gate, onHeldBytes);
   }
 
   /**
@@ -114,7 +125,7 @@ public final class HttpDoor {
   public void rehearse() {
     for (String path : REHEARSED) {
       var channel = new EmbeddedChannel();
-      attach(channel, Gate.OPEN);
+      attach(channel, Gate.OPEN, _ -> {});
       String request = "GET " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n";
       channel.closeFuture().addListener(_ -> channel.releaseOutbound());
       channel.writeInbound(Unpooled.copiedBuffer(request, US_ASCII));
@@ -130,12 +141,9 @@ public final class HttpDoor {
     return List.copyOf(routes);
   }
 
-  private void attach(Channel channel, Gate gate) {
+  private void attach(Channel channel, Gate gate, LongConsumer onHeldBytes) {
     channel
         .pipeline()
-        .addLast(
-            new HttpRequestDecoder(),
-            new HttpResponseEncoder(),
-            new HttpConnection(shared, channel, gate));
+        .addLast(new HttpResponseEncoder(), new HttpConnection(shared, channel, gate, onHeldBytes));
   }
 }

@@ -3,15 +3,16 @@ package dev.keelson.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.keelson.stream.ReadResult;
 import dev.keelson.stream.Streams;
-import java.io.ByteArrayOutputStream;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.DefaultRecord;
@@ -21,12 +22,14 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteBufferInputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive messages from stored batches, each as one line of JSON. Batches may be compressed by
- * any ratio, so they are unpacked a message at a time, and only until the page is full.
+ * any ratio, so they are unpacked a message at a time, and only until the page is full. A page
+ * allocates no more than the room that it is given. If that is too little, it says what it needs.
  */
 final class Page {
   /** The message that passes this is the last. */
@@ -34,83 +37,106 @@ final class Page {
 
   private static final int MAX_HEADERS = 10_000;
 
+  /** More than the JSON around one message, or around a page's messages. */
+  private static final int FRAMING_BYTES = 128;
+
   private final long fromOffset;
   private final int limit;
-  private final List<byte[]> messages = new ArrayList<>();
-  private long bytes;
+  private final boolean events;
+  private final long roomBytes;
+  private final PageBuffer out;
+  private int messages;
   private long unpackedBytes;
+  private int longestUnpackedBytes;
 
-  private Page(long fromOffset, int limit) {
+  private Page(long fromOffset, int limit, boolean events, long roomBytes) {
     this.fromOffset = fromOffset;
     this.limit = limit;
+    this.events = events;
+    this.roomBytes = roomBytes;
+    out = new PageBuffer(roomBytes);
   }
 
-  static Page of(ByteBuffer batches, long fromOffset, int limit) {
-    var page = new Page(fromOffset, limit);
+  /** Enough unless the batches are compressed, or their messages are tiny. */
+  static long usualRoomFor(int storedBytes) {
+    return 2L * storedBytes + 4 * FRAMING_BYTES;
+  }
+
+  /**
+   * {@code copy} has its batches in one heap buffer. {@code events} asks for server-sent events.
+   */
+  static Page of(
+      ReadResult.Batches copy, long fromOffset, int limit, boolean events, long roomBytes) {
+    var page = new Page(fromOffset, limit, events, roomBytes);
+    page.write(events ? "" : "{\"messages\":[");
+    ByteBuffer batches = copy.batches().getFirst().slice();
+    int at = 0;
     for (RecordBatch batch : MemoryRecords.readableRecords(batches).batches()) {
-      if (page.isFull() || !page.add((DefaultRecordBatch) batch)) {
+      ByteBuffer stored = batches.slice(at, batch.sizeInBytes());
+      at += batch.sizeInBytes();
+      if (page.isFull() || !page.add((DefaultRecordBatch) batch, stored)) {
         break;
       }
+    }
+    if (!events) {
+      page.write("],\"next\":" + page.nextOffset() + ",\"startOffset\":" + copy.startOffset());
+      page.write(",\"endOffset\":" + copy.endOffset() + "}");
+    } else if (page.messages == 0) {
+      // It still names a position, for a client that reconnects to resume from.
+      page.write("id: " + (fromOffset - 1) + "\n\n");
     }
     return page;
   }
 
   /** Offsets have no gaps. */
   long nextOffset() {
-    return fromOffset + messages.size();
+    return fromOffset + messages;
   }
 
-  byte[] asJson(long startOffset, long endOffset) {
-    var out = new ByteArrayOutputStream((int) bytes + messages.size() + 128);
-    out.writeBytes("{\"messages\":[".getBytes(UTF_8));
-    for (int i = 0; i < messages.size(); i++) {
-      if (i > 0) {
-        out.write(',');
-      }
-      out.writeBytes(messages.get(i));
-    }
-    String end = "],\"next\":" + nextOffset() + ",\"startOffset\":" + startOffset;
-    out.writeBytes((end + ",\"endOffset\":" + endOffset + "}").getBytes(UTF_8));
-    return out.toByteArray();
+  /** If this is more than the room that the page was given, the page has no text. */
+  long neededBytes() {
+    return out.writtenBytes() + longestUnpackedBytes;
   }
 
-  /** With no message it still names a position, for a client that reconnects to resume from. */
-  byte[] asEvents() {
-    if (messages.isEmpty()) {
-      return ("id: " + (fromOffset - 1) + "\n\n").getBytes(UTF_8);
-    }
-    var out = new ByteArrayOutputStream((int) bytes + 32 * messages.size());
-    for (int i = 0; i < messages.size(); i++) {
-      out.writeBytes(("id: " + (fromOffset + i) + "\ndata: ").getBytes(UTF_8));
-      out.writeBytes(messages.get(i));
-      out.write('\n');
-      out.write('\n');
-    }
-    return out.toByteArray();
+  long heldBytes() {
+    return out.allocatedBytes();
+  }
+
+  ByteBuf text() {
+    return out.content();
   }
 
   private boolean isFull() {
-    return messages.size() >= limit || bytes >= FULL_BYTES;
+    return messages >= limit || out.writtenBytes() >= FULL_BYTES;
   }
 
   /** False if the batch cannot be read: the page ends there, and the next one reports it. */
-  private boolean add(DefaultRecordBatch batch) {
+  private boolean add(DefaultRecordBatch batch, ByteBuffer stored) {
     unpackedBytes = 0;
-    try (InputStream in = batch.recordInputStream(BufferSupplier.NO_CACHING)) {
+    ByteBuffer plain =
+        batch.isCompressed() ? null : stored.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    try (InputStream in =
+        plain == null
+            ? batch.recordInputStream(BufferSupplier.NO_CACHING)
+            : new ByteBufferInputStream(plain)) {
       for (long offset = batch.baseOffset(); offset < batch.nextOffset() && !isFull(); offset++) {
-        ByteBuffer record = unpack(in);
         if (offset > nextOffset()) {
           throw new IllegalStateException("Offset " + offset + " came for " + nextOffset());
         }
-        if (offset == nextOffset()) {
-          byte[] json = render(offset, parse(record, batch));
-          messages.add(json);
-          bytes += json.length;
+        int at = stored.position();
+        int length = readLength(in);
+        if (offset < nextOffset()) {
+          in.skipNBytes(length);
+        } else if (plain != null) {
+          in.skipNBytes(length);
+          render(parse(plain.slice(at, plain.position() - at), batch));
+        } else {
+          unpack(in, length, batch);
         }
       }
       return true;
     } catch (IOException | KafkaException e) {
-      if (!messages.isEmpty()) {
+      if (messages > 0) {
         return false;
       }
       throw new Problem(
@@ -122,8 +148,7 @@ final class Page {
     }
   }
 
-  /** The next record, with the length in front of it. */
-  private ByteBuffer unpack(InputStream in) throws IOException {
+  private int readLength(InputStream in) throws IOException {
     int length = ByteUtils.readVarint(in);
     unpackedBytes += length;
     if (length < 0
@@ -131,9 +156,23 @@ final class Page {
         || unpackedBytes > Streams.MAX_UNPACKED_BYTES) {
       throw new IOException("too long");
     }
+    return length;
+  }
+
+  private void unpack(InputStream in, int length, DefaultRecordBatch batch) throws IOException {
+    longestUnpackedBytes = Math.max(longestUnpackedBytes, length);
+    if (neededBytes() > roomBytes) {
+      in.skipNBytes(length);
+      out.skip(2L * length + FRAMING_BYTES);
+      messages++;
+      return;
+    }
     var record = ByteBuffer.allocate(ByteUtils.sizeOfVarint(length) + length);
     ByteUtils.writeVarint(length, record);
-    return record.put(in.readNBytes(length)).flip();
+    if (in.readNBytes(record.array(), record.position(), length) < length) {
+      throw new IOException("cut short");
+    }
+    render(parse(record.clear(), batch));
   }
 
   /** A header can be two bytes stored and hundreds parsed, so they are counted beforehand. */
@@ -156,22 +195,23 @@ final class Page {
     fields.position(fields.position() + length);
   }
 
-  private static byte[] render(long offset, Record record) {
-    var out = new ByteArrayOutputStream(record.sizeInBytes() + 64);
+  private void render(Record record) {
+    long offset = nextOffset();
+    write(events ? "id: " + offset + "\ndata: " : messages > 0 ? "," : "");
     try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
       json.writeStartObject();
       json.writeNumberField("offset", offset);
       json.writeNumberField("timestamp", record.timestamp());
       if (record.hasKey()) {
-        writeBytes(json, "key", Utils.toArray(record.key()));
+        writeBytes(json, "key", record.key());
       }
-      writeBytes(json, "value", Utils.toNullableArray(record.value()));
+      writeBytes(json, "value", record.value());
       if (record.headers().length > 0) {
         json.writeArrayFieldStart("headers");
         for (Header header : record.headers()) {
           json.writeStartObject();
           json.writeStringField("name", header.key());
-          writeBytes(json, "value", header.value());
+          writeBytes(json, "value", Utils.wrapNullable(header.value()));
           json.writeEndObject();
         }
         json.writeEndArray();
@@ -180,33 +220,46 @@ final class Page {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return out.toByteArray();
+    write(events ? "\n\n" : "");
+    messages++;
   }
 
-  private static void writeBytes(JsonGenerator json, String field, byte @Nullable [] bytes)
+  private void write(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    out.write(bytes, 0, bytes.length);
+  }
+
+  private static void writeBytes(JsonGenerator json, String field, @Nullable ByteBuffer bytes)
       throws IOException {
     if (bytes == null) {
       json.writeNullField(field);
-    } else if (isText(bytes)) {
+      return;
+    }
+    int start = bytes.arrayOffset() + bytes.position();
+    if (isText(bytes)) {
       json.writeFieldName(field);
-      json.writeUTF8String(bytes, 0, bytes.length);
+      json.writeUTF8String(bytes.array(), start, bytes.remaining());
     } else {
-      json.writeBinaryField(field + "Base64", bytes);
+      json.writeFieldName(field + "Base64");
+      json.writeBinary(bytes.array(), start, bytes.remaining());
     }
   }
 
   /** Control characters are valid UTF-8, but would each take six bytes to escape. */
-  private static boolean isText(byte[] bytes) {
-    for (byte b : bytes) {
+  private static boolean isText(ByteBuffer bytes) {
+    for (int i = bytes.position(); i < bytes.limit(); i++) {
+      byte b = bytes.get(i);
       if (b >= 0 && b < ' ' && b != '\t' && b != '\n' && b != '\r') {
         return false;
       }
     }
-    try {
-      UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes));
-      return true;
-    } catch (CharacterCodingException e) {
-      return false;
-    }
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    ByteBuffer rest = bytes.duplicate();
+    var scratch = CharBuffer.allocate(Math.min(bytes.remaining(), 4096));
+    CoderResult result;
+    do {
+      result = decoder.decode(rest, scratch.clear(), true);
+    } while (result.isOverflow());
+    return !result.isError();
   }
 }

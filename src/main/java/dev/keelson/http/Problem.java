@@ -61,6 +61,11 @@ final class Problem extends RuntimeException {
     return new Problem(Kind.UNAVAILABLE, detail).withHeader(HttpHeaderNames.RETRY_AFTER, "1");
   }
 
+  /** Nobody hears this one. It only ends the work on a request. */
+  static Problem clientGone() {
+    return unavailable("The client has gone.");
+  }
+
   static Problem unidentified() {
     return new Problem(Kind.UNIDENTIFIED, "The user or the password is wrong, or missing.")
         .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Keelson\", charset=\"UTF-8\"");

@@ -29,11 +29,15 @@ final class PublishRoutes {
   private final Catalog catalog;
   private final Monitor monitor;
 
+  /** A body was let in when there was room, but others may have filled it while this one came. */
+  private final Turnstile congestion;
+
   PublishRoutes(Loop loop, Streams streams, Catalog catalog, Monitor monitor) {
     this.loop = loop;
     this.streams = streams;
     this.catalog = catalog;
     this.monitor = monitor;
+    congestion = new Turnstile(loop, streams::isCongested);
   }
 
   List<Route> routes() {
@@ -81,7 +85,12 @@ final class PublishRoutes {
 
     /** The first {@code saved} messages are known to have been saved by an earlier request. */
     void sendFrom(int saved) {
-      byte[] body = exchange.body();
+      if (!exchange.body().reclaim()) {
+        throw Problem.unavailable(
+            "The batch overlaps what is saved, and this node was too short of memory to keep the"
+                + " rest of it. Send it again with the same Sequence.");
+      }
+      byte[] body = exchange.body().bytes();
       if (batchForm || body.length > INLINE_BYTES) {
         exchange.offLoop(() -> pack(body, saved), packed -> send(packed, saved));
       } else {
@@ -106,9 +115,24 @@ final class PublishRoutes {
             .with("maxBytes", maxBytes);
       }
       messages = packed.messagesInBody();
+      if (congestion.isOpen()) {
+        publish(packed, saved);
+      } else {
+        congestion.queue(() -> exchange.attempt(() -> publish(packed, saved)));
+      }
+    }
+
+    /**
+     * From here the stream's own budget pays for the batch, and a stalled stream can fill only part
+     * of that one. So the body, which a second round would need, must not keep others waiting.
+     */
+    private void publish(Packed packed, int saved) {
+      int bytes = packed.batch().remaining();
       if (messages - saved == 1 || producer.isNameless()) {
         // There can be no second round.
-        exchange.dropBody();
+        exchange.body().drop();
+      } else {
+        exchange.body().keepWhileThereIsRoom();
       }
       streams.publish(
           stream,

@@ -7,39 +7,41 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.stream.ReadResult;
 import dev.keelson.stream.Streams;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Reading, on any node: a page by long poll, or server-sent events without end. */
+/**
+ * Reading, on any node: a page by long poll, or server-sent events without end. Only a read tells
+ * how large a page is. So a reader that then finds no room keeps nothing but the size, waits for a
+ * reservation, and reads again.
+ */
 final class ReadRoutes {
   private static final int MAX_LIMIT = 10_000;
   private static final long DEFAULT_WAIT_SECONDS = 20;
   private static final long MAX_WAIT_SECONDS = 60;
   private static final long RETRY_NANOS = Nanos.millis(50);
   private static final long PATIENCE_NANOS = Nanos.seconds(5);
+  private static final long ROOM_NANOS = Nanos.seconds(30);
   private static final long NOT_FAILING = Long.MAX_VALUE;
 
   /** Readers outlive their connections by a little, so the limit on those does not bound them. */
-  private static final int MAX_READERS = 20_000;
-
-  private record Rendered(byte[] bytes, long nextOffset, long endOffset) {}
+  static final int MAX_READERS = 20_000;
 
   private final Loop loop;
   private final Streams streams;
   private final Catalog catalog;
-  private final Budget answers;
-  private final Turnstile room;
+  private final Budget pages;
   private final Tails tails;
   private int readers;
 
-  ReadRoutes(Loop loop, Streams streams, Catalog catalog, Budget answers, long maxTailBytes) {
+  ReadRoutes(Loop loop, Streams streams, Catalog catalog, Budget pages, Budget tailCopies) {
     this.loop = loop;
     this.streams = streams;
     this.catalog = catalog;
-    this.answers = answers;
-    room = new Turnstile(loop, () -> !answers.hasRoomForAnything());
-    tails = new Tails(streams, room, maxTailBytes);
+    this.pages = pages;
+    tails = new Tails(loop, streams, tailCopies);
   }
 
   List<Route> routes() {
@@ -66,6 +68,16 @@ final class ReadRoutes {
     private long offset;
     private long failingSinceNanos = NOT_FAILING;
     private Loop.Timer waitTimer = () -> {};
+    private final Tails.Waiter waiter = this::woken;
+
+    // For the next page.
+    private Budget.@Nullable Reservation room;
+    private Loop.@Nullable Timer placeInLine;
+    private Runnable releaseTail = () -> {};
+    private int maxReadBytes = Tails.READ_BYTES;
+
+    /** What an attempt to render the page has shown that it needs, or else 0. */
+    private long renderBytes;
 
     /** Whether the client asked for a place in the stream, rather than for this very offset. */
     private boolean approximate;
@@ -81,6 +93,8 @@ final class ReadRoutes {
     }
 
     void begin() {
+      exchange.whenAnswered(this::end);
+      exchange.whenAbandoned(this::stopWaiting);
       String lastEvent = exchange.request().header("Last-Event-ID");
       String from = exchange.request().parameter("from");
       if (events && lastEvent != null) {
@@ -119,22 +133,22 @@ final class ReadRoutes {
     }
 
     private void ask(long at, Consumer<ReadResult> then) {
-      Runnable step =
-          () -> {
-            checkStillWanted();
-            streams.read(stream, at, Tails.READ_BYTES, 0, attempting(then));
-          };
-      room.pass(() -> exchange.attempt(step));
+      checkStillWanted();
+      if (room != null) {
+        // The stream's disk or leader may be stalled, and other streams' readers need the room.
+        room.markStalled(this::releaseRoom);
+      }
+      streams.read(
+          stream, at, maxReadBytes, 0, result -> exchange.attempt(() -> then.accept(result)));
     }
 
     private void awaitMore() {
       checkStillWanted();
-      Consumer<ReadResult> waiter = attempting(this::woken);
       if (!events) {
         Runnable giveUp =
             () -> {
               if (tails.cancel(stream, offset, waiter)) {
-                read();
+                exchange.attempt(this::read);
               }
             };
         waitTimer = loop.schedule(waitUntilNanos - loop.nanos(), giveUp);
@@ -142,20 +156,29 @@ final class ReadRoutes {
       tails.await(stream, offset, waiter);
     }
 
-    private void woken(ReadResult result) {
+    private void woken(ReadResult result, Runnable done) {
       waitTimer.cancel();
-      if (result instanceof ReadResult.Batches copy) {
-        serve(copy);
-      } else {
-        retry(this::read);
-      }
+      releaseTail = done;
+      exchange.attempt(
+          () -> {
+            checkStillWanted();
+            if (!(result instanceof ReadResult.Batches copy)) {
+              leaveTail();
+              retry(this::read);
+            } else if (!pollsOn(copy) && reserveFor(copy, () -> render(copy))) {
+              render(copy);
+            }
+          });
     }
 
     private void received(ReadResult result) {
       switch (result) {
-        case ReadResult.Batches found when answers.hasRoomFor(Tails.sizeOf(found), 0) ->
-            serve(Tails.copyOf(found));
-        case ReadResult.Batches _, ReadResult.Unavailable _ -> retry(this::read);
+        case ReadResult.Batches found -> {
+          if (!pollsOn(found) && reserveFor(found, this::read)) {
+            render(Tails.copyOf(found));
+          }
+        }
+        case ReadResult.Unavailable _ -> retry(this::read);
         case ReadResult.OutOfRange(long start, long _) when approximate && offset < start -> {
           offset = start;
           read();
@@ -169,38 +192,112 @@ final class ReadRoutes {
       }
     }
 
-    private void serve(ReadResult.Batches copy) {
-      ByteBuffer batches = copy.batches().getFirst().duplicate();
-      int bytes = batches.remaining();
-      if (!events && bytes == 0 && loop.nanos() < waitUntilNanos) {
-        failingSinceNanos = NOT_FAILING;
-        awaitMore();
+    /** A long poll that has found nothing goes on waiting, for as long as it asked to. */
+    private boolean pollsOn(ReadResult.Batches found) {
+      if (events || Tails.sizeOf(found) > 0 || loop.nanos() >= waitUntilNanos) {
+        return false;
+      }
+      failingSinceNanos = NOT_FAILING;
+      leaveTail();
+      releaseRoom();
+      awaitMore();
+      return true;
+    }
+
+    /** False if there is no room yet for the batches and their page. {@code later} then runs. */
+    private boolean reserveFor(ReadResult.Batches found, Runnable later) {
+      int foundBytes = Tails.sizeOf(found);
+      long bytes = foundBytes + Math.max(renderBytes, Page.usualRoomFor(foundBytes));
+      if (room == null || room.bytes() < bytes) {
+        releaseRoom();
+        room = pages.tryReserve(bytes);
+      }
+      if (room != null) {
+        room.markInUse();
+        return true;
+      }
+      // A second read must not bring more than is being reserved.
+      maxReadBytes = Math.clamp(foundBytes, 1, Tails.READ_BYTES);
+      placeInLine =
+          pages.await(
+              bytes,
+              granted -> {
+                room = granted;
+                placeInLine = null;
+                waitTimer.cancel();
+                failingSinceNanos = NOT_FAILING;
+                exchange.attempt(later);
+              });
+      waitTimer =
+          loop.schedule(
+              ROOM_NANOS,
+              () -> exchange.fail(Problem.unavailable("This node has too many pages unread.")));
+      return false;
+    }
+
+    private void render(ReadResult.Batches copy) {
+      leaveTail();
+      long from = offset;
+      long roomBytes = Objects.requireNonNull(room).bytes() - Tails.sizeOf(copy);
+      exchange.offLoop(
+          () -> Page.of(copy, from, limit, events, roomBytes),
+          page -> {
+            if (page.neededBytes() <= roomBytes) {
+              Objects.requireNonNull(room).shrinkTo(page.heldBytes());
+              long endOffset = copy.endOffset();
+              exchange.ifStillAllowed(() -> send(page, endOffset));
+              return;
+            }
+            // A compressed batch can grow a thousandfold.
+            checkStillWanted();
+            renderBytes = page.neededBytes();
+            if (reserveFor(copy, this::read)) {
+              render(copy);
+            }
+          });
+    }
+
+    private void send(Page page, long endOffset) {
+      Budget.Reservation pageRoom = Objects.requireNonNull(room);
+      room = null;
+      if (!events) {
+        exchange.reply(new Response(HttpResponseStatus.OK, Response.JSON, page.text()), pageRoom);
         return;
       }
-      long from = offset;
-      answers.take(bytes);
-      exchange.offLoop(
-          () -> render(Page.of(batches, from, limit), copy.startOffset(), copy.endOffset()),
-          () -> answers.giveBack(bytes),
-          page -> exchange.ifStillAllowed(() -> send(page)));
+      offset = page.nextOffset();
+      approximate = false;
+      failingSinceNanos = NOT_FAILING;
+      maxReadBytes = Tails.READ_BYTES;
+      renderBytes = 0;
+      exchange.sendEvents(page.text(), pageRoom, offset < endOffset ? this::read : this::awaitMore);
     }
 
-    private Rendered render(Page page, long startOffset, long endOffset) {
-      byte[] bytes = events ? page.asEvents() : page.asJson(startOffset, endOffset);
-      return new Rendered(bytes, page.nextOffset(), endOffset);
+    /** Whatever else the reader may be waiting for ends soon, and finds the client gone. */
+    private void stopWaiting() {
+      if (placeInLine != null || tails.cancel(stream, offset, waiter)) {
+        throw Problem.clientGone();
+      }
     }
 
-    /** Only now is the page's size known: a compressed batch can grow a thousandfold. */
-    private void send(Rendered page) {
-      if (!answers.hasRoomFor(page.bytes().length, 0)) {
-        retry(this::read);
-      } else if (events) {
-        offset = page.nextOffset();
-        approximate = false;
-        failingSinceNanos = NOT_FAILING;
-        exchange.sendEvents(page.bytes(), offset < page.endOffset() ? this::read : this::awaitMore);
-      } else {
-        exchange.reply(new Response(HttpResponseStatus.OK, Response.JSON, page.bytes()));
+    private void end() {
+      readers--;
+      waitTimer.cancel();
+      if (placeInLine != null) {
+        placeInLine.cancel();
+      }
+      leaveTail();
+      releaseRoom();
+    }
+
+    private void leaveTail() {
+      releaseTail.run();
+      releaseTail = () -> {};
+    }
+
+    private void releaseRoom() {
+      if (room != null) {
+        room.release();
+        room = null;
       }
     }
 
@@ -218,15 +315,11 @@ final class ReadRoutes {
 
     private void checkStillWanted() {
       if (exchange.isAbandoned()) {
-        throw Problem.unavailable("The client has gone.");
+        throw Problem.clientGone();
       }
       if (!catalog.exists(stream)) {
         throw Catalog.noSuchStream(exchange.request().name());
       }
-    }
-
-    private Consumer<ReadResult> attempting(Consumer<ReadResult> step) {
-      return result -> exchange.attempt(() -> step.accept(result));
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.keelson.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -16,12 +17,15 @@ final class Response {
   private final FullHttpResponse message;
 
   Response(HttpResponseStatus status, String contentType, byte[] body) {
-    message =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    this(status, contentType, Unpooled.wrappedBuffer(body));
+  }
+
+  Response(HttpResponseStatus status, String contentType, ByteBuf body) {
+    message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
     message
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes())
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
   }
 

@@ -98,7 +98,7 @@ final class StreamRoutes {
       throw Problem.badRequest(Verdict.INVALID_NAME.explanation());
     }
     exchange.offLoop(
-        () -> Json.read(exchange.body(), Wanted.class),
+        () -> Json.read(exchange.body().bytes(), Wanted.class),
         wanted ->
             commands.submit(
                 exchange,
@@ -129,7 +129,8 @@ final class StreamRoutes {
 
   private void alter(Exchange exchange) {
     exchange.offLoop(
-        () -> Json.read(exchange.body(), Changes.class), changes -> change(exchange, changes::to));
+        () -> Json.read(exchange.body().bytes(), Changes.class),
+        changes -> change(exchange, changes::to));
   }
 
   private void delete(Exchange exchange) {

@@ -1,5 +1,6 @@
 package dev.keelson.http;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.stream.ReadResult;
 import dev.keelson.stream.Streams;
@@ -9,7 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import org.agrona.collections.MutableInteger;
 
 /**
  * Waits at the ends of streams. All who wait at one place share one read and one copy of what it
@@ -23,20 +24,27 @@ final class Tails {
 
   private record Place(long stream, long offset) {}
 
-  private final Streams streams;
-  private final Turnstile room;
-  private final long maxHeldBytes;
-  private final Map<Place, Set<Consumer<ReadResult>>> waiting = new HashMap<>();
-  private long heldBytes;
-
-  Tails(Streams streams, Turnstile room, long maxHeldBytes) {
-    this.streams = streams;
-    this.room = room;
-    this.maxHeldBytes = maxHeldBytes;
+  /** A reader at a stream's end. */
+  interface Waiter {
+    /**
+     * Gets batches, perhaps none, or else Unavailable. It may keep them until it has run {@code
+     * done}, which it must do once.
+     */
+    void woken(ReadResult result, Runnable done);
   }
 
-  /** {@code waiter} gets batches that it may keep, perhaps none, or else Unavailable. */
-  void await(long stream, long offset, Consumer<ReadResult> waiter) {
+  private final Streams streams;
+  private final Budget copies;
+  private final Turnstile pace;
+  private final Map<Place, Set<Waiter>> waiting = new HashMap<>();
+
+  Tails(Loop loop, Streams streams, Budget copies) {
+    this.streams = streams;
+    this.copies = copies;
+    pace = new Turnstile(loop, () -> false);
+  }
+
+  void await(long stream, long offset, Waiter waiter) {
     var place = new Place(stream, offset);
     boolean first = !waiting.containsKey(place);
     waiting.computeIfAbsent(place, _ -> new LinkedHashSet<>()).add(waiter);
@@ -46,8 +54,8 @@ final class Tails {
   }
 
   /** False if its answer is on the way already. */
-  boolean cancel(long stream, long offset, Consumer<ReadResult> waiter) {
-    Set<Consumer<ReadResult>> waiters = waiting.get(new Place(stream, offset));
+  boolean cancel(long stream, long offset, Waiter waiter) {
+    Set<Waiter> waiters = waiting.get(new Place(stream, offset));
     return waiters != null && waiters.remove(waiter);
   }
 
@@ -63,17 +71,21 @@ final class Tails {
   }
 
   private void wake(Place place, ReadResult result) {
-    Set<Consumer<ReadResult>> waiters = waiting.remove(place);
+    Set<Waiter> waiters = waiting.remove(place);
     if (waiters == null || waiters.isEmpty()) {
       return;
     }
+    ReadResult.Batches found = result instanceof ReadResult.Batches batches ? batches : null;
+    Budget.Reservation room = found == null ? null : copies.tryReserve(sizeOf(found));
     ReadResult shared =
-        result instanceof ReadResult.Batches found && heldBytes < maxHeldBytes
-            ? copyOf(found)
-            : new ReadResult.Unavailable();
-    int bytes = shared instanceof ReadResult.Batches copy ? sizeOf(copy) : 0;
-    heldBytes += bytes;
-    waiters.forEach(waiter -> room.queue(() -> waiter.accept(shared)));
-    room.queue(() -> heldBytes -= bytes);
+        found == null || room == null ? new ReadResult.Unavailable() : copyOf(found);
+    var users = new MutableInteger(waiters.size());
+    Runnable done =
+        () -> {
+          if (users.decrementAndGet() == 0 && room != null) {
+            room.release();
+          }
+        };
+    waiters.forEach(waiter -> pace.queue(() -> waiter.woken(shared, done)));
   }
 }

@@ -21,9 +21,13 @@ final class Turnstile {
     this.isShut = isShut;
   }
 
+  boolean isOpen() {
+    return waiting.isEmpty() && !isShut.getAsBoolean();
+  }
+
   /** Runs {@code proceed} now if there is room and no queue, and otherwise in its turn. */
   void pass(Runnable proceed) {
-    if (waiting.isEmpty() && !isShut.getAsBoolean()) {
+    if (isOpen()) {
       proceed.run();
     } else {
       queue(proceed);

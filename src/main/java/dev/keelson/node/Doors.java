@@ -99,7 +99,7 @@ final class Doors {
     ports.open(
         listen.http(),
         "--http-listen",
-        (channel, onSignIn) -> http.serve(channel, gate.telling(onSignIn)));
+        (channel, onSignIn) -> http.serve(channel, gate.telling(onSignIn), _ -> {}));
   }
 
   void redirectClients() {

@@ -112,12 +112,13 @@ class ConnectionTest {
     client.send(head(SimDoors.BUFFER_BYTES, "") + "x".repeat(SimDoors.BUFFER_BYTES / 2));
 
     assertThat(doors.connect(node).call(PUBLISH, "a").status()).isEqualTo(200);
-    assertThat(doors.connect(node).call(PUBLISH, large).status()).isEqualTo(503);
+    assertThat(client.isOpen()).isTrue();
 
-    cluster.runFor(Budget.GRACE_NANOS + seconds(1));
-    doors.connect(node).call(PUBLISH, large);
-    assertThat(client.isOpen()).isFalse();
+    long beganNanos = cluster.nanos();
     assertThat(doors.connect(node).call(PUBLISH, large).status()).isEqualTo(200);
+
+    assertThat(cluster.nanos() - beganNanos).isLessThan(Budget.GRACE_NANOS + millis(200));
+    assertThat(client.isOpen()).isFalse();
     assertThat(doors.metric(node, BODIES)).isZero();
   }
 

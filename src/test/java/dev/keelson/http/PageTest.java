@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.stream.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -23,7 +25,7 @@ class PageTest {
   void aPageCanBeginInTheMiddleOfABatchOfAnyCodec(CompressionType codec) {
     ByteBuffer batch = batch(codec, text("a"), text("b"), text("c"));
 
-    assertThat(json(Page.of(batch, 11, 10)).values()).containsExactly("b", "c");
+    assertThat(json(page(batch, 11)).values()).containsExactly("b", "c");
   }
 
   @Test
@@ -33,7 +35,7 @@ class PageTest {
     var tombstone = new SimpleRecord(8, null, (byte[]) null);
     ByteBuffer batch = batch(CompressionType.NONE, binary, tombstone, text("\"é\"\n🚚"));
 
-    Answer page = json(Page.of(batch, 10, 10));
+    Answer page = json(page(batch, 10));
 
     assertThat(page.json().at("/messages/0"))
         .hasToString(
@@ -49,7 +51,7 @@ class PageTest {
     ByteBuffer batch = batch(CompressionType.ZSTD, many);
 
     assertThat(batch.remaining()).isLessThan(10_000);
-    assertThat(Page.of(batch, 300, 10_000).nextOffset()).isEqualTo(311);
+    assertThat(page(batch, 300).nextOffset()).isEqualTo(311);
   }
 
   @Test
@@ -60,12 +62,35 @@ class PageTest {
 
     for (SimpleRecord monster : new SimpleRecord[] {crowded, huge}) {
       ByteBuffer batch = batch(CompressionType.ZSTD, text("a"), monster);
-      assertThat(json(Page.of(batch, 10, 10)).values()).containsExactly("a");
-      assertThatThrownBy(() -> Page.of(batch, 11, 10))
+      assertThat(json(page(batch, 10)).values()).containsExactly("a");
+      assertThatThrownBy(() -> page(batch, 11))
           .isInstanceOfSatisfying(
               Problem.class,
               problem -> assertThat(new String(problem.json(), UTF_8)).contains("\"next\":12"));
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPageStaysWithinItsRoomAndSaysHowMuchItNeeds(CompressionType codec) {
+    String large = "\"".repeat(3 << 20);
+    ByteBuffer batch = batch(codec, text("a"), text(large));
+
+    Page cramped = page(batch, 10, 1000);
+    assertThat(cramped.heldBytes()).isLessThanOrEqualTo(1000);
+
+    Page roomy = page(batch, 10, cramped.neededBytes());
+    assertThat(roomy.neededBytes()).isLessThanOrEqualTo(cramped.neededBytes());
+    assertThat(json(roomy).values()).containsExactly("a", large);
+  }
+
+  private static Page page(ByteBuffer batch, long fromOffset) {
+    return page(batch, fromOffset, 64 << 20);
+  }
+
+  private static Page page(ByteBuffer batch, long fromOffset, long roomBytes) {
+    var copy = new ReadResult.Batches(List.of(batch), 0, 0);
+    return Page.of(copy, fromOffset, 10_000, false, roomBytes);
   }
 
   private static SimpleRecord text(String value) {
@@ -77,6 +102,6 @@ class PageTest {
   }
 
   private static Answer json(Page page) {
-    return new Answer(200, "", new String(page.asJson(0, 0), UTF_8));
+    return new Answer(200, "", page.text().toString(UTF_8));
   }
 }

@@ -25,11 +25,13 @@ final class SimClient {
   private final StringBuilder received = new StringBuilder();
   private final List<ChannelPromise> unread = new ArrayList<>();
   private boolean reading = true;
+  private long heldBytes;
 
   SimClient(Simulation cluster, SimLoop loop, HttpDoor door, Gate gate) {
     this.cluster = cluster;
     this.loop = loop;
-    loop.execute(() -> door.serve(channel, gate));
+    loop.execute(() -> door.serve(channel, gate, bytes -> heldBytes = bytes));
+    channel.closeFuture().addListener(_ -> failUnread());
   }
 
   /** {@code line} is a method and a path. */
@@ -80,6 +82,11 @@ final class SimClient {
     reading = false;
   }
 
+  /** What the node charges to this connection, beyond its fixed cost. */
+  long heldBytes() {
+    return heldBytes;
+  }
+
   boolean isOpen() {
     return channel.isOpen();
   }
@@ -90,6 +97,12 @@ final class SimClient {
 
   void hangUp() {
     loop.execute(channel::close);
+  }
+
+  private void failUnread() {
+    var failed = List.copyOf(unread);
+    unread.clear();
+    failed.forEach(write -> write.setFailure(new IllegalStateException("closed")));
   }
 
   private final class Socket extends ChannelOutboundHandlerAdapter {
@@ -103,14 +116,6 @@ final class SimClient {
       } else {
         unread.add(written);
       }
-    }
-
-    @Override
-    public void close(ChannelHandlerContext context, ChannelPromise closed) {
-      var failed = List.copyOf(unread);
-      unread.clear();
-      context.close(closed);
-      failed.forEach(write -> write.setFailure(new IllegalStateException("closed")));
     }
   }
 }

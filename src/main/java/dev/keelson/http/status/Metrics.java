@@ -91,7 +91,7 @@ public final class Metrics {
   }
 
   /** The name gets the suffix {@code _total}. */
-  void counter(String name, String help, LongSupplier value) {
+  public void counter(String name, String help, LongSupplier value) {
     counter(name, help, "", () -> Map.of("", value.getAsLong()));
   }
 
