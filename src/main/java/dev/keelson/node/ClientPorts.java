@@ -2,26 +2,43 @@ package dev.keelson.node;
 
 import dev.keelson.peer.Address;
 import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The ports that clients connect to: how many get in, how fast, and for how long as strangers. */
+/**
+ * The ports that clients connect to: how many get in, how fast, and what they may hold. Until a
+ * client has signed in, all of its cost is charged to a budget apart, so it can displace nobody who
+ * has. Without TLS nobody signs in, and every client is served from the start.
+ */
 final class ClientPorts {
   /** What speaks a port's protocol. */
   interface Door {
-    /** {@code onSignIn} is to be run when the client has shown who it is. */
-    void serve(Channel channel, Runnable onSignIn);
+    /**
+     * Takes a new connection.
+     *
+     * @param onSignIn is to be run when the client has shown who it is
+     * @param onHeldBytes is to be told what the connection holds outside the door's own budgets
+     */
+    void serve(Channel channel, Runnable onSignIn, LongConsumer onHeldBytes);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ClientPorts.class);
+  private static final int FILES_FOR_SIGN_IN = 256;
 
   private final EventLoop loop;
   private final Wire wire;
-  private final long maxClients;
+  private final ConnectionLimit served;
+  private final ConnectionBudget authenticated;
+  private final ConnectionBudget unauthenticated;
+  private final List<Lobby> lobbies = new ArrayList<>();
   private final List<Channel> listeners = new ArrayList<>();
   private final RareWarning crowded;
   private final Set<Channel> clients = new HashSet<>();
@@ -34,14 +51,35 @@ final class ClientPorts {
             loop,
             LOG,
             "Refusing clients beyond {}. Raise --memory and the limit on open files, or add nodes.");
-    this.maxClients =
-        Math.min(memory.maxClients(wire instanceof Wire.Encrypted), FileTable.MAX_CLIENTS);
-    FileTable.makeRoomFor(maxClients);
+    // Some files are kept for signing in, or a full node could not tell whom to make room for.
+    long filesForSignIn = Math.min(FILES_FOR_SIGN_IN, FileTable.MAX_CLIENTS / 8);
+    served = new ConnectionLimit(FileTable.MAX_CLIENTS - filesForSignIn, memory.connectionBytes());
+    authenticated = ConnectionBudget.forAuthenticated(memory.connectionBufferBytes());
+    unauthenticated = ConnectionBudget.forUnauthenticated(memory.unauthenticatedClientBytes());
+    long mostServed =
+        memory.connectionBytes() / (Memory.KAFKA_CONNECTION_BYTES + wire.connectionBytes());
+    FileTable.makeRoomFor(Math.min(mostServed + 2 * Lobby.MAX_STRANGERS, FileTable.MAX_CLIENTS));
   }
 
-  void open(Address address, String flag, Door door) {
+  ConnectionLimit served() {
+    return served;
+  }
+
+  ConnectionBudget authenticated() {
+    return authenticated;
+  }
+
+  ConnectionBudget unauthenticated() {
+    return unauthenticated;
+  }
+
+  /** {@code connectionBytes} is what the door holds for each connection, however idle. */
+  void open(Address address, String flag, long connectionBytes, Door door) {
     var lobby = new Lobby(loop, Lobby.MAX_STRANGERS);
-    Channel listener = Listener.bind(loop, address, flag, client -> accept(client, lobby, door));
+    lobbies.add(lobby);
+    long fixedBytes = connectionBytes + wire.connectionBytes();
+    Channel listener =
+        Listener.bind(loop, address, flag, client -> accept(client, fixedBytes, lobby, door));
     listeners.add(listener);
     if (wire instanceof Wire.Encrypted encrypted) {
       AcceptPace.impose(loop, listener, encrypted.forClients());
@@ -57,18 +95,40 @@ final class ClientPorts {
     List.copyOf(clients).forEach(Channel::close);
   }
 
-  private void accept(Channel client, Lobby lobby, Door door) {
-    if (clients.size() >= maxClients) {
-      crowded.give(maxClients);
-      client.close();
-      return;
-    }
+  private void accept(Channel client, long fixedBytes, Lobby lobby, Door door) {
     clients.add(client);
     client.closeFuture().addListener(_ -> clients.remove(client));
-    if (wire instanceof Wire.Encrypted) {
-      lobby.enter(client);
+    if (wire instanceof Wire.Plain) {
+      if (admit(client, fixedBytes)) {
+        door.serve(client, () -> {}, authenticated.open(client).newMeter());
+      }
+      return;
     }
-    wire.acceptClient(client);
-    door.serve(client, () -> lobby.leave(client));
+    if (clients.size() > FileTable.MAX_CLIENTS) {
+      Collections.max(lobbies, Comparator.comparingInt(Lobby::size)).expelOldest();
+    }
+    lobby.enter(client);
+    ConnectionBudget.Account account = unauthenticated.open(client);
+    account.charge(fixedBytes);
+    wire.acceptClient(client, account);
+    Runnable onSignIn =
+        () -> {
+          if (lobby.leave(client) && admit(client, fixedBytes)) {
+            account.charge(-fixedBytes);
+            account.moveTo(authenticated);
+          }
+        };
+    door.serve(client, onSignIn, account.newMeter());
+  }
+
+  /** Closes the client if there is no room for it. */
+  private boolean admit(Channel client, long fixedBytes) {
+    if (client.remoteAddress() instanceof InetSocketAddress from
+        && served.admit(client, from.getAddress(), fixedBytes)) {
+      return true;
+    }
+    crowded.give(served.connections());
+    Wire.abort(client);
+    return false;
   }
 }

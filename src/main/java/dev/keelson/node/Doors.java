@@ -15,6 +15,7 @@ import dev.keelson.security.Accounts;
 import dev.keelson.security.Passwords;
 import dev.keelson.store.FaultyDisk;
 import dev.keelson.store.Store;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -92,14 +93,33 @@ final class Doors {
     ports.open(
         listen.kafka(),
         "--listen",
-        (channel, onSignIn) -> {
+        Memory.KAFKA_CONNECTION_BYTES,
+        (channel, onSignIn, _) -> {
           SecureGuard.onSignIn(channel, onSignIn);
           kafka.serve(channel);
         });
     ports.open(
         listen.http(),
         "--http-listen",
-        (channel, onSignIn) -> http.serve(channel, gate.telling(onSignIn), _ -> {}));
+        Memory.HTTP_CONNECTION_BYTES,
+        (channel, onSignIn, onHeldBytes) ->
+            http.serve(channel, gate.telling(onSignIn), onHeldBytes));
+  }
+
+  /** Adds the budgets of the node's three ports to its metrics. */
+  void measureConnections(ClientPorts ports, ConnectionBudget peers) {
+    Metrics metrics = http.metrics();
+    metrics.buffer("connections", ports.served()::usedBytes, ports.served().capacityBytes());
+    Map<String, ConnectionBudget> budgets =
+        Map.of(
+            "connection_buffers", ports.authenticated(),
+            "unauthenticated_clients", ports.unauthenticated(),
+            "unauthenticated_peers", peers);
+    budgets.forEach((name, each) -> metrics.buffer(name, each::usedBytes, each.capacityBytes()));
+    metrics.counter(
+        "connections_evicted_total",
+        "Connections that were closed because their budget of memory was full.",
+        () -> budgets.values().stream().mapToLong(ConnectionBudget::evictions).sum());
   }
 
   void redirectClients() {

@@ -32,8 +32,9 @@ final class Lobby {
     channel.closeFuture().addListener(_ -> leave(channel));
   }
 
-  void leave(Channel channel) {
-    enteredAtNanos.remove(channel);
+  /** False if it had left already. */
+  boolean leave(Channel channel) {
+    return enteredAtNanos.remove(channel) != null;
   }
 
   private void expelOverstayers() {
@@ -43,7 +44,13 @@ final class Lobby {
     }
   }
 
-  private void expelOldest() {
-    enteredAtNanos.pollFirstEntry().getKey().close();
+  int size() {
+    return enteredAtNanos.size();
+  }
+
+  void expelOldest() {
+    if (!enteredAtNanos.isEmpty()) {
+      Wire.abort(enteredAtNanos.pollFirstEntry().getKey());
+    }
   }
 }

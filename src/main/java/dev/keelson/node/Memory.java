@@ -2,14 +2,19 @@ package dev.keelson.node;
 
 /**
  * The shares of a node's one memory budget. bin/keelson gives half of it to the heap and half to
- * direct buffers; what the shares leave of each is for connections, metadata and the collector.
+ * direct buffers; what the shares leave of each is for metadata and the collector. The table in
+ * docs/operations.md lists every share.
  */
 public record Memory(long totalBytes) {
   public static final long MIN_BYTES = 256L << 20;
 
   private static final long PRODUCER_BYTES = 400;
-  private static final long PLAIN_CONNECTION_BYTES = 3 << 10;
-  private static final long TLS_CONNECTION_BYTES = 7 << 10;
+
+  // What an idle connection holds on the heap. For HTTP that includes one ordinary request.
+  static final long KAFKA_CONNECTION_BYTES = 3 << 10;
+  static final long HTTP_CONNECTION_BYTES = 5 << 10;
+  static final long PEER_CONNECTION_BYTES = 2 << 10;
+  static final long TLS_BYTES = 4 << 10;
 
   /** Direct: the newest entries of all logs. */
   long storeBytes() {
@@ -39,13 +44,28 @@ public record Memory(long totalBytes) {
     return totalBytes / 20;
   }
 
-  /** Heap: once for requests and once for answers. */
+  /** Heap, for bodies. Answers have half as much again, and are direct once they are written. */
   long httpDoorBytes() {
     return totalBytes / 20;
   }
 
-  /** As many clients as fit in half the heap. */
-  long maxClients(boolean tls) {
-    return totalBytes / 4 / (tls ? TLS_CONNECTION_BYTES : PLAIN_CONNECTION_BYTES);
+  /** Heap: the fixed cost of the clients that are being served. */
+  long connectionBytes() {
+    return totalBytes / 7;
+  }
+
+  /** Mostly direct: what those clients hold beyond that, and outside the doors' own budgets. */
+  long connectionBufferBytes() {
+    return totalBytes / 40;
+  }
+
+  /** Mostly heap: all that clients hold before they have signed in. */
+  long unauthenticatedClientBytes() {
+    return totalBytes / 25;
+  }
+
+  /** Mostly heap: all that callers on the peer port hold before they have a link. */
+  long unauthenticatedPeerBytes() {
+    return totalBytes / 64;
   }
 }

@@ -9,6 +9,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,8 +17,15 @@ import org.slf4j.LoggerFactory;
 
 /** One TCP connection between nodes. A frame is a 32-bit length and that many bytes. */
 final class PeerSocket extends ByteToMessageDecoder implements Network.Connection {
-  /** The limit on a caller's first frame, by which the layer above judges whether it is a node. */
+  /** The limit on a caller's frames, until the layer above has found that it is a node. */
   static final int MAX_GREETING_BYTES = 16 << 10;
+
+  /** The other end of an accepted connection. {@code onGreeted} runs after each of its frames. */
+  record Caller(ConnectionBudget.Account account, LongConsumer meter, Runnable onGreeted) {
+    Caller(ConnectionBudget.Account account, Runnable onGreeted) {
+      this(account, account.newMeter(), onGreeted);
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerSocket.class);
 
@@ -26,16 +34,16 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
   private final RareWarning mistrust;
   private final ArrayDeque<ByteBuf> untilConnected = new ArrayDeque<>(2);
   private Network.@Nullable Handler handler;
-  private @Nullable Runnable onGreeted;
+  private @Nullable Caller untrusted;
   private boolean closed;
   private long arrivedBytes;
 
-  /** {@code onGreeted} is null for a connection that this node opened. */
-  PeerSocket(EventLoop loop, Channel channel, RareWarning mistrust, @Nullable Runnable onGreeted) {
+  /** {@code caller} is null for a connection that this node opened. */
+  PeerSocket(EventLoop loop, Channel channel, RareWarning mistrust, @Nullable Caller caller) {
     this.mistrust = mistrust;
     this.loop = loop;
     this.channel = channel;
-    this.onGreeted = onGreeted;
+    this.untrusted = caller;
   }
 
   void attach(Network.Handler handler) {
@@ -79,6 +87,9 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
   public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
     arrivedBytes += ((ByteBuf) bytes).readableBytes();
     super.channelRead(context, bytes);
+    if (untrusted != null) {
+      untrusted.meter().accept(internalBuffer().capacity());
+    }
   }
 
   @Override
@@ -86,7 +97,16 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
     closed = true;
     untilConnected.forEach(ByteBuf::release);
     untilConnected.clear();
-    abort();
+    Wire.abort(channel);
+  }
+
+  @Override
+  public void trust() {
+    if (untrusted != null) {
+      untrusted.onGreeted().run();
+      untrusted.account().moveTo(null);
+      untrusted = null;
+    }
   }
 
   @Override
@@ -102,9 +122,9 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
     while (!closed && in.readableBytes() >= Integer.BYTES) {
       int length = in.getInt(in.readerIndex());
       if (length < 0
-          || length > (onGreeted == null ? Network.MAX_FRAME_BYTES : MAX_GREETING_BYTES)) {
+          || length > (untrusted == null ? Network.MAX_FRAME_BYTES : MAX_GREETING_BYTES)) {
         in.skipBytes(in.readableBytes());
-        abort();
+        Wire.abort(channel);
         return;
       }
       if (in.readableBytes() - Integer.BYTES < length) {
@@ -127,7 +147,7 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
       mistrust.give(channel.remoteAddress(), String.valueOf(refusal.getMessage()));
     }
     LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
-    abort();
+    Wire.abort(channel);
   }
 
   private void deliver(ByteBuffer frame) {
@@ -138,9 +158,8 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
     } catch (Throwable failure) {
       loop.fail(failure);
     }
-    if (onGreeted != null && !closed) {
-      onGreeted.run();
-      onGreeted = null;
+    if (untrusted != null) {
+      untrusted.onGreeted().run();
     }
   }
 
@@ -149,11 +168,5 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
       close();
       handler.closed();
     }
-  }
-
-  /** Starts below any TLS handler, which would first try to say goodbye. */
-  private void abort() {
-    ChannelHandlerContext lowest = channel.pipeline().firstContext();
-    (lowest == null ? channel : lowest).close();
   }
 }

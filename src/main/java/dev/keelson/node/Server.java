@@ -63,7 +63,8 @@ public final class Server {
             Server::onStoreFailure);
     Preload.await(preloaded);
 
-    var network = new TcpNetwork(loop, settings.listen().peer(), wire);
+    var callers = ConnectionBudget.forUnauthenticated(settings.memory().unauthenticatedPeerBytes());
+    var network = new TcpNetwork(loop, settings.listen().peer(), wire, callers);
     var coreSettings =
         new Core.Settings(
             settings.id(),
@@ -78,6 +79,7 @@ public final class Server {
     var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
     var doors = new Doors(loop, store, core, settings.memory(), accounts, faults);
     var ports = new ClientPorts(loop, wire, settings.memory());
+    doors.measureConnections(ports, callers);
     doors.open(ports, settings.listen());
     departure = new Departure(loop, core.hosting(), ports, doors, network, store);
     if (secrets != null) {

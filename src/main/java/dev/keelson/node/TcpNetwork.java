@@ -35,14 +35,19 @@ final class TcpNetwork implements Network {
   private final EventLoop loop;
   private final Wire wire;
   private final Lobby lobby;
+  private final ConnectionBudget callers;
   private final RareWarning mistrust;
   private final Executor resolver = resolver();
   private final Set<Channel> channels = new HashSet<>();
   private @Nullable Function<Connection, Handler> acceptor;
   private boolean closed;
 
-  /** Takes the port at once, so that a node which cannot have it does not start. */
-  TcpNetwork(EventLoop loop, Address listenAddress, Wire wire) {
+  /**
+   * Takes the port at once, so that a node which cannot have it does not start. Connections that it
+   * accepts are charged to {@code callers} until they are trusted.
+   */
+  TcpNetwork(EventLoop loop, Address listenAddress, Wire wire, ConnectionBudget callers) {
+    this.callers = callers;
     this.loop = loop;
     this.wire = wire;
     this.lobby = new Lobby(loop, FileTable.MAX_PEER_STRANGERS);
@@ -69,9 +74,12 @@ final class TcpNetwork implements Network {
       return;
     }
     configure(channel);
-    wire.acceptPeer(channel);
+    ConnectionBudget.Account account = callers.open(channel);
+    account.charge(Memory.PEER_CONNECTION_BYTES + wire.connectionBytes());
+    wire.acceptPeer(channel, account);
     lobby.enter(channel);
-    var socket = new PeerSocket(loop, channel, mistrust, () -> lobby.leave(channel));
+    var caller = new PeerSocket.Caller(account, () -> lobby.leave(channel));
+    var socket = new PeerSocket(loop, channel, mistrust, caller);
     socket.attach(acceptor.apply(socket));
   }
 

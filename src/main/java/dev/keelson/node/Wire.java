@@ -2,30 +2,44 @@ package dev.keelson.node;
 
 import dev.keelson.security.Tls;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLEngine;
 
 /** How a node's connections are carried. */
 sealed interface Wire {
-  void acceptClient(Channel channel);
+  void acceptClient(Channel channel, ConnectionBudget.Account account);
 
-  void acceptPeer(Channel channel);
+  void acceptPeer(Channel channel, ConnectionBudget.Account account);
 
   void dialPeer(Channel channel);
+
+  /** What each connection holds for as long as it is open, on top of its protocol's own cost. */
+  long connectionBytes();
+
+  /** Closes at once. It starts below any TLS handler, which would first try to say goodbye. */
+  static void abort(Channel channel) {
+    ChannelHandlerContext lowest = channel.pipeline().firstContext();
+    (lowest == null ? channel : lowest).close();
+  }
 
   /** In the clear. */
   record Plain() implements Wire {
     @Override
-    public void acceptClient(Channel channel) {}
+    public void acceptClient(Channel channel, ConnectionBudget.Account account) {}
 
     @Override
-    public void acceptPeer(Channel channel) {}
+    public void acceptPeer(Channel channel, ConnectionBudget.Account account) {}
 
     @Override
     public void dialPeer(Channel channel) {}
+
+    @Override
+    public long connectionBytes() {
+      return 0;
+    }
   }
 
   /**
@@ -41,25 +55,26 @@ sealed interface Wire {
     }
 
     @Override
-    public void acceptClient(Channel channel) {
-      add(channel, tls.acceptClient(), forClients);
+    public void acceptClient(Channel channel, ConnectionBudget.Account account) {
+      MeteredTls.install(channel, tls.acceptClient(), forClients, account);
     }
 
     @Override
-    public void acceptPeer(Channel channel) {
-      add(channel, tls.acceptPeer(), forPeers);
+    public void acceptPeer(Channel channel, ConnectionBudget.Account account) {
+      MeteredTls.install(channel, tls.acceptPeer(), forPeers, account);
     }
 
     @Override
     public void dialPeer(Channel channel) {
-      add(channel, tls.dialPeer(), forPeers);
-    }
-
-    private static void add(Channel channel, SSLEngine engine, ThreadPoolExecutor handshakes) {
-      var handler = new SslHandler(engine, handshakes);
-      // The lobby and the links keep their own time.
+      var handler = new SslHandler(tls.dialPeer(), forPeers);
+      // The links keep their own time.
       handler.setHandshakeTimeoutMillis(0);
       channel.pipeline().addLast(handler);
+    }
+
+    @Override
+    public long connectionBytes() {
+      return Memory.TLS_BYTES;
     }
 
     private static ThreadPoolExecutor threads(String name, int count) {

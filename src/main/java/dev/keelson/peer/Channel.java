@@ -49,6 +49,12 @@ final class Channel implements Network.Handler {
     }
   }
 
+  void trust() {
+    if (connection != null) {
+      connection.trust();
+    }
+  }
+
   boolean isOpen() {
     return connection != null;
   }

@@ -194,6 +194,8 @@ final class Handshakes {
 
   private void complete(Handshake handshake, Hello hello, Channel data, Attach attach) {
     pending.remove(handshake);
+    handshake.control.trust();
+    data.trust();
     links.establish(hello, handshake.control, data, attach.heartbeat());
   }
 

@@ -28,6 +28,12 @@ public interface Network {
     /** Bytes that have been read in all, including those of a frame that is not yet whole. */
     long arrivedBytes();
 
+    /**
+     * Says that the other end is a node of this cluster. Until then, a connection that was accepted
+     * may carry only short frames, and may be closed when memory for such connections is short.
+     */
+    default void trust() {}
+
     /** Aborts the connection. Its handler hears nothing more. */
     void close();
   }

@@ -8,6 +8,7 @@ import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,8 @@ class TcpNetworkTest {
             throw new AssertionError(failure);
           });
   private final Address address = freeAddress();
-  private final TcpNetwork network = new TcpNetwork(loop, address, new Wire.Plain());
+  private final ConnectionBudget callers = ConnectionBudget.forUnauthenticated(100_000);
+  private final TcpNetwork network = new TcpNetwork(loop, address, new Wire.Plain(), callers);
   private final Ear caller = new Ear();
   private final Ear called = new Ear();
 
@@ -33,7 +35,11 @@ class TcpNetworkTest {
 
   @Test
   void framesSentWhileConnectingArriveWholeAndInOrder() {
-    network.listen(_ -> called);
+    network.listen(
+        accepted -> {
+          accepted.trust();
+          return called;
+        });
     var connection = network.dial(new Address("localhost", address.port()), caller);
     List<ByteBuffer> frames = List.of(frame(10), frame(0), frame(5 << 20), frame(1));
     frames.forEach(connection::send);
@@ -77,8 +83,40 @@ class TcpNetworkTest {
   }
 
   @Test
+  void norMayItSendOneAfterItsGreeting() {
+    network.listen(_ -> called);
+    var connection = network.dial(address, caller);
+
+    connection.send(frame(1));
+    connection.send(frame(PeerSocket.MAX_GREETING_BYTES + 1));
+    runUntil(() -> called.closed || called.frames.size() == 2);
+
+    assertThat(called.frames).hasSize(1);
+  }
+
+  @Test
+  void strangersWithUnfinishedGreetingsMakeRoomForANode() throws IOException {
+    network.listen(_ -> new Ear());
+    var crowd = new ArrayList<Socket>();
+    for (int i = 0; i < 20; i++) {
+      crowd.add(new Socket(address.host(), address.port()));
+      crowd.getLast().getOutputStream().write(ByteBuffer.allocate(16_000).putInt(16_001).array());
+    }
+    runUntil(() -> callers.evictions() >= 15);
+
+    network.listen(_ -> called);
+    network.dial(address, caller).send(frame(1));
+    runUntil(() -> !called.frames.isEmpty());
+
+    assertThat(callers.usedBytes()).isLessThanOrEqualTo(callers.capacityBytes());
+    for (Socket socket : crowd) {
+      socket.close();
+    }
+  }
+
+  @Test
   void aPortInUseIsExplained() {
-    assertThatThrownBy(() -> new TcpNetwork(loop, address, new Wire.Plain()))
+    assertThatThrownBy(() -> new TcpNetwork(loop, address, new Wire.Plain(), callers))
         .hasMessageContainingAll(address.toString(), "cannot listen", "--peer-listen");
   }
 

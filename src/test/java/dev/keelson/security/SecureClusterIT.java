@@ -11,6 +11,7 @@ import dev.keelson.local.LocalNode;
 import dev.keelson.peer.Address;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,6 +58,32 @@ class SecureClusterIT {
       String commandLine = ProcessHandle.of(node.pid()).orElseThrow().info().toString();
       assertThat(cluster.nodes().logs() + commandLine)
           .doesNotContain(cluster.admin().password(), "guess", "PRIVATE KEY", "ERROR");
+    }
+  }
+
+  @Test
+  void strangersWhoFillTheirBudgetsCloseOnlyEachOther() throws Exception {
+    // The first 16,000 bytes of a handshake message that claims to have 32,000.
+    var record = ByteBuffer.allocate(16_005).put((byte) 22).putShort((short) 0x0303);
+    byte[] unfinished = record.putShort((short) 16_000).putInt(1 << 24 | 32_000).array();
+    var crowd = new ArrayList<Socket>();
+    try (var early = KafkaWire.signedIn(node.kafka(), cluster.admin())) {
+      for (Address port : List.of(node.http(), node.kafka(), node.peer())) {
+        for (int i = 0; i < 250; i++) {
+          crowd.add(new Socket(port.host(), port.port()));
+          crowd.getLast().getOutputStream().write(unfinished);
+        }
+      }
+
+      assertThat(early.call(new ApiVersionsRequestData())).isNotNull();
+      KafkaWire.signedIn(node.kafka(), cluster.admin()).close();
+      assertThat(cluster.http(cluster.admin(), "GET /metrics").body())
+          .containsPattern("keelson_connections_evicted_total [1-9]");
+      cluster.settle();
+    } finally {
+      for (Socket socket : crowd) {
+        socket.close();
+      }
     }
   }
 

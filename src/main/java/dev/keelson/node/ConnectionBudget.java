@@ -1,0 +1,128 @@
+package dev.keelson.node;
+
+import io.netty.channel.Channel;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds what one class of connections holds for reasons of its own: handshakes, parts of records
+ * and requests, short answers that are not read. Waiting would free none of that, so when the
+ * budget is exceeded, connections are closed. Those that hold more than is ordinary go first, and
+ * among equals the one that has held memory the longest. So a crowd cannot lock out a newcomer.
+ */
+final class ConnectionBudget {
+  private final long capacityBytes;
+  private final long ordinaryBytes;
+  private final SequencedSet<Account> holders = new LinkedHashSet<>();
+  private final SequencedSet<Account> largeHolders = new LinkedHashSet<>();
+  private long usedBytes;
+  private long evictions;
+
+  ConnectionBudget(long capacityBytes, long ordinaryBytes) {
+    this.capacityBytes = capacityBytes;
+    this.ordinaryBytes = ordinaryBytes;
+  }
+
+  /** The ordinary size is enough for a handshake with post-quantum keys. */
+  static ConnectionBudget forUnauthenticated(long capacityBytes) {
+    return new ConnectionBudget(capacityBytes, 40 << 10);
+  }
+
+  /** The ordinary size is enough for the headers that a browser sends. */
+  static ConnectionBudget forAuthenticated(long capacityBytes) {
+    return new ConnectionBudget(capacityBytes, 4 << 10);
+  }
+
+  Account open(Channel channel) {
+    var account = new Account(channel);
+    account.moveTo(this);
+    channel.closeFuture().addListener(_ -> account.moveTo(null));
+    return account;
+  }
+
+  long usedBytes() {
+    return usedBytes;
+  }
+
+  long capacityBytes() {
+    return capacityBytes;
+  }
+
+  long evictions() {
+    return evictions;
+  }
+
+  private void record(Account account, long oldBytes, long newBytes) {
+    usedBytes += newBytes - oldBytes;
+    setMember(holders, account, newBytes > 0);
+    setMember(largeHolders, account, newBytes > ordinaryBytes);
+  }
+
+  private void evictWhileOver() {
+    while (usedBytes > capacityBytes) {
+      Account offender = (largeHolders.isEmpty() ? holders : largeHolders).getFirst();
+      evictions++;
+      offender.moveTo(null);
+      Wire.abort(offender.channel);
+    }
+  }
+
+  private static void setMember(SequencedSet<Account> set, Account account, boolean member) {
+    if (member) {
+      set.add(account);
+    } else {
+      set.remove(account);
+    }
+  }
+
+  /** What one connection holds. Any change to it may close this connection, or others. */
+  static final class Account {
+    private final Channel channel;
+    private @Nullable ConnectionBudget budget;
+    private long bytes;
+
+    private Account(Channel channel) {
+      this.channel = channel;
+    }
+
+    /** For one layer of the connection, to report how many bytes that layer holds now. */
+    LongConsumer newMeter() {
+      return new LongConsumer() {
+        private long reportedBytes;
+
+        @Override
+        public void accept(long heldBytes) {
+          long moreBytes = heldBytes - reportedBytes;
+          reportedBytes = heldBytes;
+          charge(moreBytes);
+        }
+      };
+    }
+
+    void charge(long moreBytes) {
+      bytes += moreBytes;
+      if (moreBytes != 0 && budget != null) {
+        budget.record(this, bytes - moreBytes, bytes);
+        budget.evictWhileOver();
+      }
+    }
+
+    boolean isCharged() {
+      return budget != null;
+    }
+
+    /** With null, nothing is charged any more: the connection is closed, or is a peer's link. */
+    void moveTo(@Nullable ConnectionBudget next) {
+      if (budget != null) {
+        budget.record(this, bytes, 0);
+      }
+      budget = channel.isOpen() ? next : null;
+      if (budget != null) {
+        budget.record(this, 0, bytes);
+        budget.evictWhileOver();
+      }
+    }
+  }
+}

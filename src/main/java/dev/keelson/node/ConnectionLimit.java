@@ -1,0 +1,90 @@
+package dev.keelson.node;
+
+import io.netty.channel.Channel;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+
+/**
+ * Bounds the number and the fixed cost of the clients that a node serves. When the node is full,
+ * the address with the most connections gives up its newest for a newcomer from an address with
+ * fewer. So one host that opens connections without end locks out only itself.
+ */
+final class ConnectionLimit {
+  /** The connections from one address. */
+  private record Source(long arrival, SequencedSet<Channel> channels) {
+    int size() {
+      return channels.size();
+    }
+  }
+
+  private record Admission(Object address, Source source, long bytes) {}
+
+  private final long maxConnections;
+  private final long capacityBytes;
+  private final Map<Channel, Admission> admitted = new HashMap<>();
+  private final Map<Object, Source> sources = new HashMap<>();
+  private final TreeSet<Source> bySize =
+      new TreeSet<>(Comparator.comparingInt(Source::size).thenComparingLong(Source::arrival));
+  private long usedBytes;
+  private long arrivals;
+
+  ConnectionLimit(long maxConnections, long capacityBytes) {
+    this.maxConnections = maxConnections;
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** False if there is no room, and none is to be made for this address. */
+  boolean admit(Channel channel, Object address, long bytes) {
+    while (admitted.size() >= maxConnections || usedBytes + bytes > capacityBytes) {
+      Source own = sources.get(address);
+      if (bySize.isEmpty() || bySize.last().size() <= (own == null ? 0 : own.size()) + 1) {
+        return false;
+      }
+      Channel displaced = bySize.last().channels().getLast();
+      remove(displaced);
+      Wire.abort(displaced);
+    }
+    Source source =
+        sources.computeIfAbsent(
+            address, _ -> new Source(arrivals++, LinkedHashSet.newLinkedHashSet(1)));
+    bySize.remove(source);
+    source.channels().add(channel);
+    bySize.add(source);
+    admitted.put(channel, new Admission(address, source, bytes));
+    usedBytes += bytes;
+    channel.closeFuture().addListener(_ -> remove(channel));
+    return true;
+  }
+
+  long usedBytes() {
+    return usedBytes;
+  }
+
+  long capacityBytes() {
+    return capacityBytes;
+  }
+
+  int connections() {
+    return admitted.size();
+  }
+
+  private void remove(Channel channel) {
+    Admission admission = admitted.remove(channel);
+    if (admission == null) {
+      return;
+    }
+    usedBytes -= admission.bytes();
+    Source source = admission.source();
+    bySize.remove(source);
+    source.channels().remove(channel);
+    if (source.size() == 0) {
+      sources.remove(admission.address());
+    } else {
+      bySize.add(source);
+    }
+  }
+}
