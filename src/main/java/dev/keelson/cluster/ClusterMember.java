@@ -165,7 +165,7 @@ public final class ClusterMember implements Cluster {
     gossip.health.check(hosting.disk().fitness());
     registration.check();
     List<Integer> downNow = gossip.health.downFor(0);
-    if (!downNow.equals(down)) {
+    if (!downNow.equals(down) || (neighbours().isEmpty() && !peers.up().isEmpty())) {
       down = downNow;
       relink.ask();
     }
@@ -185,7 +185,10 @@ public final class ClusterMember implements Cluster {
   private void chooseNeighbours() {
     Set<Integer> neighbours = holdings.coReplicas();
     neighbours.addAll(Rings.neighbours(self(), metadata().nodes(), this::isUp));
-    gossip.audience.choose(neighbours);
+    if (neighbours.stream().noneMatch(peers::isUp)) {
+neighbours.addAll(peers.up()); // A node that is cut off from all of them takes news from anyone.
+}
+gossip.audience.choose(neighbours);
   }
 
   private void tenureBegan(Tenure tenure) {

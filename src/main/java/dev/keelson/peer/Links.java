@@ -314,7 +314,7 @@ public final class Links implements Peers {
     if (ticks % TICKS_PER_SAVE == 0) {
       witness.save();
     }
-    restartWait.tick(up, peers.keySet());
+    restartWait.tick(TICK_NANOS + Math.min(lateNanos, TICK_NANOS), up, peers.keySet());
   }
 
   private void watch(Peer peer, long nowNanos, long lateNanos) {

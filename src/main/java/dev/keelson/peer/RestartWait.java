@@ -88,9 +88,9 @@ public final class RestartWait {
   /**
    * Time in which this node is paused or cut off gives absent peers no chance, and is not counted.
    */
-  void tick(List<Integer> linked, Set<Integer> wanted) {
+  void tick(long awakeNanos, List<Integer> linked, Set<Integer> wanted) {
     if (!isOver() && !linked.isEmpty()) {
-      leftNanos -= Links.TICK_NANOS;
+      leftNanos -= awakeNanos;
       if (isOver()) {
         save();
       }

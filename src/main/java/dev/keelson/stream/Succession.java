@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Succession {
   private static final long PER_RANK_NANOS = Nanos.millis(60);
   private static final long UNFIT_NANOS = Nanos.millis(200);
-  private static final long WAIT_FOR_FIRST_LEADER_NANOS = Nanos.seconds(3);
+  private static final long WAIT_FOR_FIRST_LEADER_NANOS = Nanos.seconds(1);
   private static final long RETRY_HAND_OFF_NANOS = Nanos.millis(500);
   private static final long RETRY_HAND_BACK_NANOS = Nanos.seconds(5);
   private static final long STEADY_LINK_NANOS = Nanos.seconds(5);
