@@ -186,9 +186,10 @@ public final class ClusterMember implements Cluster {
     Set<Integer> neighbours = holdings.coReplicas();
     neighbours.addAll(Rings.neighbours(self(), metadata().nodes(), this::isUp));
     if (neighbours.stream().noneMatch(peers::isUp)) {
-neighbours.addAll(peers.up()); // A node that is cut off from all of them takes news from anyone.
-}
-gossip.audience.choose(neighbours);
+      neighbours.addAll(
+          peers.up()); // A node that is cut off from all of them takes news from anyone.
+    }
+    gossip.audience.choose(neighbours);
   }
 
   private void tenureBegan(Tenure tenure) {

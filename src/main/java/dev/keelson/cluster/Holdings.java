@@ -97,6 +97,7 @@ final class Holdings {
   private void countSeats(@Nullable Holding holding, int sign) {
     if (holding != null) {
       holding.assignment().seats().forEach(seat -> seatsByNode.addAndGet(seat.node(), sign));
+      holding.assignment().leaving().forEach(seat -> seatsByNode.addAndGet(seat.node(), sign));
     }
   }
 

@@ -48,15 +48,15 @@ sealed interface Greeting {
       implements Greeting {}
 
   /**
-   * Opens a link's data connection, and answers that.
+   * Opens a link's data connection, and answers that. It is padded, so that no link comes up over a
+   * path that loses large packets.
    *
-   * @param trials how many more large frames must go to and fro first. This is one, unless it is 0.
+   * @param trials how many more of these must go to and fro first
    */
   record Attach(long session, Heartbeat heartbeat, int trials) implements Greeting {
-    /** The first trial is then longer than a jumbo packet. */
-    static final int TRIALS = 4;
+    static final int TRIALS_AFTER_A_STALL = 4;
 
-    private static final int BYTES_PER_TRIAL = 3_000;
+    private static final int MORE_BYTES_PER_TRIAL = 1_000;
   }
 
   /** Opens a visit. The answer is the next frame, and is not a greeting. */
@@ -76,7 +76,7 @@ sealed interface Greeting {
           heartbeat
               .encode(out.put((byte) 1).putLong(session))
               .put((byte) trials)
-              .put(new byte[trials * Attach.BYTES_PER_TRIAL]);
+              .put(new byte[Network.LARGE_FRAME_BYTES + trials * Attach.MORE_BYTES_PER_TRIAL]);
       case Question(long clusterId, int node, ByteBuffer request) ->
           out.put((byte) 2).putLong(clusterId).putInt(node).put(request.duplicate());
     }
@@ -90,7 +90,10 @@ sealed interface Greeting {
     return switch (in.get()) {
       case 0 -> hello(in);
       case 1 ->
-          new Attach(in.getLong(), Heartbeat.decode(in), Math.clamp(in.get(), 0, Attach.TRIALS));
+          new Attach(
+              in.getLong(),
+              Heartbeat.decode(in),
+              Math.clamp(in.get(), 0, Attach.TRIALS_AFTER_A_STALL));
       case 2 -> new Question(in.getLong(), in.getInt(), in.slice());
       default -> throw new IllegalArgumentException("an unknown kind of greeting");
     };

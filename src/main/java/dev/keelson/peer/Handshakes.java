@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * connection, and each checks the other's marks; then they exchange an {@link Attach} on the data
  * connection. So no vote or acknowledgment comes from a disk that the other end knows to be old.
  *
- * <p>After a stall, the new data connection must first carry a few large frames each way. So while
- * the fault lasts the link stays down, and does not come up only to stall again.
+ * <p>After a stall, the new data connection must first carry several large frames each way. So
+ * while the fault lasts the link stays down, and does not come up only to stall again.
  */
 final class Handshakes {
   private static final long TIMEOUT_NANOS = Nanos.seconds(2);
@@ -57,7 +57,7 @@ final class Handshakes {
     }
 
     int trialsWanted() {
-      return !tried && links.hasStalled(node) ? Attach.TRIALS : 0;
+      return !tried && links.hasStalled(node) ? Attach.TRIALS_AFTER_A_STALL : 0;
     }
 
     void abandon() {

@@ -36,6 +36,7 @@ final class Link implements Batch.Reader, Post.Path {
   private long receivedWhenGranted;
   private long arrivedBytesAtTick;
   private long dataMovedAtNanos;
+  private long heartbeatAtNanos;
 
   Link(
       Links links,
@@ -92,15 +93,15 @@ final class Link implements Batch.Reader, Post.Path {
   }
 
   /**
-   * Whether data that the other end has sent is not arriving. Called each tick. Part of a frame
-   * counts as progress, so a large one on a narrow network is no stall.
+   * Whether one of the two connections has stopped while the other goes on. Called each tick. Part
+   * of a frame counts as progress, so a large one on a narrow network is no stall.
    */
   boolean hasStalled(long nowNanos) {
     if (receivedBytes >= latest.sentBytes() || data.arrivedBytes() != arrivedBytesAtTick) {
       dataMovedAtNanos = nowNanos;
     }
     arrivedBytesAtTick = data.arrivedBytes();
-    return nowNanos - dataMovedAtNanos > STALL_NANOS;
+    return nowNanos - Math.min(dataMovedAtNanos, heartbeatAtNanos) > STALL_NANOS;
   }
 
   long queuedBytes() {
@@ -111,6 +112,7 @@ final class Link implements Batch.Reader, Post.Path {
   void excuse(long nanos) {
     heardAtNanos += nanos;
     dataMovedAtNanos += nanos;
+    heartbeatAtNanos += nanos;
   }
 
   void close() {
@@ -120,6 +122,7 @@ final class Link implements Batch.Reader, Post.Path {
 
   private void onHeartbeat(Heartbeat heartbeat) {
     latest = heartbeat;
+    heartbeatAtNanos = links.loop.nanos();
     header(heartbeat.durablePosition(), heartbeat.creditLimit());
     links.ceiling().sawTerm(heartbeat.highestTerm());
   }

@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Greeting.Hello;
 import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Links implements Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
   private static final int TICKS_PER_HEARTBEAT = 3;
   private static final int TICKS_PER_SAVE = 40;
+  private static final int TICKS_PER_PROBE = 4;
   private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
   private static final long MAX_CREDIT_BYTES = 8 << 20;
 
@@ -46,6 +48,7 @@ public final class Links implements Peers {
   private Runnable onNewIncarnation = () -> {};
   private List<Integer> up = List.of();
   private boolean renewing;
+  private boolean probeDue;
   private long lastTickNanos;
   private long ticks;
 
@@ -58,6 +61,8 @@ public final class Links implements Peers {
     witness = new Witness(settings.node(), loop, store);
     restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
     post = new Post(loop, store, this);
+    post.respond(
+        Service.PROBE, ByteBuffer::remaining, (_, _, reply) -> reply.accept(largeMessage()));
     ceiling = new TermCeiling(store, this::beat);
     health = new DiskHealth(loop, store, witness.isFirstRun());
     handshakes = new Handshakes(loop, network, this);
@@ -286,6 +291,7 @@ public final class Links implements Peers {
       peer.link.close();
       peer.link = null;
       listUp();
+      probeDue |= peer.isWanted(loop.nanos());
       post.abandon(peer);
       listeners.forEach(listener -> listener.down(peer.node));
     }
@@ -311,6 +317,9 @@ public final class Links implements Peers {
     if (++ticks % TICKS_PER_HEARTBEAT == 0 || lateNanos > TICK_NANOS || fitnessChanged) {
       beat();
     }
+    if (probeDue && ticks % TICKS_PER_PROBE == 0) {
+      probe();
+    }
     if (ticks % TICKS_PER_SAVE == 0) {
       witness.save();
     }
@@ -328,7 +337,7 @@ public final class Links implements Peers {
         drop(peer);
       } else if (link.hasStalled(nowNanos)) {
         LOG.warn(
-            "Heartbeats from node {} arrive, but its data does not, so its link counts as down. If that lasts, look for a firewall or an MTU that drops large packets.",
+            "One of the two connections from node {} has stalled, so its link counts as down. If that lasts, look for a firewall or an MTU that drops large packets.",
             peer.node);
         peer.hasStalled = true;
         drop(peer);
@@ -347,6 +356,22 @@ public final class Links implements Peers {
     }
   }
 
+  /**
+   * What has ended one link may ail the others too, unnoticed while they carry nothing large. A
+   * large message each way finds that out on all of them at once, and not on one after another.
+   */
+  private void probe() {
+    probeDue = false;
+    for (int node : up) {
+      post.call(
+          node, Service.PROBE, largeMessage(), WAIT_FOR_LINK_NANOS, ByteBuffer::remaining, _ -> {});
+    }
+  }
+
+  private static ByteBuffer largeMessage() {
+    return ByteBuffer.allocate(Network.LARGE_FRAME_BYTES);
+  }
+
   private void beat() {
     for (Peer peer : all()) {
       if (peer.link != null) {
@@ -363,11 +388,16 @@ public final class Links implements Peers {
     return List.copyOf(peers.values());
   }
 
+  /** The other nodes whose addresses are known, in ascending order. */
+  List<Integer> known() {
+    return addresses.keySet().stream().filter(this::knows).sorted().toList();
+  }
+
   boolean knows(int node) {
     return node != self() && addresses.containsKey(node);
   }
 
-  /** Whether the last link to the node ended because its data connection stalled. */
+  /** Whether the last link to the node ended in a stall. */
   boolean hasStalled(int node) {
     Peer peer = peers.get(node);
     return peer != null && peer.hasStalled;

@@ -11,6 +11,9 @@ public interface Network {
   /** A longer frame closes the connection. */
   int MAX_FRAME_BYTES = 32 << 20;
 
+  /** A frame of this size fills a packet, even a jumbo one. */
+  int LARGE_FRAME_BYTES = 9_000;
+
   /** Gives each connection that another node opens to a new handler. */
   void listen(Function<Connection, Handler> acceptor);
 

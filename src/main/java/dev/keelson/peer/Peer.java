@@ -19,7 +19,7 @@ final class Peer {
   @Nullable Link link;
   boolean flushDue;
 
-  /** Whether its last link ended because the data connection stalled. */
+  /** Whether its last link ended in a stall. */
   boolean hasStalled;
 
   /** When the oldest message in the batch began to wait for a link. */

@@ -27,7 +27,8 @@ public interface Peers {
     FORGET,
     RECEIPT,
     FIND_ROUTE,
-    RELAY
+    RELAY,
+    PROBE
   }
 
   /** A seed, as it was when the cluster formed. */

@@ -28,7 +28,8 @@ final class Relays {
 
   private static final long SEARCH_GAP_NANOS = Nanos.millis(100);
   private static final long SEARCH_TIMEOUT_NANOS = Nanos.seconds(1);
-  private static final int ASKED_AT_ONCE = 4;
+  private static final int ASKED_AT_ONCE = 8;
+
   private static final long NO_LINK = 0;
 
   /** The callers of these either keep their order by {@link Post#pathTo}, or need none. */
@@ -42,6 +43,7 @@ final class Relays {
   private static final class Search {
     @Nullable Route route;
     long askAtNanos;
+    int rounds;
   }
 
   private record Relayed(
@@ -100,10 +102,19 @@ final class Relays {
     searches.remove(target);
   }
 
+  private List<Integer> someOf(List<Integer> nodes) {
+    var shuffled = new ArrayList<>(nodes);
+    Collections.shuffle(shuffled, loop.random());
+    return shuffled.subList(0, Math.min(shuffled.size(), ASKED_AT_ONCE));
+  }
+
   private void ask(int target, Search search) {
-    var peers = new ArrayList<>(links.up());
-    Collections.shuffle(peers, loop.random());
-    for (int via : peers.subList(0, Math.min(peers.size(), ASKED_AT_ONCE))) {
+    // If no peer knows a way, other nodes may. Links to them are opened ever more seldom.
+    if (++search.rounds > 2 && Integer.bitCount(search.rounds) == 1) {
+      someOf(links.known().stream().filter(node -> !links.isUp(node)).toList())
+          .forEach(links::reach);
+    }
+    for (int via : someOf(links.up())) {
       post.call(
           via,
           Service.FIND_ROUTE,

@@ -138,19 +138,22 @@ final class Election {
     raft.host.sawTerm(ask.term());
     int theirLog = compareWithOwnLog(ask.lastTerm(), ask.lastIndex());
     boolean free = isFree();
+    boolean prefersItself = theirLog < 0 || (theirLog == 0 && winsTieWith(from));
     boolean granted =
         free
+            && !prefersItself
             && ask.term() > raft.term()
-            && raft.host.canVote(raft.self(), ask.term())
-            && (theirLog > 0 || (theirLog == 0 && !winsTieWith(from)));
+            && raft.host.canVote(raft.self(), ask.term());
     raft.host.send(from, new PreVote(ask.term(), granted, raft.term()));
     if (granted) {
       raft.stepDown();
     } else if (raft.role() instanceof Leader leader) {
       leader.onLinkChanged(from);
-    } else if (free && theirLog < 0 && raft.role() instanceof Follower) {
-      // The preferred successor cannot win, so there is nobody to wait for. Even a learner stands:
-      // the asker takes it for a voter, and perhaps no other log can win (thesis 4.2.2).
+    } else if (free && prefersItself) {
+      // The asker is awake and cannot win, so there is no back-off to sit out and nobody to wait
+      // for.
+      // Even a learner stands: the asker takes it for a voter, and perhaps no other log can win
+      // (thesis 4.2.2).
       canvass(true);
     }
   }

@@ -21,6 +21,8 @@ final class PreCandidate implements Role {
   public void on(long from, Message message) {
     if (message instanceof PreVote vote && vote.granted() && vote.term() == proposedTerm) {
       count(from);
+    } else if (message instanceof PreVote refusal && refusal.voterTerm() >= proposedTerm) {
+      raft.election.canvass(); // The term was too low, and a higher one is now known.
     }
   }
 
