@@ -40,6 +40,7 @@ public final class ClusterMember implements Cluster {
   private @Nullable Controller controller;
   private List<Integer> down = List.of();
   private boolean caughtUp;
+  private boolean isCutOff;
   private boolean awaitingController = true;
 
   /** Starts as soon as {@code peers} has found its cluster. */
@@ -165,7 +166,7 @@ public final class ClusterMember implements Cluster {
     gossip.health.check(hosting.disk().fitness());
     registration.check();
     List<Integer> downNow = gossip.health.downFor(0);
-    if (!downNow.equals(down) || (neighbours().isEmpty() && !peers.up().isEmpty())) {
+    if (!downNow.equals(down) || isCutOff || neighbours().isEmpty()) {
       down = downNow;
       relink.ask();
     }
@@ -185,7 +186,8 @@ public final class ClusterMember implements Cluster {
   private void chooseNeighbours() {
     Set<Integer> neighbours = holdings.coReplicas();
     neighbours.addAll(Rings.neighbours(self(), metadata().nodes(), this::isUp));
-    if (neighbours.stream().noneMatch(peers::isUp)) {
+    isCutOff = !neighbours.isEmpty() && neighbours.stream().noneMatch(peers::isUp);
+    if (isCutOff) {
       neighbours.addAll(
           peers.up()); // A node that is cut off from all of them takes news from anyone.
     }

@@ -1,0 +1,55 @@
+# A link is up only while its data moves
+
+**The problem.** An outside audit stopped partitions that had a healthy majority, with no election, in three ways. A leader's data
+connection stalled, or its large packets vanished, while its heartbeats passed. A leader's disk froze together with half of its peers',
+so that it looked ordinary beside their median. And with one link cut, HTTP publishes through either end failed for as long as that lasted.
+All three judged health by something other than progress. `HealthyMajorityTest` tells the stories, and the simulator now
+[requires progress during faults](simulator-liveness.md).
+
+## A stalled connection
+
+| option | why, or why not |
+|---|---|
+| `TCP_USER_TIMEOUT` | It needs no code, but sees only what TCP does not acknowledge. A proxy or a stuck reader acknowledges, and the simulator could not run it. |
+| Heartbeats on the data connection | A large frame ahead of them would pass for a death. |
+| The sender times its unacknowledged frames | An 8 MB entry on a narrow network looks the same as a stall. |
+| Heartbeats say how much was sent, and the receiver watches its socket | The choice. Any byte counts as progress, so only a real stop is seen. It takes 500 ms. |
+
+Closing the link was not enough. A new link opened at once, since a handshake was all small packets, and stalled again; the leader was
+never without a majority for long enough to step down. A hold-down would stop that, but would also keep a mended link down while a partition needs it.
+So the handshake itself is now the test. Its frames are padded beyond a jumbo packet, and after a stall it sends several each way. While the fault
+lasts the link is simply down, and everything that already handles a cut applies, `/readyz` included.
+
+## A frozen leader among frozen peers
+
+A disk is now compared with its second quickest peer: a commit takes two disks, so two quick peers could do without it. Keeping a
+debt for each pair of nodes would follow a partition's own replicas more exactly, but the hold-down, the order of candidates and the status all rest
+on one verdict for the node. The hand-off itself is still decided for each partition, by whether it has a follower that is fit.
+
+## One link cut
+
+| option | why, or why not |
+|---|---|
+| Move the leader to a node that reaches everyone | There may be none, and a node with no replica has no say. |
+| Tunnel the whole link through a third node | It hides the fault from Raft too, and doubles that node's bulk traffic. |
+| Relay one publish at a time | It keeps order with no thought, and caps a partition at one publish a round trip. |
+| Relay calls over a route that names one link of the third node | The choice. The route ends with that link, so no call arrives behind a lost one. |
+
+Requests to a group's coordinator are not relayed. An old commit still on its way by one path could land after a newer one by another,
+and a Kafka client can go to the coordinator itself.
+
+## What the new liveness check found
+
+The first run failed 5 of 400 seeds, and the next 15 of 2,500. In the order in which they were understood:
+
+1. A new partition waited 3 s for its preferred leader. It now waits 1 s.
+2. The restart wait counted ticks, so on a busy loop 30 s became 32.
+3. A node that was cut from all its neighbours took no gossip from the one link that it had.
+4. Lost large packets were found on one link after another, 500 ms each. The end of any link now has all the others tried with a large message.
+5. Two replicas that were both leaving a partition did not gossip, so after a reboot each waited the full 30 s to hear the other.
+6. A replica that refused a pre-vote because it preferred itself then sat out its own back-off, of up to 1.3 s, and the two could take turns at that.
+   It now asks at once.
+7. **The mirror image of the audit's fault.** The heartbeats stalled while data flowed. Data counted as a sign of life, so the link stayed up for ever on
+   a stale report: a term ceiling of "cannot vote yet", or a disk that had once been full. I had thought about one of the two connections only.
+
+Six failures were the check's own. It expected a relay through a node that had not joined, or that the entrance had never heard of.
