@@ -1,6 +1,7 @@
 package dev.keelson.cluster;
 
 import dev.keelson.stream.Assignment.Seat;
+import dev.keelson.stream.RecoveryPoint;
 import java.util.List;
 
 /** How changes are stored and sent. */
@@ -15,7 +16,8 @@ final class ChangeFormat {
     COPYSETS,
     RECEIPT,
     REMNANT,
-    SAVED
+    SAVED,
+    PLACED_SINCE_RECOVERY
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -31,7 +33,7 @@ final class ChangeFormat {
         write(out.list(topic.streams(), out::number), topic.settings());
       }
       case Change.TopicDeleted(var id) -> out.constant(Kind.TOPIC_DELETED).uuid(id);
-      case Change.Placed(Placement placement) -> write(out.constant(Kind.PLACED), placement);
+      case Change.Placed(Placement placement) -> write(out, placement);
       case Change.ValuePut(var key, var value) ->
           out.constant(Kind.VALUE_PUT).text(key).bytes(value);
       case Change.ValueDeleted(var key) -> out.constant(Kind.VALUE_DELETED).text(key);
@@ -61,10 +63,25 @@ final class ChangeFormat {
   }
 
   private static void write(Encoder out, Placement placement) {
+    boolean recovered = !placement.recovery().equals(RecoveryPoint.NONE);
+    out.constant(recovered ? Kind.PLACED_SINCE_RECOVERY : Kind.PLACED);
     out.number(placement.stream()).number(placement.version());
-    out.list(placement.seats(), seat -> out.number(seat.node()).number(seat.generation()));
-    out.list(placement.leaving(), seat -> out.number(seat.node()).number(seat.generation()));
+    writeSeats(out, placement.seats());
+    writeSeats(out, placement.leaving());
     out.list(placement.founders(), out::bits);
+    if (recovered) {
+      write(out, placement.recovery());
+    }
+  }
+
+  static void writeSeats(Encoder out, List<Seat> seats) {
+    out.list(seats, seat -> out.number(seat.node()).number(seat.generation()));
+  }
+
+  static void write(Encoder out, RecoveryPoint point) {
+    out.number(point.version()).number(point.previousVersion());
+    out.number(point.commitIndex()).number(point.lastIndex()).number(point.lastTerm());
+    out.number(point.term()).number(point.epoch()).number(point.minVoters());
   }
 
   static Change readChange(Decoder in) {
@@ -74,7 +91,8 @@ final class ChangeFormat {
           new Change.TopicPut(
               new Topic(in.text(), in.uuid(), in.list(in::number), readSettings(in)));
       case TOPIC_DELETED -> new Change.TopicDeleted(in.uuid());
-      case PLACED -> new Change.Placed(readPlacement(in));
+      case PLACED -> new Change.Placed(readPlacement(in, false));
+      case PLACED_SINCE_RECOVERY -> new Change.Placed(readPlacement(in, true));
       case VALUE_PUT -> new Change.ValuePut(in.text(), in.bytes());
       case VALUE_DELETED -> new Change.ValueDeleted(in.text());
       case COPYSETS ->
@@ -106,15 +124,32 @@ final class ChangeFormat {
     return in.list(() -> in.constant(VERDICTS));
   }
 
-  private static Placement readPlacement(Decoder in) {
+  static RecoveryPoint readRecoveryPoint(Decoder in) {
+    return new RecoveryPoint(
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.integer(),
+        in.integer());
+  }
+
+  private static Placement readPlacement(Decoder in, boolean recovered) {
     var placement =
         new Placement(
-            in.number(), in.number(), readSeats(in), readSeats(in), in.shared(in.list(in::bits)));
+            in.number(),
+            in.number(),
+            readSeats(in),
+            readSeats(in),
+            in.shared(in.list(in::bits)),
+            recovered ? readRecoveryPoint(in) : RecoveryPoint.NONE);
     Decoder.require(!placement.seats().isEmpty(), "a stream has no seats");
     return placement;
   }
 
-  private static List<Seat> readSeats(Decoder in) {
+  static List<Seat> readSeats(Decoder in) {
     return in.shared(in.list(() -> new Seat(in.integer(), in.number())));
   }
 }

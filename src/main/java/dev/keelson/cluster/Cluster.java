@@ -56,4 +56,7 @@ public interface Cluster {
    * done} is called once, later, within half a minute.
    */
   void submit(Command command, Consumer<Result> done);
+
+  /** For partitions that have lost their majority, the controller's included. */
+  Recoveries recoveries();
 }

@@ -37,6 +37,7 @@ public final class ClusterMember implements Cluster {
   private final Holdings holdings;
   private final ControllerClient client;
   private final Registration registration;
+  private final Recoveries recoveries;
   private @Nullable Controller controller;
   private List<Integer> down = List.of();
   private boolean caughtUp;
@@ -66,6 +67,11 @@ public final class ClusterMember implements Cluster {
         .visits()
         .respond(Introductions::decode, (_, node, reply) -> introductions.visited(node, reply));
     hosting.consult(new StreamDirectory(loop, this, gossip, client, registration));
+    // After the holdings, which stop the replicas that a recovery has replaced.
+    copy.onChange(
+        _ -> peers.recoveryFence().onMetadata(copy.version(), metadata().lastRecoveryVersion()));
+    var controllerRecovery = new ControllerRecovery(loop, copy, hosting.salvage());
+    recoveries = new RecoveryCoordinator(peers, this, hosting.salvage(), controllerRecovery);
     streams.onTenure(this::tenureBegan);
     peers
         .post()
@@ -140,6 +146,11 @@ public final class ClusterMember implements Cluster {
     } else {
       loop.runOrFail(() -> Instalments.submit(command, client::submit, done));
     }
+  }
+
+  @Override
+  public Recoveries recoveries() {
+    return recoveries;
   }
 
   private void start(Founding founding) {

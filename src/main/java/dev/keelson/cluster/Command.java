@@ -77,4 +77,12 @@ public sealed interface Command {
   record PutValue(String key, ByteBuffer value, boolean onlyIfAbsent) implements Command {}
 
   record DeleteValue(String key) implements Command {}
+
+  /** Only {@link Recoveries} makes one. An order whose placement has changed is not found. */
+  record Recover(List<RecoveryOrder> orders) implements Command {
+    @Override
+    public int items() {
+      return orders.size();
+    }
+  }
 }

@@ -6,6 +6,7 @@ import dev.keelson.stream.ReadResult;
 import dev.keelson.stream.Tenure;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -23,6 +24,9 @@ final class ControllerLog {
   private final Tenure tenure;
   private final LocalCopy copy;
 
+  /** The version before the log's first message: 0, unless the controller has been recovered. */
+  private final long baseVersion;
+
   /** The metadata reflects every message before this one. */
   private long nextOffset;
 
@@ -34,9 +38,16 @@ final class ControllerLog {
     this.copy = copy;
     // A version is an offset, so a node that gossip has kept up to date reads nothing, and can take
     // over with a frozen disk.
-    nextOffset = copy.version();
+    nextOffset = offsetAfter(copy.metadata());
+    baseVersion = copy.version() - nextOffset;
     // A guess, so that short tenures do not put compaction off for ever.
     bytesSinceSnapshot = 64 * (tenure.endOffset() - tenure.startOffset());
+  }
+
+  /** The offset of the first message that the metadata does not reflect. */
+  static long offsetAfter(Metadata metadata) {
+    Placement controller = Objects.requireNonNull(metadata.placement(Cluster.CONTROLLER_STREAM));
+    return metadata.version() - controller.recovery().version();
   }
 
   boolean isReadToEnd() {
@@ -45,7 +56,7 @@ final class ControllerLog {
 
   /** The version that the next delta will have. */
   long nextVersion() {
-    return nextOffset + 1;
+    return baseVersion + nextOffset + 1;
   }
 
   /** Applies some of what has not been read. Calls back with whether that worked. */
@@ -56,7 +67,7 @@ final class ControllerLog {
         result -> {
           long before = nextOffset;
           if (result instanceof ReadResult.Batches read) {
-            read.batches().forEach(this::apply);
+            read.batches().forEach(batch -> nextOffset = apply(batch, copy));
           }
           done.accept(nextOffset > before);
         });
@@ -112,13 +123,16 @@ final class ControllerLog {
         });
   }
 
-  private void apply(ByteBuffer batch) {
+  /** Applies a batch of the log to a copy of the metadata, and returns the offset after it. */
+  static long apply(ByteBuffer batch, LocalCopy copy) {
+    long next = 0;
     for (var message : MemoryRecords.readableRecords(batch.slice()).records()) {
       ByteBuffer bytes = ByteBuffer.allocate(message.valueSize()).put(message.value()).flip();
       if (Update.versionOf(bytes) > copy.version()) {
         copy.accept(Update.decode(bytes), bytes);
       }
-      nextOffset = message.offset() + 1;
+      next = message.offset() + 1;
     }
+    return next;
   }
 }

@@ -117,6 +117,7 @@ final class Decider {
       case Command.RemoveNode(int node) -> List.of(remove(node));
       case Command.PutValue(var key, var value, boolean onlyIfAbsent) ->
           List.of(putValue(key, value, onlyIfAbsent));
+      case Command.Recover(var orders) -> orders.stream().map(this::recover).toList();
       case Command.DeleteValue(String key) ->
           List.of(draft.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.NOT_FOUND);
     };
@@ -251,6 +252,20 @@ final class Decider {
             && node.equals(draft.committed().node(id))
             && draft.committed().streamsOn(id) == 0;
     return drained ? done(new Change.NodePut(node.in(State.REMOVED))) : Verdict.NOT_DRAINED;
+  }
+
+  private Verdict recover(RecoveryOrder order) {
+    Placement old = draft.placement(order.stream());
+    boolean stands =
+        old != null
+            && old.stream() != Cluster.CONTROLLER_STREAM
+            && old.holders().equals(order.holders())
+            && order.nodes().stream()
+                .map(draft::node)
+                .allMatch(node -> node != null && node.state() != State.REMOVED);
+    return old != null && stands
+        ? done(new Change.Placed(order.placementAt(draft.version(), old.recovery().version())))
+        : Verdict.NOT_FOUND;
   }
 
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {

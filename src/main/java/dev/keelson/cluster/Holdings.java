@@ -14,6 +14,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node's replicas, and the note from which it restarts, in step with its metadata. A
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Holdings {
   private record Holding(Assignment assignment, long generation) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(Holdings.class);
   private static final long REPORT_GAP_NANOS = Nanos.millis(20);
 
   private final int self;
@@ -37,6 +40,9 @@ final class Holdings {
 
   /** How many seats of those streams each node has. */
   private final Int2IntCounterMap seatsByNode = new Int2IntCounterMap(0);
+
+  /** The version that {@link #wanted} reflects, or -1 before the first. */
+  private long wantedVersion = -1;
 
   private long savedVersion;
   private boolean reporting;
@@ -58,7 +64,14 @@ final class Holdings {
     note = new MetadataNote(loop, store, copy, this::deletionAsOfNow);
     copy.onChange(
         touched -> {
+          if (touched.streams().stream().anyMatch(this::returnsOldSeat)) {
+            LOG.warn(
+                "A recovery of the controller has undone changes that this node had acted on."
+                    + " It keeps its data, and rejoins every stream as a learner.");
+            hosting.salvage().renewIncarnation();
+          }
           touched.streams().forEach(this::refresh);
+          wantedVersion = copy.version();
           note.save();
         });
   }
@@ -77,7 +90,25 @@ final class Holdings {
     return nodes;
   }
 
+  /**
+   * Whether the node is given a seat that it had lost, by a change that a recovery of the
+   * controller has undone. The replica may have been deleted, and an empty one must not vote under
+   * its name.
+   */
+  private boolean returnsOldSeat(long stream) {
+    Placement placement = copy.metadata().placement(stream);
+    Seat seat = placement == null ? null : placement.seatOf(self);
+    Holding before = wanted.get(stream);
+    return seat != null
+        && seat.generation() <= wantedVersion
+        && (before == null || before.generation() != seat.generation());
+  }
+
   private void refresh(long stream) {
+    Placement placement = copy.metadata().placement(stream);
+    if (placement != null) {
+      hosting.salvage().fence(stream, placement.recovery().version());
+    }
     Holding holding = holdingOf(stream);
     Holding before = wanted.get(stream);
     if (Objects.equals(holding, before)) {
@@ -89,7 +120,7 @@ final class Holdings {
       wanted.remove(stream);
     } else {
       wanted.put(stream, holding);
-      hosting.assign(holding.assignment());
+      assign(holding.assignment());
     }
     coReplicasChanged.run();
   }
@@ -98,6 +129,17 @@ final class Holdings {
     if (holding != null) {
       holding.assignment().seats().forEach(seat -> seatsByNode.addAndGet(seat.node(), sign));
       holding.assignment().leaving().forEach(seat -> seatsByNode.addAndGet(seat.node(), sign));
+    }
+  }
+
+  /**
+   * A recovered controller's log holds only what follows the recovered metadata. So a node takes a
+   * seat there only once a restart could not leave it with the log and older metadata.
+   */
+  private void assign(Assignment assignment) {
+    if (assignment.stream() != Cluster.CONTROLLER_STREAM
+        || savedVersion >= assignment.recovery().version()) {
+      hosting.assign(assignment);
     }
   }
 
@@ -116,7 +158,8 @@ final class Holdings {
             placement.leaving(),
             placement.founders(),
             topic == null ? -1 : topic.settings().retentionMillis(),
-            topic == null ? -1 : topic.settings().retentionBytes());
+            topic == null ? -1 : topic.settings().retentionBytes(),
+            placement.recovery());
     return new Holding(assignment, seat.generation());
   }
 
@@ -126,8 +169,13 @@ final class Holdings {
     wanted.forEach((stream, holding) -> generations.put(stream, holding.generation()));
     long version = copy.version();
     return () -> {
-      hosting.deleteUnseated(version, generations).forEach(this::takeNewSeat);
+      long before = savedVersion;
       savedVersion = version;
+      hosting.deleteUnseated(version, generations).forEach(this::takeNewSeat);
+      Holding controller = wanted.get(Cluster.CONTROLLER_STREAM);
+      if (controller != null && before < controller.assignment().recovery().version()) {
+        assign(controller.assignment());
+      }
       report.ask();
     };
   }
@@ -149,7 +197,7 @@ final class Holdings {
   private void takeNewSeat(long stream) {
     Holding holding = wanted.get(stream);
     if (holding != null) {
-      hosting.assign(holding.assignment());
+      assign(holding.assignment());
     }
   }
 }

@@ -34,6 +34,7 @@ public final class Metadata {
   private long version;
   private long nextStream;
   private long sizeBytes;
+  private long lastRecoveryVersion;
 
   private final TreeMap<Integer, Node> nodes = new TreeMap<>();
   private final LinkedHashMap<Integer, Node> removedNodes = new LinkedHashMap<>();
@@ -161,6 +162,11 @@ public final class Metadata {
     return receiptsForgottenUpTo;
   }
 
+  /** The version at which a stream was last recovered, or 0. */
+  long lastRecoveryVersion() {
+    return lastRecoveryVersion;
+  }
+
   long nextStream() {
     return nextStream;
   }
@@ -255,6 +261,7 @@ public final class Metadata {
     count(placements.put(placement.stream(), placement), -1);
     count(placement, 1);
     nextStream = Math.max(nextStream, placement.stream() + 1);
+    lastRecoveryVersion = Math.max(lastRecoveryVersion, placement.recovery().version());
   }
 
   private void put(Receipt receipt) {

@@ -2,6 +2,7 @@ package dev.keelson.cluster;
 
 import dev.keelson.stream.Assignment;
 import dev.keelson.stream.Assignment.Seat;
+import dev.keelson.stream.RecoveryPoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,7 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a stream's replicas are meant to be. The fields are those of {@link Assignment}. */
 public record Placement(
-    long stream, long version, List<Seat> seats, List<Seat> leaving, List<Long> founders) {
+    long stream,
+    long version,
+    List<Seat> seats,
+    List<Seat> leaving,
+    List<Long> founders,
+    RecoveryPoint recovery) {
+
+  /** For a stream that has never been recovered. */
+  public Placement(
+      long stream, long version, List<Seat> seats, List<Seat> leaving, List<Long> founders) {
+    this(stream, version, seats, leaving, founders, RecoveryPoint.NONE);
+  }
 
   /** The seats' nodes, the preferred leader first. */
   public List<Integer> replicas() {
@@ -55,10 +67,14 @@ public record Placement(
       wanted.add(held == null ? new Seat(node, newVersion) : held);
     }
     var unwanted = holders().stream().filter(seat -> !wanted.contains(seat)).toList();
-    return new Placement(stream, newVersion, List.copyOf(wanted), unwanted, founders);
+    return new Placement(stream, newVersion, List.copyOf(wanted), unwanted, founders, recovery);
   }
 
   Placement settled() {
-    return new Placement(stream, version, seats, List.of(), founders);
+    return new Placement(stream, version, seats, List.of(), founders, recovery);
+  }
+
+  Placement at(long newVersion) {
+    return new Placement(stream, newVersion, seats, leaving, founders, recovery);
   }
 }

@@ -46,7 +46,8 @@ sealed interface Request {
     RESUME_NODE,
     REMOVE_NODE,
     PUT_VALUE,
-    DELETE_VALUE
+    DELETE_VALUE,
+    RECOVER
   }
 
   default ByteBuffer encode() {
@@ -94,6 +95,8 @@ sealed interface Request {
       case Command.RemoveNode(int node) -> out.constant(CommandKind.REMOVE_NODE).number(node);
       case Command.PutValue(var key, var value, boolean onlyIfAbsent) ->
           out.constant(CommandKind.PUT_VALUE).text(key).bytes(value).flag(onlyIfAbsent);
+      case Command.Recover(var orders) ->
+          out.constant(CommandKind.RECOVER).list(orders, order -> order.write(out));
       case Command.DeleteValue(var key) -> out.constant(CommandKind.DELETE_VALUE).text(key);
     }
   }
@@ -115,6 +118,7 @@ sealed interface Request {
       case RESUME_NODE -> new Command.ResumeNode(in.integer());
       case REMOVE_NODE -> new Command.RemoveNode(in.integer());
       case PUT_VALUE -> new Command.PutValue(in.text(), in.bytes(), in.flag());
+      case RECOVER -> new Command.Recover(in.list(() -> RecoveryOrder.read(in)));
       case DELETE_VALUE -> new Command.DeleteValue(in.text());
     };
   }

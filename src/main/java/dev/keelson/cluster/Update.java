@@ -11,7 +11,10 @@ import java.util.zip.CRC32C;
 sealed interface Update {
   int FORMAT = 3;
 
-  /** One more than the offset in the controller's log for which it was decided. */
+  /**
+   * One more than the offset in the controller's log for which it was decided, plus the version at
+   * which the controller was last recovered.
+   */
   long version();
 
   List<Change> changes();

@@ -33,6 +33,7 @@ sealed interface Greeting {
    *
    * @param to the node that the sender expects to find
    * @param seedsHash so that seeds found a cluster only if they agree on who the seeds are
+   * @param lastRecoveryVersion see {@link RecoveryFence}
    * @param marks what the sender remembers of the receiver's disk
    */
   record Hello(
@@ -44,6 +45,7 @@ sealed interface Greeting {
       Address address,
       int seedsHash,
       @Nullable Founding founding,
+      long lastRecoveryVersion,
       List<Mark> marks)
       implements Greeting {}
 
@@ -69,7 +71,7 @@ sealed interface Greeting {
         out.put((byte) 0).putLong(hello.session).putInt(hello.node).putInt(hello.to);
         out.putInt(hello.incarnation).putLong(hello.boot.number()).putLong(hello.boot.id());
         put(out, hello.address).putInt(hello.seedsHash);
-        put(out, hello.founding).put((byte) hello.marks.size());
+        put(out, hello.founding).putLong(hello.lastRecoveryVersion).put((byte) hello.marks.size());
         hello.marks.forEach(mark -> mark.encode(out));
       }
       case Attach(long session, Heartbeat heartbeat, int trials) ->
@@ -109,6 +111,7 @@ sealed interface Greeting {
         address(in),
         in.getInt(),
         founding(in),
+        in.getLong(),
         marks(in));
   }
 

@@ -40,6 +40,7 @@ public final class Links implements Peers {
   private final TermCeiling ceiling;
   private final DiskHealth health;
   private final Visits visits;
+  private final RecoveryFence fence = new RecoveryFence();
   private final Handshakes handshakes;
   private final DuplicateIds duplicateIds;
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
@@ -105,6 +106,11 @@ public final class Links implements Peers {
 
   public RestartWait restartWait() {
     return restartWait;
+  }
+
+  @Override
+  public RecoveryFence recoveryFence() {
+    return fence;
   }
 
   @Override
@@ -198,7 +204,9 @@ public final class Links implements Peers {
   /** The highest term in which a node, which may be this one, can vote; -1 if it cannot now. */
   public long ceilingOf(int node) {
     if (node == self()) {
-      return restartWait.isRollCalled() && !renewing ? ceiling.durable() : -1;
+      return restartWait.isRollCalled() && fence.allowsVotes() && !renewing
+          ? ceiling.durable()
+          : -1;
     }
     Link link = link(node);
     return link == null ? -1 : link.latest().ceiling();
@@ -228,6 +236,7 @@ public final class Links implements Peers {
         settings.address(),
         formation.seedsHash(),
         formation.founding(),
+        fence.lastRecoveryVersion(),
         witness.marksOf(to));
   }
 
@@ -262,6 +271,15 @@ public final class Links implements Peers {
     LOG.warn(
         "node {} remembers writes that this disk no longer has: rejoining every stream as a learner",
         hello.node());
+    renewIncarnation();
+    return false;
+  }
+
+  /** Drops every link, and goes on as a node that has promised nothing. The data is kept. */
+  public void renewIncarnation() {
+    if (renewing) {
+      return;
+    }
     renewing = true;
     handshakes.abandonAll();
     all().forEach(this::drop);
@@ -271,13 +289,13 @@ public final class Links implements Peers {
           restartWait.onNewIncarnation();
           onNewIncarnation.run();
         });
-    return false;
   }
 
   void establish(Hello hello, Channel control, Channel data, Heartbeat first) {
     Peer peer = peer(hello.node());
     drop(peer);
 
+    fence.linkUp(peer.node, hello.lastRecoveryVersion());
     addresses.put(peer.node, hello.address());
     peer.linked(new Link(this, peer, hello, control, data, first));
     listUp();
@@ -290,6 +308,7 @@ public final class Links implements Peers {
     if (peer.link != null) {
       peer.link.close();
       peer.link = null;
+      fence.linkDown(peer.node);
       listUp();
       probeDue |= peer.isWanted(loop.nanos());
       post.abandon(peer);

@@ -28,7 +28,8 @@ public interface Peers {
     RECEIPT,
     FIND_ROUTE,
     RELAY,
-    PROBE
+    PROBE,
+    RECOVERY
   }
 
   /** A seed, as it was when the cluster formed. */
@@ -82,6 +83,8 @@ public interface Peers {
   long longestQueueBytes();
 
   void addListener(Listener listener);
+
+  RecoveryFence recoveryFence();
 
   /** For messages and calls over the links. */
   Post post();

@@ -53,7 +53,7 @@ public final class TermCeiling {
     return durable;
   }
 
-  long highestTerm() {
+  public long highestTerm() {
     return highestTerm;
   }
 }

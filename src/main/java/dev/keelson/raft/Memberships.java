@@ -31,6 +31,11 @@ final class Memberships {
     }
   }
 
+  /** As if the entry at the membership's index had carried it. */
+  void forced(Membership membership) {
+    uncommitted.addLast(membership);
+  }
+
   void truncateAfter(long index) {
     uncommitted.removeIf(membership -> membership.index() > index);
   }

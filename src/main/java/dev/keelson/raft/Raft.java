@@ -69,6 +69,31 @@ public final class Raft {
     self = newSelf;
   }
 
+  /**
+   * Drops uncommitted entries that the next leader may not have. Only for a replica with no role.
+   */
+  public void discardAfter(long index) {
+    check(leader() == NOBODY, "only a leader's entries replace those of its follower");
+    if (index < log.lastIndex()) {
+      truncateAfter(index);
+    }
+  }
+
+  /** Holds no election in this term or below. */
+  public void campaignAbove(long usedTerm) {
+    election.sawTerm(usedTerm);
+  }
+
+  /**
+   * Makes this replica the only voter, without the consent of a majority. The caller must have made
+   * sure that no other member can be elected or be heard. The change is stored along with the next
+   * entry to commit, so until then a restart undoes it.
+   */
+  public void forceSoleVoter(long version) {
+    stepDown();
+    memberships.forced(Membership.foundedBy(List.of(self)).at(log.lastIndex() + 1, version));
+  }
+
   public void receive(long from, Message message) {
     switch (message) {
       case AskPreVote ask -> election.answer(from, ask);

@@ -107,6 +107,13 @@ final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
+  public void setGeneration(long generation) {
+    requireLive();
+    wal.write(new WalRecord.Generation(state.id(), generation));
+    state.setGeneration(generation);
+  }
+
+  @Override
   public void attach(Owner owner) {
     requireLive();
     this.owner = owner;

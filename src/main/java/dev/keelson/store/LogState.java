@@ -26,9 +26,10 @@ final class LogState {
       List<ByteBuffer> tail) {}
 
   private final long id;
-  private final long generation;
+
   private final List<Segment> segments;
   private final Terms terms;
+  private long generation;
   private Tail tail;
   private Base base;
   private Snapshot snapshot;
@@ -66,6 +67,10 @@ final class LogState {
 
   long generation() {
     return generation;
+  }
+
+  void setGeneration(long value) {
+    generation = value;
   }
 
   Base base() {

@@ -202,6 +202,13 @@ final class Recovery {
               && logs.computeIfPresent(
                       id, (_, old) -> new LogState(id, old.generation(), base, snapshot))
                   != null;
+      case WalRecord.Generation(long id, long generation) -> {
+        LogState log = logs.get(id);
+        if (log != null) {
+          log.setGeneration(generation);
+        }
+        yield log != null;
+      }
       case WalRecord.Delete(long id) -> logs.remove(id) != null;
       case WalRecord.Note(String key, ByteBuffer value) -> {
         notes.put(key, WalRecord.copy(value));

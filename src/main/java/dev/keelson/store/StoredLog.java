@@ -54,8 +54,11 @@ public interface StoredLog extends Log {
 
   long id();
 
-  /** The number given at creation. */
+  /** The number given at creation, or since by {@link #setGeneration}. */
   long generation();
+
+  /** Keeps the entries under another number. Like any change it is durable later, and in order. */
+  void setGeneration(long generation);
 
   void attach(Owner owner);
 

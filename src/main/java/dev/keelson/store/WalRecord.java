@@ -24,7 +24,8 @@ sealed interface WalRecord {
     DELETE,
     NOTE,
     INCARNATION,
-    PROBE
+    PROBE,
+    GENERATION
   }
 
   /** The commit index rides behind the entries that it covers, and so is never ahead of them. */
@@ -48,6 +49,8 @@ sealed interface WalRecord {
 
   record Delete(long log) implements Rare {}
 
+  record Generation(long log, long generation) implements Rare {}
+
   record Note(String key, ByteBuffer value) implements Rare {}
 
   record Incarnation(int number) implements Rare {}
@@ -69,6 +72,8 @@ sealed interface WalRecord {
                   .putLong(base.offset())
                   .putLong(snapshot.index())
                   .put(snapshot.state());
+          case Generation(long log, long generation) ->
+              allocate(Type.GENERATION, 16).putLong(log).putLong(generation);
           case Delete(long log) -> allocate(Type.DELETE, 8).putLong(log);
           case Note(String key, ByteBuffer value) -> {
             byte[] name = key.getBytes(StandardCharsets.UTF_8);
@@ -96,6 +101,7 @@ sealed interface WalRecord {
                 in.getLong(),
                 new Base(in.getLong(), in.getLong(), in.getLong()),
                 new Snapshot(in.getLong(), copy(in)));
+        case GENERATION -> new Generation(in.getLong(), in.getLong());
         case DELETE -> new Delete(in.getLong());
         case NOTE ->
             new Note(new String(copy(take(in, in.getInt())), StandardCharsets.UTF_8), in.slice());

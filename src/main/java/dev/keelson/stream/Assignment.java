@@ -10,9 +10,10 @@ import java.util.stream.Stream;
  * @param version the metadata version at which {@code seats} last changed
  * @param seats the replicas wanted; the first is the preferred leader
  * @param leaving former seats, whose nodes keep their replicas until the move has settled
- * @param founders the stream's first voters, which never change; see {@link Seat#member}
+ * @param founders the stream's first voters; see {@link Seat#member}
  * @param retentionMillis how long messages are kept, or -1 for no limit
  * @param retentionBytes how much is kept, or -1 for no limit
+ * @param recovery after one, {@code founders} are the first voters since then
  */
 public record Assignment(
     long stream,
@@ -21,7 +22,28 @@ public record Assignment(
     List<Seat> leaving,
     List<Long> founders,
     long retentionMillis,
-    long retentionBytes) {
+    long retentionBytes,
+    RecoveryPoint recovery) {
+
+  /** For a stream that has never been recovered. */
+  public Assignment(
+      long stream,
+      long version,
+      List<Seat> seats,
+      List<Seat> leaving,
+      List<Long> founders,
+      long retentionMillis,
+      long retentionBytes) {
+    this(
+        stream,
+        version,
+        seats,
+        leaving,
+        founders,
+        retentionMillis,
+        retentionBytes,
+        RecoveryPoint.NONE);
+  }
 
   Stream<Seat> seatsAndLeaving() {
     return Stream.concat(seats.stream(), leaving.stream());

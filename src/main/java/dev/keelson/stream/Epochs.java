@@ -16,9 +16,11 @@ final class Epochs {
   record Epoch(int number, int node, long startOffset) {
     private static final int BYTES = 16;
 
-    /** The epoch in which {@code leader} would lead next. */
-    Epoch followedBy(int leader, long offset) {
-      return leader == node ? this : new Epoch(number + 1, leader, offset);
+    /** The epoch in which {@code leader} would lead next. Its number is {@code lowest} or more. */
+    Epoch followedBy(int leader, long offset, int lowest) {
+      return leader == node && number >= lowest
+          ? this
+          : new Epoch(Math.max(number + 1, lowest), leader, offset);
     }
 
     ByteBuffer encode() {

@@ -16,31 +16,46 @@ import java.util.TreeSet;
  * count, but the disks that it waits for are named.
  *
  * @param slowed those that have no majority without a slow disk
- * @param stuck those that have had entries to save for five seconds and have come no nearer
+ * @param stuck those that have had entries to save for five seconds and have come no nearer, and
+ *     those that wait for voters after a recovery
  * @param slowNodes whose disks they depend on, in order
+ * @param needRecovery the replicas here, leading or not, that know a majority of their voters to
+ *     have come back with another disk
  */
-public record Holdups(int slowed, int stuck, List<Integer> slowNodes) {
+public record Holdups(int slowed, int stuck, List<Integer> slowNodes, int needRecovery) {
   /** No disk is slower than its peers when all are slow, but clients are waiting all the same. */
   private static final long SLOW_NANOS = Nanos.millis(250);
 
   static Holdups among(Collection<Replica> replicas, Links links) {
     int slowed = 0;
     int stuck = 0;
+    int needRecovery = 0;
     var slowNodes = new TreeSet<Integer>();
     boolean anySlow =
         isSlow(links.self(), links) || links.up().stream().anyMatch(node -> isSlow(node, links));
     for (Replica replica : replicas) {
+      needRecovery += needsRecovery(replica) ? 1 : 0;
       if ((anySlow || replica.awake) && replica.raft.isLeader()) {
         List<Integer> needed =
             anySlow ? slowDisksNeeded(replica.raft.membership(), links) : List.of();
         slowNodes.addAll(needed);
         if (replica.stream != Hosting.CONTROLLER_STREAM) {
           slowed += needed.isEmpty() ? 0 : 1;
-          stuck += replica.raft.stuckNanos() >= Writer.TAKE_WHILE_STUCK_NANOS ? 1 : 0;
+          stuck +=
+              replica.raft.stuckNanos() >= Writer.TAKE_WHILE_STUCK_NANOS || replica.awaitsVoters()
+                  ? 1
+                  : 0;
         }
       }
     }
-    return new Holdups(slowed, stuck, List.copyOf(slowNodes));
+    return new Holdups(slowed, stuck, List.copyOf(slowNodes), needRecovery);
+  }
+
+  /** An empty log knows only the founders, who may have been replaced long ago. */
+  private static boolean needsRecovery(Replica replica) {
+    return replica.leaderNode() < 0
+        && replica.log.lastIndex() > 0
+        && !replica.raft.membership().isMajority(voter -> !replica.hasLostItsDisk(voter));
   }
 
   private static List<Integer> slowDisksNeeded(Membership membership, Links links) {

@@ -53,6 +53,8 @@ public interface Hosting {
    */
   List<Long> deleteUnseated(long version, Map<Long, Long> generations);
 
+  Salvage salvage();
+
   /** Hands off every stream and takes no more. Calls back by {@link #LEAVE_WITHIN_NANOS}. */
   void leave(Runnable done);
 

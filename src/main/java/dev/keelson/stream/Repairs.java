@@ -129,7 +129,7 @@ final class Repairs {
   /** Lends what it has from {@code wanted} on, which may begin later than that, or be nothing. */
   private void lend(long stream, long wanted, Consumer<ByteBuffer> reply) {
     Replica replica = node.replica(stream);
-    if (replica == null) {
+    if (replica == null || replica.isFenced()) {
       reply.accept(ByteBuffer.allocate(0));
       return;
     }

@@ -61,6 +61,9 @@ final class Replica implements Host, StoredLog.Owner {
   private boolean deleted;
   private boolean takesPart;
 
+  /** Whether the stream has been recovered since this replica got its name. */
+  private boolean fenced;
+
   Replica(Replicas node, StoredLog log) {
     this.node = node;
     this.links = node.links;
@@ -137,9 +140,49 @@ final class Replica implements Host, StoredLog.Owner {
   void assign(Assignment next) {
     wake();
     assignment = next;
-    raft.found(next.founders());
+    RecoveryPoint recovery = next.recovery();
+    raft.campaignAbove(recovery.term());
+    if (recovery.lastIndex() == 0) {
+      raft.found(next.founders()); // After a recovery, only if the survivor had nothing.
+    }
+    if (next.founders().equals(List.of(raft.self()))
+        && !raft.isVoter()
+        && raft.membership().version() < recovery.version()
+        && recovery.isHeldBy(log)) {
+      raft.forceSoleVoter(recovery.version());
+    }
     retain();
     reviewLinks();
+  }
+
+  /** Takes no further part under the present name. The log is then either kept or deleted. */
+  void fence() {
+    fenced = true;
+    raft.stepDown();
+    writer.giveUpAfter(0);
+  }
+
+  boolean isFenced() {
+    return fenced;
+  }
+
+  /** Moves a log from before a recovery to its new seat, if it agrees with the survivor's. */
+  void keepThroughRecovery(Assignment next, long generation) {
+    long newName = new Seat(links.self(), generation).member(links.incarnation());
+    long kept = next.recovery().keptIndex(log, stateIndex(), next.founders().contains(newName));
+    if (kept != RecoveryPoint.NOTHING) {
+      raft.rename(newName);
+      raft.discardAfter(kept); // First, so that no crash leaves those entries under the new name.
+      log.setGeneration(generation);
+      fenced = false;
+    }
+  }
+
+  /** Whether a recovery has left too few voters so far for a message to be called saved. */
+  boolean awaitsVoters() {
+    return assignment != null
+        && stream != Hosting.CONTROLLER_STREAM
+        && raft.membership().voters().size() < assignment.recovery().minVoters();
   }
 
   private void retain() {
@@ -151,7 +194,7 @@ final class Replica implements Host, StoredLog.Owner {
   /** A message for the member that this node used to be is not for this one. */
   void receive(int fromNode, RaftCodec.Envelope envelope) {
     long from = (long) fromNode << 32 | Integer.toUnsignedLong(envelope.from());
-    if (envelope.to() == (int) raft.self() && takesPart()) {
+    if (!fenced && envelope.to() == (int) raft.self() && takesPart()) {
       wake();
       catchUpOnLinks();
       Message message = envelope.message();
@@ -178,6 +221,14 @@ final class Replica implements Host, StoredLog.Owner {
   private boolean hasHeardTheOtherReplicas() {
     if (assignment == null) {
       return false;
+    }
+    // The operator has given up the absent nodes, and none has become a voter since.
+    if (assignment.recovery().version() > 0
+        && raft.membership().voters().equals(assignment.founders())
+        && assignment.founders().stream()
+            .map(Seat::nodeOf)
+            .allMatch(peer -> peer == links.self() || links.restartWait().isOverFor(peer))) {
+      return true;
     }
     boolean isCurrent = assignment.version() >= raft.membership().version();
     return node.directory.isAfterStart(log.generation())
@@ -299,7 +350,7 @@ final class Replica implements Host, StoredLog.Owner {
   @Override
   public boolean canVote(long member, long term) {
     return links.ceilingOf(nodeOf(member)) >= term
-        && (nodeOf(member) != links.self() || (member == raft.self() && takesPart()));
+        && (nodeOf(member) != links.self() || (member == raft.self() && !fenced && takesPart()));
   }
 
   @Override
@@ -350,7 +401,8 @@ final class Replica implements Host, StoredLog.Owner {
 
   @Override
   public ByteBuffer openingPayload() {
-    return ledger.logEpoch().followedBy(links.self(), ledger.logEndOffset()).encode();
+    int lowest = assignment == null ? 0 : assignment.recovery().epoch();
+    return ledger.logEpoch().followedBy(links.self(), ledger.logEndOffset(), lowest).encode();
   }
 
   @Override

@@ -131,6 +131,9 @@ public final class Replicas implements Hosting {
     if (replica == null) {
       replica = open(store.create(assignment.stream(), generation));
     }
+    if (replica.log.generation() < assignment.recovery().version()) {
+      replica.keepThroughRecovery(assignment, generation);
+    }
     if (replica.log.generation() == generation) {
       replica.assign(assignment);
     }
@@ -158,6 +161,11 @@ public final class Replicas implements Hosting {
     }
     all.removeIf(Replica::isDeleted);
     return deleted;
+  }
+
+  @Override
+  public Salvage salvage() {
+    return new LocalSalvage(links, byStream);
   }
 
   @Override

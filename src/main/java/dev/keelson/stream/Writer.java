@@ -48,6 +48,7 @@ final class Writer {
    */
   boolean canTake() {
     return replica.raft.isAccepting()
+        && !replica.awaitsVoters()
         && replica.raft.stuckNanos() < TAKE_WHILE_STUCK_NANOS
         && node.store.roomBytes() > 0
         && replica.ledger.uncommittedBytes() < node.store.capacityBytes() / 8;

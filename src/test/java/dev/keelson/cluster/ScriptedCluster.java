@@ -118,4 +118,9 @@ public final class ScriptedCluster implements Cluster {
         0,
         () -> done.accept(new Result.Decided(Collections.nCopies(command.items(), Verdict.DONE))));
   }
+
+  @Override
+  public Recoveries recoveries() {
+    throw new UnsupportedOperationException("a scripted cluster has no logs");
+  }
 }

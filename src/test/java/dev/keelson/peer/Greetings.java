@@ -20,6 +20,7 @@ public final class Greetings {
             nowhere,
             0,
             null,
+            0,
             List.of())
         .encode();
   }

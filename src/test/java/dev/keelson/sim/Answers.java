@@ -95,6 +95,19 @@ final class Answers {
     }
   }
 
+  /** A recovery has taken back the last committed entry. */
+  void givenUp(Written entry) {
+    lastSavedVia.clear();
+    Publish publish = entry.publish;
+    if (publish != null) {
+      publish.storedAt = -1;
+      if (publish.sequence != null) {
+        stored.remove(publish.sequence);
+        next.put(publish.sequence.producer(), publish.sequence);
+      }
+    }
+  }
+
   private void requireNoGapBefore(Publish publish) {
     Publish earlier = publish.appendedAfter;
     while (earlier != null && isRefusal(earlier.outcome())) {

@@ -9,13 +9,16 @@ import static dev.keelson.sim.Invariant.MEMBERSHIP_CHANGES_SINGLY;
 import static dev.keelson.sim.Invariant.ONE_LEADER_PER_TERM;
 import static dev.keelson.sim.Invariant.VOTES_STAY_UNDER_CEILINGS;
 
+import dev.keelson.cluster.Placement;
 import dev.keelson.raft.Entry;
+import dev.keelson.raft.Membership;
 import dev.keelson.stream.Assignment.Seat;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -41,6 +44,8 @@ final class StreamHistory {
   private final Map<Long, Rollback> rollbacks = new HashMap<>();
 
   private List<Long> founders = List.of();
+  private long recoveryVersion;
+  private long highestCommittedIndex;
 
   /** Whether the stream has been deleted, and the controller would give its name to another. */
   boolean nameIsFree;
@@ -149,6 +154,7 @@ final class StreamHistory {
       throw ONE_LEADER_PER_TERM.broken("%s wrote %s of %s".formatted(node, written, this));
     }
     if (opensTerm) {
+      noteRecovery(written, node);
       checkElection(written, node);
       history.reached(Moment.ELECTION, node, stream);
     } else if (written.kind == Entry.Kind.MEMBERSHIP) {
@@ -159,6 +165,32 @@ final class StreamHistory {
       written.publish = history.publishIn(entry.payload());
     }
     return written;
+  }
+
+  /**
+   * The first leader after a recovery has voters that no entry names, and what was committed beyond
+   * its log is given up. Any later commit on that branch breaks the usual invariants.
+   */
+  private void noteRecovery(Written opening, SimNode leader) {
+    Placement placement = leader.metadata().placement(stream);
+    long version = placement == null ? 0 : placement.recovery().version();
+    if (placement == null
+        || version <= opening.recoveryVersion
+        || version < recoveryVersion
+        || Objects.requireNonNull(leader.log(stream)).generation() < version) {
+      return;
+    }
+    opening.recoveryVersion = version;
+    opening.membership = Membership.foundedBy(placement.founders());
+    while (version > recoveryVersion && !opening.includes(lastCommitted())) {
+      answers.givenUp(committed.removeLast());
+    }
+    recoveryVersion = version;
+  }
+
+  /** True also if a recovery has since given that entry up. */
+  boolean wasEverCommitted(long index) {
+    return index <= highestCommittedIndex;
   }
 
   private void checkElection(Written opening, SimNode leader) {
@@ -253,6 +285,7 @@ final class StreamHistory {
     for (Written next : fresh.reversed()) {
       next.committedInTerm = entry.term;
       committed.add(next);
+      highestCommittedIndex = Math.max(highestCommittedIndex, next.index);
       answers.committed(next);
     }
     history.reached(first ? Moment.FIRST_COMMIT : Moment.COMMIT, node, stream);

@@ -48,7 +48,7 @@ final class WatchedLog implements StoredLog {
         end != null
             && end.endOffset == log.endOffset()
             && end.upTo(log.commitIndex()).isCommitted()
-            && history.committedAt(log.recoveredSnapshot().index()) != null;
+            && history.wasEverCommitted(log.recoveredSnapshot().index());
     for (Written at = end; sound && at != null && at.index > log.baseIndex(); at = at.previous()) {
       sound = log.termAt(at.index - 1) == at.previous().term;
     }
@@ -207,6 +207,13 @@ final class WatchedLog implements StoredLog {
   @Override
   public long generation() {
     return log.generation();
+  }
+
+  @Override
+  public void setGeneration(long generation) {
+    log.setGeneration(generation);
+    history.fsynced(member(), durable());
+    node.trace(() -> history + " is kept as " + Members.describe(List.of(member())));
   }
 
   @Override

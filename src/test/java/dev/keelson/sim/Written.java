@@ -26,7 +26,10 @@ final class Written {
   final long author;
 
   /** The newest membership up to here, or null while the founders rule. */
-  final @Nullable Membership membership;
+  @Nullable Membership membership;
+
+  /** The metadata version of the last recovery before it was written, or 0. */
+  long recoveryVersion;
 
   /** Another entry with the same index. */
   @Nullable Written rival;
@@ -61,6 +64,7 @@ final class Written {
   Written(Entry entry, Written previous, long author) {
     this.previous = previous;
     this.author = author;
+    recoveryVersion = previous.recoveryVersion;
     index = entry.index();
     term = entry.term();
     kind = entry.kind();

@@ -20,13 +20,14 @@ record Report(NodeStatus status, Latencies latencies, String divergence) {
     Holdups holdups = status.holdups();
     int nodeBytes = 12 * status.lagByFollower().size() + 4 * holdups.slowNodes().size();
     byte[] finding = divergence.getBytes(US_ASCII);
-    var out = ByteBuffer.allocate(2 + finding.length + 268 + nodeBytes + eventBytes);
+    var out = ByteBuffer.allocate(2 + finding.length + 272 + nodeBytes + eventBytes);
     NodeStatus.Disk disk = status.disk();
     out.putInt(status.node()).put((byte) disk.fitness().ordinal());
     out.putDouble(disk.latencyMillis()).putDouble(disk.pendingMillis()).putLong(disk.freeBytes());
     out.putInt(status.leads()).putInt(status.follows());
     out.putInt(status.leaderless()).putInt(status.underReplicated());
-    out.putInt(holdups.slowed()).putInt(holdups.stuck()).putInt(holdups.slowNodes().size());
+    out.putInt(holdups.slowed()).putInt(holdups.stuck()).putInt(holdups.needRecovery());
+    out.putInt(holdups.slowNodes().size());
     holdups.slowNodes().forEach(out::putInt);
     out.put((byte) (status.leadsController() ? 1 : 0));
     out.putInt(status.lagByFollower().size());
@@ -53,7 +54,7 @@ record Report(NodeStatus status, Latencies latencies, String divergence) {
     int follows = in.getInt();
     int leaderless = in.getInt();
     int underReplicated = in.getInt();
-    var holdups = new Holdups(in.getInt(), in.getInt(), new ArrayList<>());
+    var holdups = new Holdups(in.getInt(), in.getInt(), new ArrayList<>(), in.getInt());
     for (int left = in.getInt(); left > 0; left--) {
       holdups.slowNodes().add(in.getInt());
     }

@@ -1,0 +1,40 @@
+package dev.keelson.cluster;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets an operator go on with partitions that have lost their majority. Any node can do it, with or
+ * without a controller. Each call is answered once, later.
+ */
+public interface Recoveries {
+  /** All partitions, those of one topic, or one partition of a topic. */
+  record Scope(@Nullable String topic, @Nullable Integer partition) {
+    public static final Scope ALL = new Scope(null, null);
+
+    boolean includes(String name, int number) {
+      return (topic == null || topic.equals(name)) && (partition == null || partition == number);
+    }
+  }
+
+  /** What became of a call. */
+  sealed interface Outcome {}
+
+  /** The plan was made or, if that was asked for, has been carried out. */
+  record Done(RecoveryPlan plan) implements Outcome {}
+
+  /** The plan that was confirmed is not the one that would be made now. Nothing was changed. */
+  record Outdated() implements Outcome {}
+
+  /** Nothing was changed, and it is worth trying again. {@code why} is a sentence. */
+  record NotNow(String why) implements Outcome {}
+
+  /** Some partitions may have been recovered. A new plan has those that are left. */
+  record Interrupted() implements Outcome {}
+
+  /** Asks every node for its logs, and changes nothing. */
+  void plan(Scope scope, Consumer<Outcome> done);
+
+  /** Makes the plan again, and carries it out if it still has this id. */
+  void carryOut(Scope scope, String planId, Consumer<Outcome> done);
+}

@@ -1,0 +1,72 @@
+package dev.keelson.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a recovery would do, for an operator to confirm.
+ *
+ * @param id changes if the partitions, their survivors or what they may lose do
+ * @param unreachable the nodes that did not answer
+ * @param partitions the controller's first, if it is among them
+ * @param skipped the partitions that have no leader, and would not be recovered
+ */
+public record RecoveryPlan(
+    String id, List<Integer> unreachable, List<Partition> partitions, List<Skipped> skipped) {
+
+  /** What becomes of messages that were acknowledged and are not in the survivor's log. */
+  public enum Loss {
+    /**
+     * Every majority includes a folder that answered with its log. So nothing is lost, unless those
+     * folders are old copies or were damaged, which nobody can rule out.
+     */
+    NONE_KNOWN,
+
+    /** A majority may have saved messages that no folder within reach has. */
+    UNKNOWN,
+
+    /** A replica knows that messages were saved beyond the survivor's end, and lacks them too. */
+    CERTAIN
+  }
+
+  /** Why a partition would not be recovered. */
+  public enum Obstacle {
+    /** It can elect a leader by itself. */
+    HAS_MAJORITY,
+
+    /** Some node has yet to act on the newest metadata. */
+    CHANGING,
+
+    /** None of the nodes that it is assigned to has answered. */
+    NO_REPLICA
+  }
+
+  /**
+   * One partition that would be recovered.
+   *
+   * @param stream the topic's name, or null for the controller
+   * @param survivor the node whose log goes on
+   * @param savedOffset every saved message below this offset is kept. From here to {@code
+   *     endOffset} the survivor has messages that it does not know to be saved, and the missing
+   *     replicas may have saved others in their place.
+   * @param endOffset the offset that the next message will get
+   * @param unreachable the nodes whose replicas are given up because they did not answer
+   * @param empty the nodes that answered, but no longer have the logs with which they voted
+   * @param replicas the nodes that are assigned to it afterwards
+   * @param minCopies it takes messages again once this many replicas vote
+   */
+  public record Partition(
+      @Nullable String stream,
+      int partition,
+      int survivor,
+      long savedOffset,
+      long endOffset,
+      Loss loss,
+      List<Integer> unreachable,
+      List<Integer> empty,
+      List<Integer> replicas,
+      int minCopies) {}
+
+  /** {@code stream} is the topic's name, or null for the controller. */
+  public record Skipped(@Nullable String stream, int partition, Obstacle why) {}
+}
