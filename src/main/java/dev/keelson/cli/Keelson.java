@@ -36,6 +36,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       PublishCommand.class,
       TailCommand.class,
       NodeCommand.class,
+      RecoverCommand.class,
       FaultCommand.class,
       SecureCommand.class,
       UserCommand.class,

@@ -28,13 +28,22 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     JsonNode answer = api.client().get("/v1/status");
     ClusterStatus status = ApiClient.as(ClusterStatus.class, answer);
-    api.print(answer, describe(status));
+    api.print(answer, describe(status) + adviceOn(status));
     return switch (status.health()) {
       case HEALTHY -> 0;
       case UNKNOWN -> 1;
       case DEGRADED -> 3;
       case UNAVAILABLE -> 4;
     };
+  }
+
+  /** Only the operator can know whether a node that is down will return. */
+  private static String adviceOn(ClusterStatus status) {
+    boolean stopped = status.streams().leaderless() > 0 || status.controller() == null;
+    return stopped && status.nodes().stream().anyMatch(node -> node.disk() == null)
+        ? "\nStart the nodes that are down. If they are gone for good, 'keelson recover' shows what"
+            + " would survive without them."
+        : "";
   }
 
   private static String describe(ClusterStatus status) {

@@ -73,6 +73,7 @@ public final class HttpDoor {
     routes.addAll(new ReadRoutes(loop, node.streams(), catalog, pages, tails).routes());
     routes.addAll(new StreamRoutes(cluster, catalog, overview).routes());
     routes.addAll(new NodeRoutes(new Commands(cluster), overview).routes());
+    routes.addAll(new RecoveryRoutes(cluster).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, overview).routes());
     routes.addAll(new FaultRoutes(node.peers(), cluster, faults).routes());
     routes.addAll(FileRoutes.load());

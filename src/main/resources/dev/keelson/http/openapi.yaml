@@ -261,6 +261,31 @@ paths:
       x-needs: ALTER on the cluster
       responses: *done
 
+  /v1/recovery:
+    description: For partitions that have lost their majority. The controller is always included if it needs it.
+    parameters:
+      - {name: stream, in: query, description: "Only this stream, which may be an internal one.", schema: {type: string}}
+      - {name: partition, in: query, description: Only this partition of it., schema: {type: integer, minimum: 0}}
+    get:
+      operationId: planRecovery
+      summary: Show what a recovery would keep and give up. Nothing changes.
+      x-needs: ALTER on the cluster
+      responses: &recoveryPlan
+        "200":
+          description: The plan.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RecoveryPlan"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: recover
+      summary: Carry out a plan. This can lose messages that were saved.
+      description: The answer is 409 if the plan no longer holds. After a 504, a new plan has what is left to do.
+      x-needs: ALTER on the cluster
+      parameters:
+        - {name: plan, in: query, required: true, description: The plan's id., schema: {type: string}}
+      responses: *recoveryPlan
+
   /v1/nodes/{id}/fault:
     description: Both the node that is called and the one that is named must have been started with `--faults`.
     parameters:
@@ -359,6 +384,38 @@ components:
     Problem: {description: "An error. Only 500 and 504 leave the outcome open.", content: *problem}
 
   schemas:
+    RecoveryPlan:
+      type: object
+      properties:
+        id: {type: string, description: "Changes if the partitions, their survivors or what they may lose do."}
+        unreachable: &nodeIds {type: array, items: {type: integer}}
+        partitions:
+          type: array
+          items:
+            type: object
+            properties:
+              stream: &streamOrController {type: [string, "null"], description: Null for the controller.}
+              partition: {type: integer}
+              survivor: {type: integer, description: The node whose log goes on.}
+              savedOffset: {type: integer, description: Every saved message below this offset is kept.}
+              endOffset: {type: integer, description: The offset that the next message will get.}
+              loss:
+                enum: [none_known, unknown, certain]
+                description: Whether saved messages are lost. With `none_known` they are only if the folders are old copies, or damaged.
+              unreachable: *nodeIds
+              empty: {type: array, items: {type: integer}, description: Nodes that answered without the logs with which they voted.}
+              replicas: *nodeIds
+              minCopies: {type: integer, description: It takes messages again once this many replicas vote.}
+        skipped:
+          type: array
+          description: Partitions with no leader that would not be recovered.
+          items:
+            type: object
+            properties:
+              stream: *streamOrController
+              partition: {type: integer}
+              why: {enum: [has_majority, changing, no_replica]}
+
     Problem:
       type: object
       required: [type, title, status, detail]
@@ -536,6 +593,7 @@ components:
             slowed: &slowed {type: integer, description: Streams that have no majority without a slow disk.}
             stuck: &stuck {type: integer, description: Streams that have saved nothing for five seconds of trying.}
             slowNodes: {type: array, items: {type: integer}}
+            needRecovery: {type: integer, description: "Its replicas, leading or not, that know most of their voters to have another disk now."}
         leadsController: {type: boolean}
         lagByFollower: {type: object, additionalProperties: {type: integer}}
         traffic: {$ref: "#/components/schemas/Traffic"}

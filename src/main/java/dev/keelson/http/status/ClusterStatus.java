@@ -142,6 +142,7 @@ public record ClusterStatus(
             racks,
             controller != null,
             reports.stream().map(Report::divergence).filter(not(String::isEmpty)).sorted().toList(),
+            sum(heard, status -> status.holdups().needRecovery()) > 0,
             events);
     return new ClusterStatus(
         diagnosis.health(),

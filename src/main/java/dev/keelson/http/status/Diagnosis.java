@@ -33,10 +33,18 @@ final class Diagnosis {
       RackAudit racks,
       boolean hasController,
       List<String> divergences,
+      boolean majorityIsLost,
       List<Event> events) {
     this.nodes = nodes;
     this.events = events;
-    if (asker.obstacle() != null) {
+    // This comes first, because it also keeps nodes from becoming ready.
+    if (majorityIsLost && (streams.leaderless() > 0 || !hasController)) {
+      find(
+          streams.leaderless() > 0 ? Health.UNAVAILABLE : Health.DEGRADED,
+          "most replicas of some partitions are on new, copied or damaged disks, so they stay"
+              + " down until you run 'keelson recover'");
+    }
+    if (asker.obstacle() != null && findings.isEmpty()) {
       String why = asker.obstacle().replace("This node", "node " + asker.node());
       find(Health.UNKNOWN, why.substring(0, why.length() - 1));
       return;

@@ -1,0 +1,258 @@
+package dev.keelson.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.keelson.cluster.RecoveryPlan;
+import dev.keelson.cluster.RecoveryPlan.Loss;
+import dev.keelson.cluster.RecoveryPlan.Obstacle;
+import dev.keelson.cluster.RecoveryPlan.Partition;
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.status.Words;
+import dev.keelson.store.RestoredFolder;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "recover",
+    description = {
+      "Go on with partitions that have lost their majority, or whose folders were all moved.",
+      "It shows what survives and what may be lost, and changes nothing until that is confirmed."
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:nothing needs a recovery, or the plan was carried out",
+      "1:it failed, or the plan is out of date",
+      "3:the plan was shown but not confirmed, or no partition could be recovered"
+    })
+final class RecoverCommand implements Callable<Integer> {
+  private static final int NOT_RECOVERED = 3;
+  private static final int MAX_NAMED = 5;
+
+  @Mixin ApiOptions api = new ApiOptions();
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "STREAM",
+      description = "Only this stream, and the controller if it needs it (default: all that do).")
+  @Nullable String stream;
+
+  @Option(names = "--partition", paramLabel = "N", description = "Only this partition of it.")
+  @Nullable Integer partition;
+
+  @Option(
+      names = "--confirm",
+      paramLabel = "PLAN",
+      description = "Carry out the plan with this id, if it still holds. A terminal asks for it.")
+  @Nullable String confirmed;
+
+  @Option(
+      names = "--restored",
+      paramLabel = "DIR",
+      description =
+          "Instead, tell a stopped node that its data folder was rolled back, so that it does not vote with what it has forgotten.")
+  @Nullable Path restored;
+
+  @Override
+  public Integer call() throws Exception {
+    if (restored != null) {
+      return markRestored(restored);
+    } else if (partition != null && stream == null) {
+      throw api.misuse("--partition needs a stream");
+    }
+    ApiClient client = api.client();
+    String path =
+        "/v1/recovery?"
+            + (stream == null ? "" : "stream=" + ApiClient.escape(stream) + "&")
+            + (partition == null ? "" : "partition=" + partition + "&");
+    String planId = confirmed;
+    if (planId == null) {
+      JsonNode answer = api.persist(() -> client.get(path));
+      RecoveryPlan plan = ApiClient.as(RecoveryPlan.class, answer);
+      api.print(answer, describe(plan));
+      if (plan.partitions().isEmpty()) {
+        return plan.skipped().isEmpty() ? 0 : NOT_RECOVERED;
+      } else if (!isTypedBack(plan.id())) {
+        api.err()
+            .println("Nothing was changed. To carry out this plan, add --confirm " + plan.id());
+        return NOT_RECOVERED;
+      }
+      planId = plan.id();
+    }
+    JsonNode answer = client.send("POST", path + "plan=" + ApiClient.escape(planId), null);
+    api.print(
+        answer,
+        "Recovered %s. 'keelson status' says healthy once all replicas are rebuilt."
+            .formatted(subjectOf(ApiClient.as(RecoveryPlan.class, answer))));
+    return 0;
+  }
+
+  private int markRestored(Path folder) throws IOException {
+    if (stream != null || confirmed != null) {
+      throw api.misuse("--restored works on a folder, and takes no stream or plan");
+    }
+    if (!Files.isRegularFile(folder.resolve("lock"))) {
+      throw new CommandFailure(folder + " is not a node's data folder.");
+    }
+    RestoredFolder.mark(folder);
+    api.print(
+        JsonNodeFactory.instance.objectNode().put("restored", folder.toString()),
+        folder
+            + " is marked as restored. Its node keeps the data, and votes again once the other replicas have brought it up to date.");
+    return 0;
+  }
+
+  @SuppressWarnings("SystemConsoleNull") // Since Java 25 it is null again with no terminal.
+  private boolean isTypedBack(String planId) throws IOException {
+    var console = System.console();
+    if (api.json || console == null || !console.isTerminal()) {
+      return false;
+    }
+    api.err().print("To carry out this plan, type its id, " + planId + ": ");
+    api.err().flush();
+    String line = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
+    return line != null && line.strip().equals(planId);
+  }
+
+  private static String describe(RecoveryPlan plan) {
+    var paragraphs = new ArrayList<String>();
+    List<Partition> partitions = plan.partitions();
+    if (!partitions.isEmpty()) {
+      paragraphs.add("Plan " + plan.id() + " would recover " + subjectOf(plan) + ".");
+      paragraphs.add(tableOf(partitions));
+      partitions.stream()
+          .map(Partition::loss)
+          .distinct()
+          .sorted()
+          .forEach(loss -> paragraphs.add(nameOf(loss) + ": " + explain(loss)));
+    }
+    if (partitions.stream().anyMatch(each -> 2 * each.minCopies() <= each.replicas().size())) {
+      paragraphs.add(
+          """
+          Too few nodes are left for a majority of some partitions' replicas. Until nodes return or
+          are added, those partitions acknowledge messages with only the copies under MIN COPIES.""");
+    }
+    if (partitions.stream().anyMatch(each -> !each.unreachable().isEmpty())) {
+      paragraphs.add(
+          """
+          First make sure that the unreachable nodes are stopped. If they are running and only cut
+          off, they can go on acknowledging messages, and those will be lost. When such a node
+          returns, a replica of its own that is ahead of the survivor's is deleted: copy its folder
+          before you start it, if you want to keep that.""");
+    }
+    for (Obstacle why : Obstacle.values()) {
+      List<String> names =
+          plan.skipped().stream()
+              .filter(each -> each.why() == why)
+              .map(each -> nameOf(each.stream(), each.partition()))
+              .toList();
+      if (!names.isEmpty()) {
+        paragraphs.add(
+            "Not recovered: %s%s.%n%s"
+                .formatted(
+                    names.stream().limit(MAX_NAMED).collect(Collectors.joining(", ")),
+                    names.size() > MAX_NAMED ? " and " + (names.size() - MAX_NAMED) + " more" : "",
+                    explain(why)));
+      }
+    }
+    return paragraphs.isEmpty() ? "Nothing needs a recovery." : String.join("\n\n", paragraphs);
+  }
+
+  private static String tableOf(List<Partition> partitions) {
+    var table =
+        new Table(
+            "PARTITION",
+            "SURVIVOR",
+            "SAFE BELOW",
+            "END OFFSET",
+            "LOSS",
+            "UNREACHABLE",
+            "EMPTY",
+            "REPLICAS",
+            "MIN COPIES");
+    for (Partition each : partitions) {
+      table.add(
+          nameOf(each.stream(), each.partition()),
+          "node " + each.survivor(),
+          each.stream() == null ? "-" : each.savedOffset(),
+          each.stream() == null ? "-" : each.endOffset(),
+          nameOf(each.loss()),
+          listOf(each.unreachable()),
+          listOf(each.empty()),
+          listOf(each.replicas()),
+          each.minCopies());
+    }
+    return table.toString();
+  }
+
+  private static String subjectOf(RecoveryPlan plan) {
+    long count = plan.partitions().stream().filter(each -> each.stream() != null).count();
+    String partitions = Words.count(count, "partition");
+    if (count == plan.partitions().size()) {
+      return partitions;
+    }
+    return count == 0 ? "the controller" : "the controller and " + partitions;
+  }
+
+  private static String nameOf(@Nullable String stream, int partition) {
+    return stream == null ? "(controller)" : stream + "/" + partition;
+  }
+
+  private static String nameOf(Loss loss) {
+    return switch (loss) {
+      case NONE_KNOWN -> "none known";
+      case UNKNOWN -> "unknown";
+      case CERTAIN -> "certain";
+    };
+  }
+
+  private static String explain(Loss loss) {
+    return switch (loss) {
+      case NONE_KNOWN ->
+          """
+          every saved message that these folders hold is kept. If the folders were moved
+          while their nodes were stopped, that is all of them. If they are older copies, or were
+          damaged, whatever they lack is lost.""";
+      case UNKNOWN ->
+          """
+          the missing replicas may have saved messages at the offset under SAFE BELOW and
+          later, or for the controller, changes to streams and users. Nobody can tell how many.
+          Those that the survivor lacks will be lost, and their offsets used again.""";
+      case CERTAIN ->
+          """
+          messages beyond the end offset were saved, and no replica that answered can
+          supply them. Any from the offset under SAFE BELOW on may be lost, and their offsets used
+          again.""";
+    };
+  }
+
+  private static String explain(Obstacle why) {
+    return switch (why) {
+      case HAS_MAJORITY ->
+          "A majority of the voters is there. They elect a leader by themselves, once they can reach one another and --restart-wait is over.";
+      case CHANGING ->
+          "A node has yet to act on the newest metadata. Try again; if this stays, look at its disk.";
+      case NO_REPLICA ->
+          "No node with a replica answers. Start one of them, with an empty folder if need be, or delete the stream.";
+    };
+  }
+
+  private static String listOf(List<Integer> nodes) {
+    return nodes.isEmpty()
+        ? "-"
+        : nodes.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+}

@@ -1,0 +1,123 @@
+package dev.keelson.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.local.LocalCluster;
+import dev.keelson.local.LocalNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** An operator's worst day, against real nodes. */
+@Timeout(300)
+class RecoverIT {
+  private static final TopicPartition SCANS = new TopicPartition("scans", 0);
+
+  private final LocalCluster cluster = LocalCluster.ofNodes(3).start();
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void allFoldersAreMovedAndThenTwoDisksAreLost() throws Exception {
+    keelson("stream create scans").output();
+    piped("publish scans", "parcel 1\nparcel 2\n").output();
+    try (Admin admin = admin()) {
+      admin.alterConsumerGroupOffsets("depot", Map.of(SCANS, new OffsetAndMetadata(1))).all().get();
+    }
+    assertThat(keelson("recover").output()).isEqualTo("Nothing needs a recovery.\n");
+
+    cluster.nodes().forEach(LocalNode::stop);
+    for (LocalNode node : cluster.nodes()) {
+      String move = "mv $0 $0.old && cp -a $0.old $0 && rm -r $0.old";
+      Ran.program("", "sh", "-c", move, node.dataDirectory().toString()).output();
+    }
+    cluster.nodes().forEach(LocalNode::start);
+    assertThat(recover()).containsPattern("scans/0 +node \\d +2 +2 +none known");
+    piped("publish scans", "parcel 3\n").output();
+
+    statusOnceItSays("all is well");
+    // Only the leader is sure to have the last message already.
+    int survivor =
+        Integer.parseInt(
+            keelson("stream describe scans --json")
+                .output()
+                .replaceFirst("(?s).*?\"leader\":(\\d+).*", "$1"));
+    List<LocalNode> lost = cluster.nodes().stream().filter(node -> node.id() != survivor).toList();
+    lost.forEach(LocalNode::kill);
+    lost.forEach(LocalNode::wipe);
+    lost.forEach(LocalNode::start);
+    assertThat(recover()).containsPattern("scans/0 +node " + survivor + " +3 +3 +unknown");
+    piped("publish scans", "parcel 4\n").output();
+
+    LocalNode restored = cluster.node(survivor);
+    assertThat(Ran.keelson("recover", "--restored", restored.dataDirectory().toString()).err())
+        .contains("is in use");
+    restored.stop();
+    assertThat(piped("tail scans --from start", "").output())
+        .isEqualTo("parcel 1\nparcel 2\nparcel 3\nparcel 4\n");
+    try (Admin admin = admin()) {
+      var offsets = admin.listConsumerGroupOffsets("depot").partitionsToOffsetAndMetadata().get();
+      assertThat(offsets.values()).extracting(OffsetAndMetadata::offset).containsExactly(1L);
+    }
+
+    int copiesNoticed = restored.log().split("copied", -1).length;
+    Ran.keelson("recover", "--restored", restored.dataDirectory().toString()).output();
+    restored.start();
+    restored.awaitReady();
+    assertThat(restored.log().split("copied", -1)).hasSize(copiesNoticed + 1);
+    statusOnceItSays("all is well");
+  }
+
+  /** Returns the plan that was shown. */
+  private String recover() {
+    statusOnceItSays("run 'keelson recover'");
+    Ran shown = keelson("recover");
+    while (shown.out().contains("Not recovered")
+        || !shown.out().contains("and 9 partitions")
+        || shown.out().contains("unreachable nodes")) {
+      shown = keelson("recover"); // Not every node has started and caught up yet.
+    }
+    assertThat(shown.exitCode()).isEqualTo(3);
+    assertThat(keelson("recover --confirm 0123").err()).contains("Make a new plan");
+    String id = shown.out().split(" ", 3)[1];
+    assertThat(keelson("recover --confirm " + id).output())
+        .startsWith("Recovered the controller and 9 partitions.");
+    statusOnceItSays("all is well");
+    return shown.out();
+  }
+
+  private void statusOnceItSays(String text) {
+    while (!keelson("status").out().contains(text)) {
+      Thread.onSpinWait();
+    }
+  }
+
+  private Admin admin() {
+    return Admin.create(Map.of("bootstrap.servers", cluster.bootstrapServers()));
+  }
+
+  private Ran keelson(String words) {
+    return Ran.keelson(arguments(words).toArray(String[]::new));
+  }
+
+  private Ran piped(String words, String input) {
+    var command = new ArrayList<>(List.of(LocalCluster.launcher().toString()));
+    command.addAll(arguments(words));
+    return Ran.program(input.getBytes(UTF_8), command);
+  }
+
+  private List<String> arguments(String words) {
+    var servers = cluster.nodes().stream().map(node -> node.http().toString()).toList();
+    return List.of((words + " --server " + String.join(",", servers)).split(" "));
+  }
+}
