@@ -1,0 +1,54 @@
+# Recovering a partition that has lost its majority
+
+**The problem.** A partition whose majority was gone stayed down for good. Once a copied folder counted as a new disk, that
+included every cluster whose folders were all moved on purpose. An operator needs a way to go on, and it must not let the old
+replicas fork the log when they come back.
+
+## What was built
+
+A recovery is one change to the partition's placement. It gives every seat a new generation and records the survivor's last index,
+last term and commit index (`RecoveryPoint`). Raft messages already carry both ends' names, and a name includes the generation, so
+old and new replicas cannot hear each other. Each node then decides alone whether its old log takes the new name: it does if all
+that it has applied is certain to be in the survivor's log. The survivor makes itself the only voter, and the usual reconfiguration
+does the rest. The node that coordinates stores nothing, so crashes and rival operators need no protocol of their own.
+
+These alternatives were weighed on paper, and not built:
+
+| question | not taken | because |
+|---|---|---|
+| How are old replicas fenced? | Retire their disks' incarnations, and show that in the handshake. | An incarnation belongs to the whole node. Two returning nodes would also lose every partition that the operator chose to wait for. Instead the handshake carries the version of the latest recovery, and a node votes once its metadata is that new. |
+| Which replicas keep their data? | Let the plan name them, and leave their names unchanged. | A kept replica could form the old majority with a returning one between the survey and the change, and then outvote the survivor. |
+| | Stop all replicas with one change, survey them, and recover with a second. | Twice the states to crash in. The local rule is safe whatever happens after the survey; at worst the survivor does not lead, and the command is run again. |
+| How is the controller recovered? | Force its log like any other. | A version was an offset in that log, and versions must jump past all that lost nodes may know. There is also no controller to decide it. So one node makes the next version, and the controller starts on empty logs. |
+| How far do versions jump? | A constant, or a random number. | A recovery that dies unheard with its node could return, and equal or beat the one that replaced it. They jump by the wall clock's milliseconds, so the later one wins. |
+
+## Wrong guesses
+
+- **That all below the survivor's end offset is safe.** The first plan said so. Among the first 100 random seeds were many in which the
+  survivor was a leader that had been cut off, and the others had saved different messages at those offsets. The plan now
+  gives the survivor's committed offset as the safe one.
+- **That a survivor can always lead.** After a reboot a lone node waited for its peers for ever, since the restart wait does not count
+  time with no link. A replica whose voters are still those of the recovery now waits only for them.
+- **That the controller needs one of its own replicas.** In 16 of 600 seeds all three were gone, while other nodes had the whole metadata.
+  It now goes on from any node's copy.
+- **That the newest copy of the metadata is enough.** Copies are saved a few times a second, so after `kill -9` an acknowledged change can
+  be in the controller's log alone. The best log is read past the newest copy.
+- **That undoing lost changes is harmless.** If the lost change deleted a stream, its replicas return empty under their old names, and two
+  could outvote the one with the data. A node that is handed back a seat that it had lost draws a new incarnation.
+
+## What it costs
+
+On one busy machine, three nodes with 10,001 partitions were killed and their folders copied. The plan took 2.2 s and carrying it out 3.1 s,
+each with the command's own start, and all was well 1.1 s later. A node's loop stood still for up to 0.3 s meanwhile. In the simulator,
+recovering three moved folders with 2 MB in a partition sends under 0.2 MB.
+
+## Limits
+
+- An old majority that runs, and reaches no node that knows of the recovery, can acknowledge messages that are then lost. A power cut
+  of every node that knows, within a moment of the recovery, can leave none that does until the controller is back.
+- A returning replica that is ahead of the survivor is deleted, not set aside. Its newest entries are in the shared write-ahead log,
+  so there is no file to rename.
+- A replica that was still being filled after a snapshot cannot be the survivor, since its state is ahead of its log.
+- Nodes find each other at the addresses in the metadata. If every address changes at once, no recovery can help.
+
+`mvn test -Dtest=RandomRecoveryTest -Drecovery.seeds=N` runs more seeds.
