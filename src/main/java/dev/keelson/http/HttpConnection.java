@@ -44,6 +44,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       Router router,
       Workers workers,
       Turnstile congestion,
+      Turnstile pipelined,
       Budget bodies,
       Budget answers,
       BooleanSupplier keepsAlive) {}
@@ -380,7 +381,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     next.run();
   }
 
-  /** A request that came with the last one waits a cycle, or one client could fill this one. */
+  /** Pipelined requests of all clients take turns, a few in each cycle, or they would fill it. */
   private void awaitHead() {
     exchange = null;
     unreservedBodyBytes = 0;
@@ -395,7 +396,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           enter(new AwaitingHead(), IDLE_NANOS);
           advance();
         };
-    shared.loop().schedule(0, next);
+    if (parser.hasInput()) {
+      shared.pipelined().queue(next);
+    } else {
+      shared.loop().schedule(0, next);
+    }
   }
 
   /** Closing a socket that has unread input resets it, and the client might lose the answer. */

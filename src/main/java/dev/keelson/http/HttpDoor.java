@@ -83,6 +83,7 @@ public final class HttpDoor {
             new Router(routes),
             new Workers(background, onLoop),
             new Turnstile(loop, node.streams()::isCongested),
+            new Turnstile(loop, () -> false),
             bodies,
             answers,
             () -> keepsAlive);

@@ -6,7 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 
-/** Holds work back while memory is short, then lets it through in order, a little each cycle. */
+/** Lets work through in order, a little each cycle, and holds it back while it is shut. */
 final class Turnstile {
   private static final long RECHECK_NANOS = Nanos.millis(1);
   private static final int PASSES_AT_ONCE = 32;
