@@ -41,9 +41,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   private static final int MAX_PARKED_BYTES = 64 << 10;
 
-  /** After starting requests of this weight in one cycle, it lets other connections have a turn. */
-  private static final int TURN_BYTES = 32 << 10;
-
   private static final class NoRoomException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -63,6 +60,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Inflow inflow;
   private final Outflow outflow;
   private final RequestHeap heap;
+  private final Turns turns;
   private final IntFunction<ByteBuf> answerAllocator = this::allocateAnswer;
   private final Consumer<Connection> onClosed;
   private final Client client;
@@ -75,8 +73,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int calls;
   private int callBytes;
   private long decodedBytes;
-  private long turnNanos;
-  private long turnBytes;
+
   private int unsentBytes;
   private int writesInProgress;
   private boolean parked;
@@ -92,6 +89,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Inflow inflow,
       Outflow outflow,
       RequestHeap heap,
+      Turns turns,
       Consumer<Connection> onClosed) {
     this.loop = loop;
     this.channel = channel;
@@ -99,6 +97,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.inflow = inflow;
     this.outflow = outflow;
     this.heap = heap;
+    this.turns = turns;
     this.onClosed = onClosed;
     this.client = new Client(channel);
     this.inbox = new Inbox(inflow);
@@ -238,12 +237,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** A publish has a short answer, and a fetch waits for room by itself. */
   private boolean mayStart(ApiKeys api) {
-    if (turnBytes > TURN_BYTES || heap.keepsWaiting(this)) {
+    if (heap.keepsWaiting(this)) {
       return false;
     }
     return api == ApiKeys.PRODUCE
         ? inflow.mayPublish(this)
-        : api == ApiKeys.FETCH || outflow.mayAsk(this);
+        : api == ApiKeys.FETCH || (outflow.mayAsk(this) && turns.mayStart(this));
   }
 
   private boolean hasRoom() {
@@ -262,12 +261,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Null if the request must wait for memory. */
   @Nullable Call begin(RequestHeaderData header, int frameBytes, long weightBytes) {
+    short api = header.requestApiKey();
+    turns.spend(api == ApiKeys.PRODUCE.id || api == ApiKeys.FETCH.id ? 0 : weightBytes);
     if (!heap.mayStart(this, weightBytes)) {
       return null;
     }
     var call = new Call(this, header, frameBytes);
     chargeDecoded(call, weightBytes);
-    spendTurn(weightBytes);
+
     if (newest == null) {
       oldest = call;
     } else {
@@ -277,19 +278,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     calls++;
     callBytes += frameBytes;
     return call;
-  }
-
-  private void spendTurn(long weightBytes) {
-    turnBytes = (turnNanos == loop.nanos() ? turnBytes : 0) + weightBytes;
-    turnNanos = loop.nanos();
-    if (turnBytes > TURN_BYTES) {
-      loop.schedule(
-          0,
-          () -> {
-            turnBytes = 0;
-            resume();
-          });
-    }
   }
 
   boolean reserve(Call call, long bytes) {
@@ -518,6 +506,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     inflow.forget(this);
     heap.forget(this);
+    turns.forget(this);
     outflow.forget(this);
     onClosed.accept(this);
     client.disconnect();

@@ -22,6 +22,9 @@ final class Inflow {
   /** A request this small may always be completed, so large ones cannot hold up the devices. */
   static final int SMALL_REQUEST_BYTES = 8 << 10;
 
+  /** Four of the batches that the Java producer sends by default. */
+  private static final int MODEST_REQUEST_BYTES = 64 << 10;
+
   /** Twice what stock clients send at most, unless they are told otherwise. */
   private static final int HUGE_REQUEST_BYTES = 2 << 20;
 
@@ -162,8 +165,11 @@ final class Inflow {
     if (!isFull()) {
       List.copyOf(waitingToRead.keySet()).forEach(Connection::resume);
     }
-    if (!waitingToRead.isEmpty() && keptBytes <= limitBytes / 4) {
-      chooseFinishers(length -> length < HUGE_REQUEST_BYTES);
+    if (keptBytes <= limitBytes) {
+      chooseFinishers(length -> length < MODEST_REQUEST_BYTES);
+    }
+    if (keptBytes <= limitBytes / 4) {
+      chooseFinishers(length -> length >= MODEST_REQUEST_BYTES && length < HUGE_REQUEST_BYTES);
       chooseFinishers(length -> length >= HUGE_REQUEST_BYTES);
     }
     if (waitingConnections() > 0) {
@@ -172,8 +178,8 @@ final class Inflow {
   }
 
   /**
-   * The finishers of each size have a quarter of the limit, or else are one at a time. So huge
-   * requests never hold up those of the usual size.
+   * The finishers of each size have a quarter of the limit, or else are one at a time. So a request
+   * never waits in line behind much larger ones.
    */
   private void chooseFinishers(IntPredicate ofThisSize) {
     long reservedBytes =

@@ -25,6 +25,7 @@ public final class KafkaDoor {
   private final Inflow inflow;
   private final Outflow outflow;
   private final RequestHeap heap;
+  private final Turns turns;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Consumer<Connection> onClosed = connections::remove;
   private final ProduceApi produce;
@@ -56,6 +57,7 @@ public final class KafkaDoor {
     this.outflow = new Outflow(loop, limitBytes, senders);
 
     this.heap = new RequestHeap(loop, limitBytes);
+    this.turns = new Turns(loop);
     var news = new News(loop, streams, cluster);
     var routing = new Routing(loop, streams, cluster, news);
     var unpacker = new Unpacker(loop, background, onLoop);
@@ -97,7 +99,8 @@ public final class KafkaDoor {
       channel.close();
       return;
     }
-    var connection = new Connection(loop, channel, dispatcher, inflow, outflow, heap, onClosed);
+    var connection =
+        new Connection(loop, channel, dispatcher, inflow, outflow, heap, turns, onClosed);
     connections.add(connection);
     channel.config().setRecvByteBufAllocator(new ReadSizes(connection, inflow));
     channel.pipeline().addLast(connection);

@@ -39,18 +39,16 @@ final class Reading {
   }
 
   /**
-   * One message can end the waits of a whole fleet's readers, and each reply is a copy of it. A
-   * large batch may overdraw the allowance, and the debt is paid before the next reply. Replies
-   * must not pile up in a link either, where they would delay entries and hold memory.
+   * One message can end the waits of a whole fleet's readers, and each reply is a copy of it.
+   * Replies must not pile up in a link either, where they would delay entries and hold memory.
    */
   private ReadResult withinAllowance(int reader, ReadResult result) {
     if (!(result instanceof Batches found) || found.batches().isEmpty()) {
       return result;
     }
     if (node.loop.nanos() >= allowanceEndsNanos) {
-      long periods = 1 + (node.loop.nanos() - allowanceEndsNanos) / ALLOWANCE_NANOS;
       allowanceEndsNanos = node.loop.nanos() + ALLOWANCE_NANOS;
-      allowedBytes = Math.min(allowedBytes + periods * ALLOWANCE_BYTES, ALLOWANCE_BYTES);
+      allowedBytes = ALLOWANCE_BYTES;
     }
     if (allowedBytes <= 0 || node.links.post().queuedBytes(reader) > ALLOWANCE_BYTES) {
       return new Unavailable();

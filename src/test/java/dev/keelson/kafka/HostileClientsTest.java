@@ -11,8 +11,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -128,23 +129,25 @@ class HostileClientsTest {
   }
 
   @Test
-  void pipelineOfHeavyRequestsLetsOthersHaveATurn() {
-    var heavy = produce("films", batch("a"));
-    var topic = heavy.topicData().iterator().next();
-    topic.setPartitionData(Collections.nCopies(200, topic.partitionData().getFirst()));
-    byte[] frame = TestDoor.frame(heavy, 12, 1);
-    byte[] light = TestDoor.frame(produce("scans", batch("a")), 12, 1);
-    List<TestDoor.Wire> clients = crowd(2);
+  void floodOfRequestsThatAreAnsweredAtOnceIsSpreadOverCycles() {
+    byte[] frame =
+        TestDoor.frame(
+            metadata(Stream.generate(() -> "scans").limit(100).toArray(String[]::new)), 1, 1);
+    List<TestDoor.Wire> askers = crowd(100);
+    var answeredInFirstCycle = new AtomicLong();
 
     node.loop.deliver(
         () -> {
-          clients.getFirst().channel.writeInbound(Unpooled.copiedBuffer(frame, frame, frame));
-          clients.getLast().channel.writeInbound(Unpooled.copiedBuffer(light));
+          askers.forEach(asker -> asker.channel.writeInbound(Unpooled.copiedBuffer(frame)));
+          node.loop.atCycleEnd(
+              () ->
+                  answeredInFirstCycle.set(
+                      askers.stream().filter(asker -> asker.flushes > 0).count()));
         });
     node.runMillis(1);
 
-    assertThat(node.streams.publishes).hasSize(601);
-    assertThat(node.streams.publishes.get(200).stream()).isEqualTo(scans.stream());
+    assertThat(answeredInFirstCycle.get()).isBetween(1L, 20L);
+    assertThat(askers).allMatch(TestDoor.Wire::hasAnswer);
   }
 
   @Test
@@ -201,6 +204,22 @@ class HostileClientsTest {
     node.runMillis(10);
 
     assertThat(senders).filteredOn(sender -> sender.channel.config().isAutoRead()).hasSize(1);
+  }
+
+  @Test
+  void producersBatchIsNotKeptWaitingByLargerRequestsThatStall() {
+    byte[] start = ByteBuffer.allocate(200_000).putInt(1 << 20).array();
+    crowd(25).forEach(idler -> idler.sendBytes(start));
+    node.runMillis(10);
+    TestDoor.Wire producer = node.connect();
+    byte[] frame = producer.expect(produce("scans", batch("x".repeat(16_000))), 12);
+
+    producer.sendBytes(Arrays.copyOf(frame, 2_000));
+    producer.sendBytes(Arrays.copyOfRange(frame, 2_000, frame.length));
+    node.runMillis(5);
+    producer.pump();
+
+    assertThat(errorOf(producer.answer(ProduceResponseData.class))).isEqualTo(Errors.NONE);
   }
 
   @Test

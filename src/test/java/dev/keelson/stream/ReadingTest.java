@@ -50,7 +50,7 @@ class ReadingTest {
   }
 
   @Test
-  void largeRepliesAreHeldToTheSameRateAsSmallOnes() {
+  void largeRepliesDoNotPileUpInASlowLink() {
     var big =
         Simulation.setup(3)
             .store(node -> SimDisk.settings(node, 64 << 20))
@@ -59,14 +59,16 @@ class ReadingTest {
             .withStream("films");
     big.await("the publish", big.publish("films", "x".repeat(8_000_000))::isSaved);
     big.runFor(millis(500));
+    big.leaderOf("films").host().setBytesPerSecond(40_000_000);
 
     for (int reader = 0; reader < 10; reader++) {
       big.read(big.followersOf("films").getFirst(), big.streamOf("films"), 0, 1, 0, results::add);
       big.runFor(millis(51));
     }
-    big.runFor(seconds(1));
+    big.runFor(seconds(5));
+    assertThat(results).hasSize(10);
 
-    assertThat(results).filteredOn(ReadResult.Batches.class::isInstance).hasSizeBetween(1, 6);
+    assertThat(results).filteredOn(ReadResult.Batches.class::isInstance).hasSizeBetween(1, 4);
   }
 
   @Test
