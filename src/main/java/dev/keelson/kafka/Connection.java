@@ -156,7 +156,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     var arrived = (ByteBuf) message;
     if (state == State.OPEN) {
-      inbox.add(arrived, !inflow.isFull() || inflow.isFinisher(this));
+      // When a client hangs up, Netty reads all that is left, wanted or not. Without room to spare
+      // that would be copied again for each read.
+      boolean draining = !channel.config().isAutoRead();
+      inbox.add(arrived, draining || !inflow.isFull() || inflow.isFinisher(this));
       resume();
     } else {
       arrived.release();

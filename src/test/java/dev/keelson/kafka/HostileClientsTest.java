@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -220,6 +221,25 @@ class HostileClientsTest {
     producer.pump();
 
     assertThat(errorOf(producer.answer(ProduceResponseData.class))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void whatAClientLeavesBehindIsNotCopiedAgainForEachRead() {
+    node.connect().sendBytes(ByteBuffer.allocate(LIMIT_BYTES + 1).putInt(8 << 20).array());
+    TestDoor.Wire leaver = node.connect();
+    leaver.sendBytes(ByteBuffer.allocate(10_000).putInt(8 << 20).array());
+    var sizes = new HashSet<Long>();
+
+    node.loop.deliver(
+        () -> {
+          for (int read = 0; read < 200; read++) {
+            leaver.channel.writeInbound(node.buffers.ioBuffer(2_000).writeZero(2_000));
+            sizes.add(node.door.stats().requestBytes());
+          }
+        });
+    node.runMillis(0);
+
+    assertThat(sizes).hasSizeBetween(1, 10);
   }
 
   @Test
