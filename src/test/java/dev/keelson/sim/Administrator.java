@@ -26,8 +26,9 @@ import java.util.function.LongConsumer;
 
 /** Changes topics and nodes at random, and holds every node's metadata to what it was told. */
 final class Administrator {
+  static final int MAX_NODES = 8;
+
   private static final long CHORE_GAP_NANOS = millis(900);
-  private static final int MAX_NODES = 8;
   private static final int MAX_TOPICS = 6;
 
   private final Simulation simulation;

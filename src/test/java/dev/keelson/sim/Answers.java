@@ -31,6 +31,7 @@ final class Answers {
 
   private final Map<Long, Publish> lastSavedVia = new HashMap<>();
   private final Map<Integer, Long> newestSavedSentNanos = new HashMap<>();
+  private final Map<Integer, Long> newestLargeSavedSentNanos = new HashMap<>();
   private final Map<Long, Integer> highestEpochSent = new HashMap<>();
   private final Map<Integer, Integer> leaderByEpoch = new HashMap<>();
   private final TreeMap<Long, Integer> epochByTerm = new TreeMap<>();
@@ -129,9 +130,14 @@ final class Answers {
     }
   }
 
-  /** Whether the node has said that a message which was sent since then is saved. */
-  boolean hasSavedThrough(SimNode node, long sinceNanos) {
-    return newestSavedSentNanos.getOrDefault(node.id(), -1L) >= sinceNanos;
+  /**
+   * Whether the node has said that a batch which was sent since then is saved.
+   *
+   * @param large whether to count only batches that do not fit in one packet
+   */
+  boolean hasSavedThrough(SimNode node, long sinceNanos, boolean large) {
+    var newest = large ? newestLargeSavedSentNanos : newestSavedSentNanos;
+    return newest.getOrDefault(node.id(), -1L) >= sinceNanos;
   }
 
   void check(SimNode node, Publish publish, Outcome outcome) {
@@ -143,6 +149,9 @@ final class Answers {
     long storedAt = original == null ? -1 : original.storedAt;
     if (original != null && publish.isSaved()) {
       newestSavedSentNanos.merge(node.id(), original.sentNanos(), Math::max);
+      if (original.sizeBytes > SimNetwork.MTU_BYTES) {
+        newestLargeSavedSentNanos.merge(node.id(), original.sentNanos(), Math::max);
+      }
     }
     Invariant broken =
         switch (outcome) {

@@ -11,7 +11,12 @@ import java.util.Objects;
 final class Autopsy {
   private Autopsy() {}
 
-  static List<String> of(SimNode node) {
+  /** Adds the state of every node to the trace. */
+  static void trace(Simulation simulation) {
+    simulation.nodes().forEach(node -> of(node).forEach(line -> node.trace(() -> line)));
+  }
+
+  private static List<String> of(SimNode node) {
     if (!node.isRunning()) {
       return List.of("STATE down: " + node.exitReason());
     }

@@ -3,7 +3,6 @@ package dev.keelson.sim;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.Invariant.CONVERGENCE;
-import static dev.keelson.sim.Invariant.PROGRESS;
 import static dev.keelson.sim.Invariant.QUIET;
 
 import dev.keelson.cluster.HeldNames;
@@ -11,10 +10,8 @@ import dev.keelson.cluster.Metadata;
 import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Placement;
 import dev.keelson.cluster.Racks;
-import dev.keelson.cluster.Topic;
 import dev.keelson.peer.DiskReport.Fitness;
 import dev.keelson.store.StoredLog;
-import dev.keelson.stream.Assignment.Seat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The end of a random run, where safety is no longer enough. */
 final class Ending {
-  private static final long PROGRESS_WITHIN_NANOS = seconds(10);
   private static final long CONVERGE_WITHIN_NANOS = seconds(90);
 
   /** Hold-downs double with each relapse of a disk. */
@@ -41,7 +37,13 @@ final class Ending {
           Fault.FULL_DISK,
           Fault.ISOLATION,
           Fault.BROKEN_LINK,
-          Fault.ONE_WAY_PARTITION);
+          Fault.ONE_WAY_PARTITION,
+          Fault.MANY_SLOW_DISKS,
+          Fault.BRIDGE,
+          Fault.STALLED_CONNECTION,
+          Fault.STALLED_DATA,
+          Fault.BLOCKED_DATA,
+          Fault.LARGE_PACKETS_LOST);
 
   private final Simulation simulation;
   private final Nemesis nemesis;
@@ -57,57 +59,37 @@ final class Ending {
     this.dice = new Dice(simulation.scheduler.newRandom());
   }
 
-  /** Heals all but a few nodes. Every stream whose majority is among the healthy must then work. */
-  void demandProgress() {
-    var healthy = new ArrayList<>(simulation.nodes());
+  /**
+   * Leaves the faults as they are, or swaps them for a few others, and lets those last. Every
+   * partition that has a healthy majority must then work, through every node that can reach it.
+   */
+  void demandProgress(Liveness liveness) {
+    if (dice.chance(0.75)) {
+      var healthy = new ArrayList<>(simulation.nodes());
+      var broken = new ArrayList<SimNode>();
+      for (int count = dice.below(healthy.size() / 2 + 1); count > 0; count--) {
+        broken.add(healthy.remove(dice.below(healthy.size())));
+      }
+      simulation.network().heal();
+      healthy.forEach(nemesis::heal);
+      broken.forEach(node -> nemesis.inflictForGood(dice.pick(LASTING), node));
+      awaitSlowJobs(healthy);
+    }
+    simulation.trace.add("", () -> "=== these faults last: " + nemesis.faults.describe());
+    // Some faults tell only after a while, as when a node's memory has filled.
+    simulation.runFor(dice.scaled(millis(10), seconds(4)));
+    liveness.finish();
+  }
+
+  /** Heals everything, and lets the safety checks watch, though some partition may stay down. */
+  void healWithoutDemands() {
+    healAll();
+    simulation.runFor(seconds(5));
+  }
+
+  private void healAll() {
     simulation.network().heal();
-    for (int broken = dice.below(healthy.size() / 2 + 1); broken > 0; broken--) {
-      nemesis.inflictForGood(dice.pick(LASTING), healthy.remove(dice.below(healthy.size())));
-    }
-    healthy.forEach(nemesis::heal);
-    awaitSlowJobs(healthy);
-    simulation.trace.add("", () -> "=== these are healthy, and must make progress: " + healthy);
-    long sinceNanos = simulation.nanos();
-    var owed = new ArrayList<Long>();
-    for (Topic topic : simulation.metadata().topics()) {
-      long stream = topic.stream(0);
-      if (!administrator.isCondemned(topic.name()) && hasMajorityIn(healthy, stream)) {
-        Producer probe = simulation.producer(stream).via(() -> dice.pick(healthy));
-        probe.patience(seconds(1), millis(50)).send("still there?");
-        owed.add(stream);
-      }
-    }
-    var prompt = new ArrayList<>(owed);
-    demand(
-        PROGRESS,
-        PROGRESS_WITHIN_NANOS,
-        () -> {
-          prompt.removeIf(stream -> isWaitingAfterRestart(healthy, stream));
-          return stuck(prompt, healthy, sinceNanos);
-        });
-    // One second of the wait is part of the usual limit, and half of all runs set no more.
-    long limitNanos = PROGRESS_WITHIN_NANOS + simulation.setup.restartWaitNanos - seconds(1);
-    long leftNanos = sinceNanos + limitNanos - simulation.nanos();
-    demand(PROGRESS, leftNanos, () -> stuck(owed, healthy, sinceNanos));
-  }
-
-  /** After a restart, a replica may withhold its vote while a peer is away. */
-  private boolean isWaitingAfterRestart(List<SimNode> healthy, long stream) {
-    return healthy.size() < simulation.nodes().size()
-        && healthy.stream()
-            .anyMatch(node -> node.isRunning() && node.core().isWaitingAfterRestart(stream));
-  }
-
-  /** Any client's message will do, as one client may lose every race for an overloaded node. */
-  private @Nullable String stuck(List<Long> streams, List<SimNode> healthy, long sinceNanos) {
-    for (long stream : streams) {
-      Answers answers = simulation.history.of(stream).answers;
-      if (healthy.stream().noneMatch(node -> answers.hasSavedThrough(node, sinceNanos))
-          && hasMajorityIn(healthy, stream)) {
-        return "s%d saves nothing, though %s are healthy".formatted(stream, healthy);
-      }
-    }
-    return null;
+    simulation.nodes().forEach(nemesis::heal);
   }
 
   /** A disk is healed only when the jobs that it began while it was slow are over. */
@@ -116,30 +98,10 @@ final class Ending {
         healed.stream().mapToLong(node -> node.disk().busyForNanos()).max().orElse(0));
   }
 
-  private boolean hasMajorityIn(List<SimNode> healthy, long stream) {
-    Placement placement = simulation.metadata().placement(stream);
-    // Damaged segments can be mended only if the node with the good copy is among the healthy.
-    List<SimNode> sound =
-        healthy.size() == simulation.nodes().size()
-            ? healthy
-            : healthy.stream().filter(node -> !nemesis.isRotten(node)).toList();
-    return placement != null
-        && healthy.stream().anyMatch(n -> n.isRunning() && n.metadata().placement(stream) != null)
-        && simulation.history.of(stream).votersInPlay().stream()
-            .allMatch(
-                voters ->
-                    Members.isMajority(
-                        voters,
-                        voter ->
-                            sound.contains(simulation.node(Seat.nodeOf(voter)))
-                                && Members.exists(voter, placement, simulation)));
-  }
-
   /** Heals everything. All that was begun must finish, and every copy must be whole. */
   void demandConvergence() {
     simulation.trace.add("", () -> "=== all is healed, and must converge");
-    simulation.network().heal();
-    simulation.nodes().forEach(nemesis::heal);
+    healAll();
     workload.stop();
     awaitSlowJobs(simulation.nodes());
     workload.clients().forEach(clients -> clients.readers().forEach(Reader::stop));
@@ -305,9 +267,7 @@ final class Ending {
     long deadlineNanos = simulation.nanos() + withinNanos;
     for (String found = problem.get(); found != null; found = problem.get()) {
       if (simulation.nanos() >= deadlineNanos) {
-        simulation
-            .nodes()
-            .forEach(node -> Autopsy.of(node).forEach(line -> node.trace(() -> line)));
+        Autopsy.trace(simulation);
         throw invariant.broken(found);
       }
       simulation.runFor(pollNanos);

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The truth about a whole run, gathered from every node and kept beyond their crashes. */
 final class History {
+  /** The size of all the publishes that have been sent, and not yet answered. */
+  long unansweredBytes;
+
   private final Map<Long, StreamHistory> streams = new TreeMap<>();
   private final Map<Long, Publish> publishes = new HashMap<>();
   private final Map<Integer, Long> ceilings = new HashMap<>();

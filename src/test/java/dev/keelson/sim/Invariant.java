@@ -61,7 +61,10 @@ public enum Invariant {
   MEMORY_IS_BOUNDED,
   /** No code throws, and no node leaves service unless its disk failed. */
   NO_UNEXPECTED_FAILURE,
-  /** A stream with a healthy, connected majority saves messages. */
+  /**
+   * A partition with a healthy, connected majority saves a fresh publish in time, whatever else is
+   * broken, through any healthy node that can reach it. See {@link Liveness}.
+   */
   PROGRESS,
   /** Once all is healed, every replica is whole and where it should be, and no name is held. */
   CONVERGENCE,

@@ -115,7 +115,7 @@ final class LyingDisks {
     }
   }
 
-  private SimNode victim(SimNode target) {
+  SimNode victim(SimNode target) {
     return rotten == null ? target : rotten;
   }
 
@@ -177,9 +177,10 @@ final class LyingDisks {
   }
 
   /** Whether every stream, and any that is about to be made, has a majority without the node. */
-  private boolean canForget(SimNode node) {
+  boolean canForget(SimNode node) {
     Metadata metadata = simulation.metadata();
     if (metadata.version() == 0
+        || nemesis.rollbacks.isUnnoticed()
         || metadata.version() < simulation.history.of(0).answers.endOffset()) {
       return false;
     }
@@ -188,6 +189,10 @@ final class LyingDisks {
       if (known.id() != node.id() && (incarnation == null || incarnation != known.incarnation())) {
         return false;
       }
+    }
+    if (simulation.nodes().stream()
+        .anyMatch(other -> !other.equals(node) && nemesis.faults.isSuspect(other))) {
+      return false;
     }
     // A lost disk's registration may still be on its way, and a stream be founded on it.
     for (SimNode other : simulation.nodes()) {

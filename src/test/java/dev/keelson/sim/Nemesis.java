@@ -2,12 +2,16 @@ package dev.keelson.sim;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.sim.FaultsInForce.Ailment.FULL_DISK;
+import static dev.keelson.sim.FaultsInForce.Ailment.SLOW_DISK;
+import static dev.keelson.sim.FaultsInForce.Ailment.WILL_STOP;
 
+import dev.keelson.sim.SimNetwork.Host;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * Inflicts a run's faults, at random and in ambush, and restarts the nodes that they bring down.
@@ -17,54 +21,81 @@ final class Nemesis {
   private static final int MAX_AMBUSHES = 25;
   private static final long UNLIMITED_BYTES = 1L << 40;
 
+  final FaultsInForce faults;
+  final Rollbacks rollbacks;
   private final Simulation simulation;
   private final Plan plan;
   private final Dice dice;
   private final LyingDisks lyingDisks;
-  private final Map<Integer, Long> downUntilNanos = new HashMap<>();
 
-  /** Nodes that will stop of their own accord. */
-  private final Set<Integer> doomed = new HashSet<>();
+  /** The nodes that are kept down, each with the number of the outage that keeps it so. */
+  private final Map<Integer, Integer> outages = new HashMap<>();
 
+  /** The ends of faults that fell due while the faults were being kept. */
+  private final List<Runnable> postponed = new ArrayList<>();
+
+  private int lastOutage;
   private int ambushes;
   private int inflicted;
-  private boolean holding = true;
+  private int holds = 1;
+  private boolean keeping;
   private boolean stopped;
 
   Nemesis(Simulation simulation, Plan plan) {
     this.simulation = simulation;
     this.plan = plan;
     this.dice = new Dice(simulation.scheduler.newRandom());
+    this.faults = new FaultsInForce(simulation);
     this.lyingDisks = new LyingDisks(simulation, plan, this);
+    this.rollbacks = new Rollbacks(simulation, plan, this, lyingDisks);
     simulation.network().setLatency(plan.latencyNanos(), plan.latencyNanos());
     simulation.nodes().forEach(this::healDisk);
     simulation.onMoment(this::ambush);
-    simulation.onEachProcess(node -> doomed.remove(node.id()));
+    simulation.onEachProcess(node -> faults.end(node, WILL_STOP));
     simulation.world.every(SUPERVISE_NANOS, () -> simulation.nodes().forEach(this::supervise));
   }
 
   void start() {
-    holding = false;
+    rollbacks.start();
+    if (plan.faults().contains(Fault.ROLLED_BACK_VOLUME)) {
+      simulation.runFor(Rollbacks.PRELUDE_NANOS);
+    }
+    hold(false);
     strikeLater();
   }
 
   /** Inflicts nothing more, and leaves what is broken as it is. */
   void stop() {
     stopped = true;
-    downUntilNanos.replaceAll((_, until) -> until > simulation.nanos() ? Long.MAX_VALUE : until);
+    keeping = false;
   }
 
-  /** While it holds, no new fault strikes. */
+  /** While anyone holds it, no new fault strikes. Each hold must be let go of once. */
   void hold(boolean value) {
-    holding = value;
+    holds += value ? 1 : -1;
+    faults.mended();
   }
 
-  boolean isHolding() {
-    return holding;
+  /** While this is set no fault begins, and none ends unless a disk that lies needs that. */
+  void keepFaults(boolean value) {
+    if (value == keeping || stopped) {
+      return;
+    }
+    simulation.trace.add("", () -> value ? "=== faults stay as they are" : "=== faults go on");
+    keeping = value;
+    if (!keeping) {
+      postponed.forEach(how -> undo(dice.scaled(1, millis(200)), how));
+      postponed.clear();
+    }
+  }
+
+  /** Whether it is in the middle of something that must not be left as it is. */
+  boolean isBusy() {
+    return holds > 0 || rollbacks.isUnnoticed();
   }
 
   boolean isDoomed(SimNode node) {
-    return doomed.contains(node.id());
+    return faults.has(node, WILL_STOP);
   }
 
   boolean isRotten(SimNode node) {
@@ -80,8 +111,9 @@ final class Nemesis {
     healDisk(node);
     node.host().setLagNanos(0);
     node.resume();
-    downUntilNanos.remove(node.id());
+    outages.remove(node.id());
     node.start();
+    faults.mended();
   }
 
   /** Inflicts a fault that lasts until the node is healed. */
@@ -91,8 +123,18 @@ final class Nemesis {
 
   private void healDisk(SimNode node) {
     node.disk().thaw();
+    makeRoom(node);
+    speedUp(node);
+  }
+
+  private void makeRoom(SimNode node) {
     node.disk().setCapacityBytes(UNLIMITED_BYTES);
+    faults.end(node, FULL_DISK);
+  }
+
+  private void speedUp(SimNode node) {
     node.disk().setSyncNanos(this::usualSyncNanos);
+    faults.end(node, SLOW_DISK);
   }
 
   private long usualSyncNanos() {
@@ -112,7 +154,7 @@ final class Nemesis {
 
   private void ambush(Moment moment, SimNode node, long stream) {
     double chance = moment == Moment.COMMIT ? 0.005 : 0.3;
-    if (!holding
+    if (mayStrike()
         && ambushes < MAX_AMBUSHES
         && plan.ambushes().contains(moment)
         && dice.chance(chance)) {
@@ -125,9 +167,13 @@ final class Nemesis {
   }
 
   private void strike(SimNode node) {
-    if (!holding && !stopped) {
+    if (mayStrike()) {
       inflict(dice.pick(plan.faults()), node, someDuration());
     }
+  }
+
+  private boolean mayStrike() {
+    return holds == 0 && !keeping && !stopped;
   }
 
   private long someDuration() {
@@ -138,6 +184,7 @@ final class Nemesis {
   private void inflict(Fault fault, SimNode node, long forNanos) {
     inflicted++;
     node.trace(() -> "*** %s for %.3f s".formatted(fault, forNanos / 1e9));
+    faults.observe();
     switch (fault) {
       case CRASH -> {
         node.crash();
@@ -157,7 +204,8 @@ final class Nemesis {
         keepDown(node, forNanos);
       }
       case GRACEFUL_LEAVE -> {
-        if (node.isRunning() && doomed.add(node.id())) {
+        if (node.isRunning() && !isDoomed(node)) {
+          faults.begin(node, WILL_STOP);
           node.leave();
         }
       }
@@ -172,12 +220,9 @@ final class Nemesis {
           node.loop().jumpWallClock(dice.scaled(1, 600_000) * (dice.chance(0.5) ? 1 : -1));
         }
       }
-      case SLOW_DISK, SPIKY_DISK -> {
-        long slowNanos = dice.scaled(millis(10), seconds(2));
-        double share = fault == Fault.SLOW_DISK ? 1 : 0.1;
-        node.disk().setSyncNanos(() -> dice.chance(share) ? slowNanos : usualSyncNanos());
-        undo(forNanos, () -> node.disk().setSyncNanos(this::usualSyncNanos));
-      }
+      case SLOW_DISK -> slowDown(node, 1, forNanos);
+      case SPIKY_DISK -> slowDown(node, 0.1, forNanos);
+      case MANY_SLOW_DISKS -> slowDownMany(node, forNanos);
       case FROZEN_DISK -> freeze(node, forNanos);
       case FROZEN_EVERYWHERE -> simulation.nodes().forEach(any -> freeze(any, someDuration()));
       case FREEZE_THEN_POWER_CUT -> {
@@ -185,21 +230,23 @@ final class Nemesis {
         later(forNanos - 1, () -> cutPower(node, someDuration()));
       }
       case FAILED_SYNC -> {
-        doomed.add(node.id());
+        faults.begin(node, WILL_STOP);
         node.disk().failNextSync();
       }
       case FULL_DISK -> {
         long freeBytes = plan.store().reserveBytes() * dice.between(1, 12) / 10;
         node.disk().setCapacityBytes(node.disk().usedBytes() + freeBytes);
-        undo(forNanos, () -> node.disk().setCapacityBytes(UNLIMITED_BYTES));
+        faults.begin(node, FULL_DISK);
+        undo(forNanos, () -> makeRoom(node));
       }
       case ISOLATION -> {
         node.host().isolate();
         undo(forNanos, node.host()::rejoin);
       }
-      case SPLIT -> split(forNanos);
+      case SPLIT -> split(simulation.nodes(), forNanos);
+      case BRIDGE -> split(allBut(node), forNanos);
       case BROKEN_LINK -> {
-        SimNode other = anyNode();
+        SimNode other = dice.pick(allBut(node));
         cut(node, other, forNanos);
         cut(other, node, forNanos);
       }
@@ -209,6 +256,16 @@ final class Nemesis {
           cut(deaf ? other : node, deaf ? node : other, forNanos);
         }
       }
+      case STALLED_CONNECTION -> {
+        undo(forNanos, node.host().stallOneConnection(dice.chance(0.5)));
+        faults.interrupted(node);
+      }
+      case STALLED_DATA -> {
+        impair(node, Host::stallDataTo, forNanos);
+        faults.interrupted(node);
+      }
+      case BLOCKED_DATA -> impair(node, Host::blockDataTo, forNanos);
+      case LARGE_PACKETS_LOST -> impair(node, Host::loseLargePacketsTo, forNanos);
       case LAG -> {
         node.host().setLagNanos(dice.scaled(millis(2), millis(300)));
         undo(forNanos, () -> node.host().setLagNanos(0));
@@ -219,13 +276,17 @@ final class Nemesis {
         } else {
           node.host().resetConnections();
         }
+        faults.interrupted(node);
       }
       case WIPED_DISK -> lyingDisks.wipe(node, forNanos);
       case OLD_DISK -> lyingDisks.restoreOld(node);
+      case COPIED_FOLDER -> rollbacks.restoreCopy(node, forNanos);
+      case ROLLED_BACK_VOLUME -> rollbacks.revertVolume(node);
       case DAMAGED_LOG -> lyingDisks.damageLog(node);
       case DAMAGED_LAST_WRITE -> lyingDisks.damageLastWrite(node, forNanos);
       case DAMAGED_SEGMENT -> lyingDisks.damageSegment();
     }
+    faults.struck();
   }
 
   private void cutPower(SimNode node, long forNanos) {
@@ -234,13 +295,44 @@ final class Nemesis {
   }
 
   void keepDown(SimNode node, long forNanos) {
-    downUntilNanos.put(node.id(), simulation.nanos() + forNanos);
-    undo(forNanos, () -> supervise(node));
+    int outage = ++lastOutage;
+    outages.put(node.id(), outage);
+    undo(
+        forNanos,
+        () -> {
+          outages.remove(node.id(), outage);
+          supervise(node);
+        });
   }
 
   private void supervise(SimNode node) {
-    if (simulation.nanos() >= downUntilNanos.getOrDefault(node.id(), 0L)) {
+    if (!outages.containsKey(node.id()) && (!keeping || holds > 0)) {
       node.start();
+    }
+  }
+
+  /** Makes a share of the disk's syncs slow. */
+  private void slowDown(SimNode node, double share, long forNanos) {
+    long slowNanos = dice.scaled(millis(10), seconds(2));
+    node.disk().setSyncNanos(() -> dice.chance(share) ? slowNanos : usualSyncNanos());
+    faults.begin(node, SLOW_DISK);
+    undo(forNanos, () -> speedUp(node));
+  }
+
+  /** The node's disk and at least half of its peers', so that a slow disk is the typical one. */
+  private void slowDownMany(SimNode node, long forNanos) {
+    var others = new ArrayList<>(allBut(node));
+    var victims = new ArrayList<>(List.of(node));
+    while (victims.size() <= simulation.nodes().size() / 2) {
+      victims.add(others.remove(dice.below(others.size())));
+    }
+    boolean frozen = dice.chance(0.6);
+    for (SimNode victim : victims) {
+      if (frozen) {
+        freeze(victim, forNanos);
+      } else {
+        slowDown(victim, 1, forNanos);
+      }
     }
   }
 
@@ -249,10 +341,30 @@ final class Nemesis {
     undo(forNanos, node.disk()::thaw);
   }
 
-  private void split(long forNanos) {
-    List<SimNode> side = simulation.nodes().stream().filter(_ -> dice.chance(0.5)).toList();
+  /** Impairs one link of the node or all of them, outwards, inwards or both. */
+  private void impair(SimNode node, BiConsumer<Host, Host> fault, long forNanos) {
+    boolean outwards = dice.chance(0.75);
+    boolean inwards = !outwards || dice.chance(0.6);
+    for (SimNode other : dice.chance(0.6) ? allBut(node) : List.of(dice.pick(allBut(node)))) {
+      if (outwards) {
+        impair(node.host(), other.host(), fault, forNanos);
+      }
+      if (inwards) {
+        impair(other.host(), node.host(), fault, forNanos);
+      }
+    }
+  }
+
+  private void impair(Host from, Host to, BiConsumer<Host, Host> fault, long forNanos) {
+    simulation.trace.add("", () -> "the way from " + from + " to " + to + " is impaired");
+    fault.accept(from, to);
+    undo(forNanos, () -> from.mendTo(to));
+  }
+
+  private void split(List<SimNode> nodes, long forNanos) {
+    List<SimNode> side = nodes.stream().filter(_ -> dice.chance(0.5)).toList();
     for (SimNode one : side) {
-      for (SimNode other : simulation.nodes()) {
+      for (SimNode other : nodes) {
         if (!side.contains(other)) {
           cut(one, other, forNanos);
           cut(other, one, forNanos);
@@ -272,7 +384,7 @@ final class Nemesis {
     undo(
         delayNanos,
         () -> {
-          if (!holding) {
+          if (holds == 0) {
             rest.run();
           }
         });
@@ -282,14 +394,21 @@ final class Nemesis {
     simulation.after(
         delayNanos,
         () -> {
-          if (!stopped) {
+          if (keeping) {
+            postponed.add(how);
+          } else if (!stopped) {
             how.run();
+            faults.mended();
           }
         });
   }
 
   private SimNode anyNode() {
     return dice.pick(simulation.nodes());
+  }
+
+  private List<SimNode> allBut(SimNode node) {
+    return simulation.nodes().stream().filter(other -> !other.equals(node)).toList();
   }
 
   private SimNode someLeader() {

@@ -15,6 +15,7 @@ import java.util.List;
  * @param ambushes the moments at which a fault may be made to strike
  * @param messageGapNanos the mean time between messages, over all streams
  * @param changesNodes whether nodes are added, drained and removed
+ * @param losesMajorities whether folders are copied back even where that leaves no majority
  */
 record Plan(
     int nodes,
@@ -35,7 +36,8 @@ record Plan(
     long chaosNanos,
     long messageGapNanos,
     int longestMessageBytes,
-    boolean changesNodes) {
+    boolean changesNodes,
+    boolean losesMajorities) {
 
   static Plan draw(Dice dice) {
     int nodes = dice.pick(List.of(3, 3, 3, 3, 4, 4, 5, 5, 6, 7));
@@ -67,7 +69,8 @@ record Plan(
         lengthy ? dice.scaled(seconds(25), seconds(70)) : dice.scaled(seconds(4), seconds(16)),
         dice.scaled(millis(lengthy ? 20 : 2), millis(lengthy ? 200 : 40)),
         (int) dice.scaled(20, 12_000),
-        dice.chance(lengthy ? 0.8 : 0.4));
+        dice.chance(lengthy ? 0.8 : 0.4),
+        faults.contains(Fault.COPIED_FOLDER) && dice.chance(0.2));
   }
 
   private static StoreSettings drawStore(Dice dice) {
@@ -86,6 +89,15 @@ record Plan(
 
   boolean disksLie() {
     return faults.stream().anyMatch(Fault::lies);
+  }
+
+  /**
+   * How long a backlog may take to replicate: a follower takes a part of its memory at a time, and
+   * each part costs a round trip and a few fsyncs.
+   */
+  long nanosToReplicate(long bytes) {
+    long roundNanos = 4 * (latencyNanos + syncNanos + maxCycleNanos);
+    return bytes * roundNanos / (store.memoryBytes() / 8);
   }
 
   Setup setup(long seed) {

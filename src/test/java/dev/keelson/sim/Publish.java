@@ -24,6 +24,7 @@ public final class Publish {
   final @Nullable Sequence sequence;
   final int records;
   int checksum;
+  int sizeBytes;
 
   /** Where this very attempt is committed, or -1. */
   long storedAt = -1;
@@ -100,6 +101,8 @@ public final class Publish {
   private ByteBuffer prepare(SimNode node, List<byte[]> values) {
     ByteBuffer batch = Batches.build(id, simulation.wallMillis(), sequence, values);
     checksum = Batches.checksum(batch);
+    sizeBytes = batch.remaining();
+    simulation.history.unansweredBytes += sizeBytes;
     stream.answers.sent(this);
     node.trace(() -> "is asked to publish " + this + " to " + stream);
     return batch;
@@ -114,6 +117,7 @@ public final class Publish {
   private void answered(SimNode node, Outcome answer) {
     simulation.trace.add(node, () -> "answers " + this + " with " + answer);
     outcome = answer;
+    simulation.history.unansweredBytes -= sizeBytes;
     answeredNanos = simulation.nanos();
     stream.answers.check(node, this, answer);
     tell(answer);

@@ -1,7 +1,6 @@
 package dev.keelson.sim;
 
 import static dev.keelson.loop.Nanos.millis;
-import static dev.keelson.loop.Nanos.seconds;
 
 import java.util.List;
 import java.util.SplittableRandom;
@@ -11,7 +10,13 @@ import org.jspecify.annotations.Nullable;
 /** One random run: a cluster, its clients and its faults, all decided by a seed. */
 final class SeededRun {
   /** What a run that passed did. */
-  record Summary(long fingerprint, long simulatedNanos, int faults, long elections, long entries) {}
+  record Summary(
+      long fingerprint,
+      long simulatedNanos,
+      int faults,
+      long elections,
+      long entries,
+      Liveness.Tally probes) {}
 
   private static final int AUDITS_AT_COMMITS = 6;
 
@@ -26,6 +31,7 @@ final class SeededRun {
     var nemesis = new Nemesis(simulation, plan);
     var workload = new Workload(simulation, plan);
     var administrator = new Administrator(simulation, plan, workload::attach);
+    var liveness = new Liveness(simulation, plan, nemesis, administrator);
     auditAtSomeCommits(simulation, plan, dice);
 
     if (dice.chance(0.85)) {
@@ -35,21 +41,26 @@ final class SeededRun {
     simulation.runFor(dice.scaled(millis(1), millis(500)));
     nemesis.start();
     simulation.runFor(plan.chaosNanos());
-    simulation.runUntil(() -> !nemesis.isHolding(), seconds(10));
+    simulation.await("the last fault to be complete", () -> !nemesis.isBusy());
     nemesis.stop();
     administrator.stop();
 
     var ending = new Ending(simulation, nemesis, administrator, workload);
-    ending.demandProgress();
-    ending.demandConvergence();
-    ending.demandQuiet();
+    ending.demandProgress(liveness);
+    if (nemesis.rollbacks.majorityMayBeLost()) {
+      ending.healWithoutDemands();
+    } else {
+      ending.demandConvergence();
+      ending.demandQuiet();
+    }
     var streams = simulation.history.streams();
     return new Summary(
         simulation.fingerprint(),
         simulation.nanos(),
         nemesis.inflicted(),
         streams.stream().mapToLong(StreamHistory::elections).sum(),
-        streams.stream().mapToLong(stream -> stream.lastCommitted().index).sum());
+        streams.stream().mapToLong(stream -> stream.lastCommitted().index).sum(),
+        liveness.tally());
   }
 
   /**

@@ -236,6 +236,41 @@ public final class SimNetwork {
               && (cutFrom.isEmpty() || !cutFrom.contains(other)));
     }
 
+    /** True if a new connection would carry all that is sent on it from here to {@code other}. */
+    boolean carriesAllTo(Host other) {
+      return other.equals(this)
+          || (reaches(other)
+              && !dataBlockedTo.contains(other)
+              && !losesLargePacketsTo.contains(other));
+    }
+
+    long lagNanos() {
+      return lagNanos;
+    }
+
+    /** What is wrong with what this machine sends, in words. */
+    List<String> describeFaults() {
+      var faults = new ArrayList<String>();
+      if (isolated || lagNanos > 0) {
+        faults.add(isolated ? "isolated" : "lag of " + lagNanos / millis(1) + " ms");
+      }
+      for (Host other : hosts.values()) {
+        String name = other.address.host();
+        if (other.equals(this)) {
+          continue;
+        } else if (cutFrom.contains(other)) {
+          faults.add("cut to " + name);
+        } else if (dataBlockedTo.contains(other)) {
+          faults.add("no data to " + name);
+        } else if (losesLargePacketsTo.contains(other)) {
+          faults.add("no large packets to " + name);
+        } else if (sockets.stream().anyMatch(socket -> socket.stalled && socket.leadsTo(other))) {
+          faults.add("stalled to " + name);
+        }
+      }
+      return faults;
+    }
+
     @Nullable Endpoint process() {
       return process;
     }

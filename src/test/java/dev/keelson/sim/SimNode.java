@@ -42,6 +42,8 @@ public final class SimNode {
   private @Nullable String exitReason;
   private long processId;
   private long previousProcessId;
+  private int powerCuts;
+  private int tamperings;
 
   SimNode(Simulation simulation, int id, int machine) {
     this.simulation = simulation;
@@ -139,6 +141,7 @@ public final class SimNode {
   /** What was not fsynced may be lost or torn, and peers hear nothing. */
   public void cutPower() {
     trace(() -> "LOSES POWER");
+    powerCuts++;
     host.losePower();
     disk.cutPower();
     endProcess();
@@ -208,6 +211,7 @@ public final class SimNode {
 
   /** Damages segments, at any time. The node must keep all its promises, or know that it cannot. */
   public void rot(Consumer<SimDisk> how) {
+    tamperings++;
     promises.excuseAmnesia();
     how.accept(disk);
   }
@@ -358,6 +362,15 @@ public final class SimNode {
 
   long processId() {
     return processId;
+  }
+
+  int powerCuts() {
+    return powerCuts;
+  }
+
+  /** How often the contents of its disk have been changed behind its back. */
+  int tamperings() {
+    return tamperings;
   }
 
   long previousProcessId() {

@@ -40,6 +40,7 @@ public final class Simulate implements Callable<Integer> {
   long maxFailures = 20;
 
   private final LongSummaryStatistics simulatedNanos = new LongSummaryStatistics();
+  private Liveness.Tally probes = Liveness.Tally.NONE;
   private long faults;
   private long elections;
   private long entries;
@@ -91,6 +92,9 @@ public final class Simulate implements Callable<Integer> {
         faults,
         elections,
         entries);
+    System.out.printf(
+        "They saved %d publishes that were owed: %d during faults, and %d of those after a wait.%n",
+        probes.probes(), probes.duringFaults(), probes.late());
     return failures == 0 && passed == count ? 0 : 1;
   }
 
@@ -110,6 +114,7 @@ public final class Simulate implements Callable<Integer> {
 
   private synchronized void passed(SeededRun.Summary summary) {
     simulatedNanos.accept(summary.simulatedNanos());
+    probes = probes.plus(summary.probes());
     faults += summary.faults();
     elections += summary.elections();
     entries += summary.entries();

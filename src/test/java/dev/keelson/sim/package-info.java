@@ -11,6 +11,8 @@
  *       Answers} holds what clients are told to it. Each check names its {@code Invariant}.
  *   <li>A {@code SeededRun} draws a {@code Plan}, lets a {@code Workload}, an {@code Administrator}
  *       and a {@code Nemesis} loose, and then demands an {@code Ending}.
+ *   <li>All along, {@code Liveness} works out from the {@code FaultsInForce} which partitions have
+ *       a healthy {@code Majority}, and requires those to save what is published.
  * </ul>
  */
 @NullMarked

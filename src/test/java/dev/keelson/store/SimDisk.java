@@ -101,6 +101,10 @@ public final class SimDisk implements Disk {
     lanes.freeze();
   }
 
+  public boolean isFrozen() {
+    return lanes.isFrozen();
+  }
+
   public void thaw() {
     lanes.thaw();
   }

@@ -43,6 +43,10 @@ final class SimLanes {
     }
   }
 
+  boolean isFrozen() {
+    return frozenSinceNanos >= 0;
+  }
+
   void thaw() {
     if (frozenSinceNanos >= 0) {
       frozenForNanos += world.nanos() - frozenSinceNanos;
