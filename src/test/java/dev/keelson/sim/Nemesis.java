@@ -181,7 +181,7 @@ final class Nemesis {
     return dice.scaled(dice.chance(0.3) ? millis(1) : longestNanos / 6, longestNanos);
   }
 
-  private void inflict(Fault fault, SimNode node, long forNanos) {
+  void inflict(Fault fault, SimNode node, long forNanos) {
     inflicted++;
     node.trace(() -> "*** %s for %.3f s".formatted(fault, forNanos / 1e9));
     faults.observe();

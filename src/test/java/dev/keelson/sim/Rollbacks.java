@@ -122,16 +122,49 @@ final class Rollbacks {
     SimNode node = lyingDisks.victim(target);
     List<Snapshot> old =
         snapshots.stream().filter(any -> any.node.equals(node) && isDecidable(any)).toList();
-    if (old.isEmpty() || unnoticed || !lyingDisks.canForget(node)) {
+    if (old.isEmpty() || !lyingDisks.canForget(node)) {
       return;
     }
-    Snapshot snapshot = dice.pick(old);
+    if (witnessesMayBeAway() && faults.isHealthy(node) && dice.chance(0.5)) {
+      revertWithWitnessesAway(node);
+    } else {
+      revert(dice.pick(old));
+    }
+  }
+
+  /**
+   * The worst case, which chance alone seldom brings about: a peer misses all that follows a
+   * snapshot, and returns just as the volume is rolled back and every witness drops out of reach.
+   */
+  private void revertWithWitnessesAway(SimNode node) {
+    long missedNanos = REMEMBERED_AFTER_NANOS + millis(400);
+    List<SimNode> peers = simulation.nodes().stream().filter(any -> !any.equals(node)).toList();
+    nemesis.inflict(Fault.ISOLATION, dice.pick(peers), missedNanos + millis(1));
+    takeSnapshot(node);
+    Snapshot snapshot = snapshots.getLast();
+    nemesis.hold(true);
+    simulation.after(
+        missedNanos,
+        () -> {
+          nemesis.hold(false);
+          if (isDecidable(snapshot) && lyingDisks.canForget(node)) {
+            long awayNanos = dice.scaled(seconds(2), seconds(15));
+            witnessesOf(snapshot)
+                .forEach(peer -> nemesis.inflict(Fault.ISOLATION, peer, awayNanos));
+            revert(snapshot);
+            faults.struck();
+          }
+        });
+  }
+
+  private void revert(Snapshot snapshot) {
+    SimNode node = snapshot.node;
     List<SimNode> witnesses = witnessesOf(snapshot);
     unnoticed = true;
     node.trace(() -> "HAS ITS VOLUME ROLLED BACK, as " + witnesses + " can tell");
     node.restartOnSnapshot(snapshot.files);
     if (witnessesMayBeAway()) {
-      long awayNanos = dice.scaled(millis(500), plan.restartWaitNanos() - 2 * NOTICE_WITHIN_NANOS);
+      long awayNanos = dice.scaled(seconds(2), plan.restartWaitNanos() - 2 * NOTICE_WITHIN_NANOS);
       awaitNotice(snapshot, awayNanos, () -> bringTogether(snapshot, witnesses));
     } else {
       requireNotice(snapshot);
