@@ -1,0 +1,76 @@
+# Requiring progress during faults
+
+## The problem
+
+An outside audit stopped writes to partitions that had a healthy majority: by stalling a leader's data connection, by dropping its
+large packets, by freezing three disks of five, and by cutting one link. The simulator had passed all along, for three reasons.
+
+- It had no fault that treats one connection, or one size of packet, differently from another.
+- It asked for progress once, at the end of a run, within 10 s, and through any one healthy node.
+- It asked the node under test whether it was waiting for a witness, and if so allowed 30 s more. A node that waited for no good
+  reason was excused by its own word.
+
+## The check
+
+`FaultsInForce` knows which nodes and links are healthy, from what the nemesis has done. `Majority` finds the sets of healthy voters
+that are all connected, and are a majority of every membership that could still count, as seen in the logs. Four times a second for
+each partition, `Liveness` picks a node. If that node is healthy, knows of the partition, and is at most one healthy node away from
+every voter that could be leading, a publish is sent through it. Half of these publishes are longer than a packet. It must be saved, or
+another client's must that is as new and as large and went through the same node, within 2 s of the last change in the faults, plus:
+
+| allowance | when |
+|---|---|
+| up to 1 s | A fault has just ended or a process has just started. TCP takes that long to try a connection again. |
+| the restart wait | Every majority has a node that was remounted, and that cannot have heard some other replica. A process that only crashed gets none. |
+| time for the backlog | The bytes that the majority lacks and those that clients have outstanding, at an eighth of a node's memory for each round trip and fsync. |
+| ten round trips | Some node's network lags. It may go on leading. |
+
+A stalled connection does not make a link unhealthy, since a new connection would work. A replica whose disk was tampered with counts
+again only when a committed membership names its new incarnation, or it has kept the old one after hearing every node.
+
+A majority whose only up-to-date voter is unhealthy gets nothing extra. Every committed entry is on some member of any majority, so the
+healthy voters need only that the unhealthy one gets out of their way.
+
+## Making it bite
+
+Faults change every 60 ms to 3 s, and each change starts the clock again, so a stall could outlive the run and never be judged. Longer
+faults everywhere would have cost the safety checks their rapid sequences. Instead, once a publish is 700 ms late, the nemesis keeps
+the faults exactly as they are until the publish is saved or its time is up. An ordinary failover is over sooner, so elections are
+still ambushed. A limit of more than 10 s is sat out in one run of five, and at the end of every run.
+
+A run has about 110 publishes that are owed. About 45 are saved while a fault is in force, and 2 or 3 of those after a wait of 300 ms
+or more. A seed costs 0.2 to 0.3 s of CPU (rough). `bin/simulate` prints these counts.
+
+## What it found
+
+Before any fix, 404 of the first 2,000 seeds broke `PROGRESS`. Those that were read were of these kinds:
+
+- Data that is stalled, blocked or too large, while heartbeats pass.
+- A node that is cut from the leader alone.
+- A frozen leader among many frozen disks.
+- A wait of 30 s after a mere crash, while another replica was down.
+- A new partition that waited 3 s for its preferred leader, which was down.
+
+With the new restart rule, two rarer kinds showed, in about one seed of a thousand. Elections took 3 to 4 s while one voter's node was up
+and did not answer for that voter, as after a wipe. And a node with no replica was slow to find a leader that it could reach.
+
+## Rollbacks among other faults
+
+A copied folder must always be safe, so `Rollbacks` copies one back at any time. In some runs it does so even where no majority is left,
+and then asks for safety alone. A volume that is rolled back can be told only by a peer, so a snapshot is used only if each of the node's
+partitions has another voter that was healthy and connected to it for 3 s, ending at least 1.5 s after the snapshot was out of date. Those
+witnesses may then be away for up to 20 s of the node's 30 s wait.
+
+## Wrong guesses
+
+- *Chance will bring about the dangerous rollback.* In 10,000 seeds only 88 volumes were rolled back with every witness out of reach,
+  and to do harm that also takes a voter that missed the writes and is back in time to elect. So the nemesis now stages the case, about 90
+  times in 10,000 seeds. With the restart wait taken out, 22 of those 10,000 seeds elect a leader that lacks a committed entry.
+- *A remounted replica need wait only for voters.* The check first said so, and failed runs that waited for a learner. But a disk that
+  was rolled back would not know of that learner's promotion, so any node that has been assigned a replica may be waited for.
+
+## Not checked
+
+The controller's own partition and the consumer groups' are not probed; they must only converge at the end. Publishes enter below the Kafka and
+HTTP doors. A data connection is told from one for heartbeats by frames of unequal length, so its first two or three frames pass a block. A volume is
+never rolled back to an earlier incarnation.
