@@ -258,7 +258,8 @@ public final class SimNetwork {
         String name = other.address.host();
         if (other.equals(this)) {
           continue;
-        } else if (cutFrom.contains(other)) {
+        }
+        if (cutFrom.contains(other)) {
           faults.add("cut to " + name);
         } else if (dataBlockedTo.contains(other)) {
           faults.add("no data to " + name);
