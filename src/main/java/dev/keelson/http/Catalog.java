@@ -32,7 +32,8 @@ final class Catalog {
     if (topic != null && (cluster.isChecked() || cluster.isReady())) {
       exchange.attempt(() -> found.accept(topic));
     } else if (loop.nanos() < deadlineNanos && !exchange.isAbandoned()) {
-      loop.schedule(RECHECK_NANOS, () -> find(exchange, found, deadlineNanos));
+      loop.schedule(
+          RECHECK_NANOS, () -> exchange.attempt(() -> find(exchange, found, deadlineNanos)));
     } else if (cluster.isChecked() && cluster.isReady()) {
       exchange.fail(noSuchStream(name));
     } else {

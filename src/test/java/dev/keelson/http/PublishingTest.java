@@ -31,6 +31,17 @@ class PublishingTest {
   }
 
   @Test
+  void aClientThatHangsUpWhileItsStreamIsLookedForStopsNothing() {
+    SimClient impatient = doors.connect(cluster.followersOf("scans").getFirst());
+    impatient.send(SimClient.request("POST /v1/streams/missing/messages", "a"));
+    cluster.runFor(Nanos.millis(100));
+    impatient.hangUp();
+    cluster.runFor(Nanos.seconds(2));
+
+    assertThat(scan(device, 0, "a").status()).isEqualTo(200);
+  }
+
+  @Test
   void aFirstAttemptIsNotCalledADuplicateOfItself() {
     var leader = cluster.leaderOf("scans");
     leader.host().cutTo(cluster.followersOf("scans").getFirst().host());
