@@ -246,12 +246,15 @@ final class Liveness {
     return leaders;
   }
 
-  /** Directly, or through one healthy node. */
+  /**
+   * Directly, or through one healthy node that it knows of: a node that has not joined is no way.
+   */
   private boolean canReach(SimNode from, SimNode to) {
     return simulation.nodes().stream()
         .anyMatch(
             via ->
                 faults.isHealthy(via)
+                    && (via.equals(from) || from.metadata().node(via.id()) != null)
                     && FaultsInForce.areConnected(from, via)
                     && FaultsInForce.areConnected(via, to));
   }
