@@ -44,7 +44,7 @@ The first run failed 5 of 400 seeds, and the next 15 of 2,500. In the order in w
 
 1. A new partition waited 3 s for its preferred leader. It now waits 1 s.
 2. The restart wait counted ticks, so on a busy loop 30 s became 32.
-3. A node that was cut from all its neighbours took no gossip from the one link that it had.
+3. A node that was cut from most of its neighbours took no gossip from the other links that it had.
 4. Lost large packets were found on one link after another, 500 ms each. The end of any link now has all the others tried with a large message.
 5. Two replicas that were both leaving a partition did not gossip, so after a reboot each waited the full 30 s to hear the other.
 6. A replica that refused a pre-vote because it preferred itself then sat out its own back-off, of up to 1.3 s, and the two could take turns at that.
@@ -52,4 +52,4 @@ The first run failed 5 of 400 seeds, and the next 15 of 2,500. In the order in w
 7. **The mirror image of the audit's fault.** The heartbeats stalled while data flowed. Data counted as a sign of life, so the link stayed up for ever on
    a stale report: a term ceiling of "cannot vote yet", or a disk that had once been full. I had thought about one of the two connections only.
 
-Six failures were the check's own. It expected a relay through a node that had not joined, or that the entrance had never heard of.
+Several failures were the check's own. It expected a relay through a node that had not joined, or that the entrance had never heard of.

@@ -177,7 +177,7 @@ public final class ClusterMember implements Cluster {
     gossip.health.check(hosting.disk().fitness());
     registration.check();
     List<Integer> downNow = gossip.health.downFor(0);
-    if (!downNow.equals(down) || isCutOff || neighbours().isEmpty()) {
+    if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.audience.chosen())) {
       down = downNow;
       relink.ask();
     }
@@ -197,12 +197,15 @@ public final class ClusterMember implements Cluster {
   private void chooseNeighbours() {
     Set<Integer> neighbours = holdings.coReplicas();
     neighbours.addAll(Rings.neighbours(self(), metadata().nodes(), this::isUp));
-    isCutOff = !neighbours.isEmpty() && neighbours.stream().noneMatch(peers::isUp);
+    isCutOff = isCutOffFrom(neighbours);
     if (isCutOff) {
-      neighbours.addAll(
-          peers.up()); // A node that is cut off from all of them takes news from anyone.
+      neighbours.addAll(peers.up()); // Any of these may be the only way to the rest of the cluster.
     }
     gossip.audience.choose(neighbours);
+  }
+
+  private boolean isCutOffFrom(Set<Integer> nodes) {
+    return 2 * nodes.stream().filter(peers::isUp).count() <= nodes.size();
   }
 
   private void tenureBegan(Tenure tenure) {

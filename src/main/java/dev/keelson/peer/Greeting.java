@@ -29,7 +29,8 @@ sealed interface Greeting {
   int ANY_MEMBER = -2;
 
   /**
-   * Opens a link's control connection, and answers that.
+   * Opens a link's control connection, and answers that. For a link it is padded, so that none
+   * comes up over a path that loses large packets.
    *
    * @param to the node that the sender expects to find
    * @param seedsHash so that seeds found a cluster only if they agree on who the seeds are
@@ -73,16 +74,22 @@ sealed interface Greeting {
         put(out, hello.address).putInt(hello.seedsHash);
         put(out, hello.founding).putLong(hello.lastRecoveryVersion).put((byte) hello.marks.size());
         hello.marks.forEach(mark -> mark.encode(out));
+        padTo(hello.session == NO_SESSION ? 0 : Network.LARGE_FRAME_BYTES, out);
       }
-      case Attach(long session, Heartbeat heartbeat, int trials) ->
-          heartbeat
-              .encode(out.put((byte) 1).putLong(session))
-              .put((byte) trials)
-              .put(new byte[Network.LARGE_FRAME_BYTES + trials * Attach.MORE_BYTES_PER_TRIAL]);
+      case Attach(long session, Heartbeat heartbeat, int trials) -> {
+        heartbeat.encode(out.put((byte) 1).putLong(session)).put((byte) trials);
+        padTo(
+            trials == 0 ? 0 : Network.LARGE_FRAME_BYTES + trials * Attach.MORE_BYTES_PER_TRIAL,
+            out);
+      }
       case Question(long clusterId, int node, ByteBuffer request) ->
           out.put((byte) 2).putLong(clusterId).putInt(node).put(request.duplicate());
     }
     return out.flip();
+  }
+
+  private static void padTo(int bytes, ByteBuffer out) {
+    out.position(Math.max(bytes, out.position()));
   }
 
   static Greeting decode(ByteBuffer in) {
