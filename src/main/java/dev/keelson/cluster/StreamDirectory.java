@@ -55,7 +55,9 @@ final class StreamDirectory implements Hosting.Directory {
     }
     for (Seat seat : placement.seats()) {
       if (cluster.isUp(seat.node())) {
-        return seat.node();
+        // This node's own replica has been asked already. The leader may only be out of its sight.
+        boolean isOwn = seat.node() == cluster.self() && placement.seatOf(leader.node()) != null;
+        return isOwn ? leader.node() : seat.node();
       }
     }
     return placement.preferredLeader();

@@ -12,6 +12,10 @@ import org.slf4j.LoggerFactory;
 public final class DiskHealth {
   private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
   private static final long AVERAGING_NANOS = Nanos.seconds(1);
+
+  /** A disk that has become this much quicker forgets its past this much sooner. */
+  private static final int RECOVERY_FACTOR = 8;
+
   private static final long PROBE_WHEN_CALM_NANOS = Nanos.millis(1_500);
   private static final long PROBE_WHEN_IN_DOUBT_NANOS = Nanos.millis(50);
   private static final int HASTE_WHEN_MEMORY_IS_SHORT = 4;
@@ -74,7 +78,11 @@ public final class DiskHealth {
     // A frozen disk completes nothing, so the write still outstanding counts too.
     long pendingNanos = store.oldestPendingWriteNanos();
     long latencyNanos = Math.max(lastSyncNanos, pendingNanos);
-    typicalNanos += (latencyNanos - typicalNanos) * Links.TICK_NANOS / AVERAGING_NANOS;
+    long averagingNanos =
+        latencyNanos < typicalNanos / RECOVERY_FACTOR
+            ? AVERAGING_NANOS / RECOVERY_FACTOR
+            : AVERAGING_NANOS;
+    typicalNanos += (latencyNanos - typicalNanos) * Links.TICK_NANOS / averagingNanos;
     long[] theirs = peers.stream().mapToLong(DiskReport::latencyNanos).sorted().toArray();
     peersNanos = theirs.length == 0 ? latencyNanos : theirs[theirs.length / 2];
     secondQuickestPeerNanos = theirs.length < 2 ? peersNanos : theirs[1];

@@ -51,10 +51,9 @@ sealed interface Greeting {
       implements Greeting {}
 
   /**
-   * Opens a link's data connection, and answers that. It is padded, so that no link comes up over a
-   * path that loses large packets.
+   * Opens a link's data connection, and answers that.
    *
-   * @param trials how many more of these must go to and fro first
+   * @param trials how many more large frames must go to and fro first. This is one, unless it is 0.
    */
   record Attach(long session, Heartbeat heartbeat, int trials) implements Greeting {
     static final int TRIALS_AFTER_A_STALL = 4;

@@ -126,7 +126,7 @@ final class Succession {
    */
   private boolean isInTheWay(Replica replica) {
     long stuckNanos = replica.raft.stuckNanos();
-    return stuckNanos > STUCK_NANOS
+    return stuckNanos > (isWell(links.health().report()) ? STUCK_NANOS : STUCK_NANOS / 2)
         && (stuckNanos > STUCK_WHILE_BUSY_NANOS || !seemsOnlyBusy(replica))
         && replica.raft.membership().isMajority(m -> m != replica.raft.self() && mayBeWell(m));
   }
