@@ -175,6 +175,7 @@ final class ServerCommand implements Callable<Integer> {
             advertised(kafka, advertisedKafka),
             advertised(http, advertisedHttp),
             advertised(peer, advertisedPeer),
+            memory().maxReplicas(),
             Nanos.seconds(rebuildAfterSeconds)),
         memory(),
         Nanos.seconds(restartWaitSeconds),

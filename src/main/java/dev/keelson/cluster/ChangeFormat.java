@@ -54,7 +54,8 @@ final class ChangeFormat {
 
   static void write(Encoder out, Node node) {
     out.number(node.id()).text(node.rack()).number(node.incarnation());
-    out.address(node.kafka()).address(node.http()).address(node.peer()).constant(node.state());
+    out.address(node.kafka()).address(node.http()).address(node.peer());
+    out.number(node.maxReplicas()).constant(node.state());
   }
 
   static void write(Encoder out, TopicSettings settings) {
@@ -112,6 +113,7 @@ final class ChangeFormat {
         in.address(),
         in.address(),
         in.address(),
+        in.integer(),
         in.constant(Node.State.values()));
   }
 

@@ -19,9 +19,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's part in the cluster. It connects this package's pieces to the layers below. */
 public final class ClusterMember implements Cluster {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
   private static final long RELINK_GAP_NANOS = Nanos.millis(20);
 
   /** Ample for a controller that started at the same time to be elected. */
@@ -155,9 +158,21 @@ public final class ClusterMember implements Cluster {
 
   private void start(Founding founding) {
     holdings.recover(firstMetadata(founding));
+    warnIfOverloaded();
     loop.schedule(CONTROLLER_PATIENCE_NANOS, () -> awaitingController = false);
     loop.every(Health.CHECK_NANOS, this::check);
     check();
+  }
+
+  /** Keelson's own streams may take a full node a little over its limit, which does no harm. */
+  private void warnIfOverloaded() {
+    int held = metadata().streamsOn(self());
+    if (held - held / 100 > settings.maxReplicas()) {
+      LOG.warn(
+          "This node holds {} replicas, but has memory for {}. It may run out: raise --memory.",
+          held,
+          settings.maxReplicas());
+    }
   }
 
   /** Version 0, which every node can work out for itself: the controller, on the first seeds. */

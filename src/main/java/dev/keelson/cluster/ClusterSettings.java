@@ -8,11 +8,17 @@ import dev.keelson.peer.Address;
  *
  * @param rack empty if there is none
  * @param kafka where clients reach this node; so too {@code http}, and {@code peer} for nodes
+ * @param maxReplicas how many replicas the controller may give this node
  * @param rebuildAfterNanos how long a node may be down before its replicas are rebuilt elsewhere.
  *     The value that counts is that of the node which leads the controller.
  */
 public record ClusterSettings(
-    String rack, Address kafka, Address http, Address peer, long rebuildAfterNanos) {
+    String rack,
+    Address kafka,
+    Address http,
+    Address peer,
+    int maxReplicas,
+    long rebuildAfterNanos) {
 
   public static final long DEFAULT_REBUILD_AFTER_NANOS = Nanos.seconds(600);
 }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The controller's rules: what each request comes to, given the draft so far. */
 final class Decider {
@@ -137,7 +138,7 @@ final class Decider {
     } else if (!topic.settings().isValid()) {
       return Verdict.INVALID_SETTINGS;
     }
-    Verdict verdict = judgeNewStreams(topic.partitions(), replicas);
+    Verdict verdict = judgeNewStreams(topic.partitions(), replicas, topic.settings());
     if (verdict != Verdict.DONE || validateOnly) {
       return verdict;
     }
@@ -153,11 +154,12 @@ final class Decider {
       return Verdict.NOT_FOUND;
     }
     int replicas = requireNonNull(draft.placement(topic.stream(0))).seats().size();
-    Verdict verdict = judgeNewStreams((long) total - topic.partitions(), replicas);
+    Verdict verdict =
+        judgeNewStreams((long) total - topic.partitions(), replicas, topic.settings());
     return verdict == Verdict.DONE ? grow(topic, total, replicas) : verdict;
   }
 
-  private Verdict judgeNewStreams(long count, int replicas) {
+  private Verdict judgeNewStreams(long count, int replicas, TopicSettings settings) {
     if (count < 1) {
       return Verdict.INVALID_PARTITIONS;
     } else if (replicas < 1 || replicas > MAX_REPLICAS) {
@@ -165,18 +167,45 @@ final class Decider {
     } else if (replicas > nodesInService()) {
       return Verdict.NOT_ENOUGH_NODES;
     }
-    boolean fits = count <= Command.MAX_ITEMS && fits(count * Metadata.sizeBytesOfStream(replicas));
-    return fits ? Verdict.DONE : Verdict.TOO_LARGE;
+    if (count > Command.MAX_ITEMS || !fits(count * Metadata.sizeBytesOfStream(replicas))) {
+      return Verdict.TOO_LARGE;
+    }
+    // Keelson's own topics are small, and consumer groups must work in a cluster that is full.
+    return settings.internal() || new Capacity(draft, isUp).fitsNewStreams(count, replicas)
+        ? Verdict.DONE
+        : Verdict.NO_CAPACITY;
+  }
+
+  /** The nodes of each new stream, or null if one of the streams finds no room. */
+  private @Nullable List<List<Integer>> place(int count, int replicas, TopicSettings settings) {
+    var capacity = new Capacity(draft, isUp);
+    var placed = new ArrayList<List<Integer>>();
+    boolean asChosen = true;
+    while (placed.size() < count) {
+      List<Integer> chosen = placer.place(replicas, draft);
+      List<Integer> nodes = settings.internal() ? chosen : capacity.reserve(chosen);
+      if (nodes == null) {
+        placer.forget();
+        return null;
+      }
+      asChosen &= nodes.equals(chosen);
+      placed.add(nodes);
+    }
+    if (!asChosen) {
+      draft.upsetLayouts();
+    }
+    return placed;
   }
 
   private Verdict grow(Topic topic, int partitions, int replicas) {
+    List<List<Integer>> placed = place(partitions - topic.partitions(), replicas, topic.settings());
+    if (placed == null) {
+      return Verdict.NO_CAPACITY;
+    }
     widestCreated = Math.max(widestCreated, replicas);
     var streams = new ArrayList<>(topic.streams());
-    while (streams.size() < partitions) {
-      List<Seat> seats =
-          placer.place(replicas, draft).stream()
-              .map(node -> new Seat(node, draft.version()))
-              .toList();
+    for (List<Integer> nodes : placed) {
+      List<Seat> seats = nodes.stream().map(node -> new Seat(node, draft.version())).toList();
       List<Long> founders =
           seats.stream()
               .map(seat -> seat.member(requireNonNull(draft.node(seat.node())).incarnation()))
@@ -228,7 +257,12 @@ final class Decider {
         widestCreated > others
             || draft.committed().placements().stream().anyMatch(p -> p.seats().size() > others);
     nodesInService = UNCOUNTED;
-    return stranded ? Verdict.NOT_ENOUGH_NODES : done(new Change.NodePut(node.in(State.DRAINING)));
+    if (stranded) {
+      return Verdict.NOT_ENOUGH_NODES;
+    }
+    return new Capacity(draft, isUp).canDoWithout(id)
+        ? done(new Change.NodePut(node.in(State.DRAINING)))
+        : Verdict.NO_CAPACITY;
   }
 
   private Verdict resume(int id) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** The next delta while it is being decided: the committed metadata, seen through its changes. */
@@ -28,6 +29,7 @@ final class Draft {
   private final Map<Long, Placement> placements = new HashMap<>();
   private final Map<Integer, Copysets> copysets = new HashMap<>();
   private final Map<Long, Receipt> receipts = new HashMap<>();
+  private final Int2IntCounterMap addedStreamsByNode = new Int2IntCounterMap(0);
   private long nextStream;
   private long addedBytes;
   private boolean changesNodes;
@@ -79,6 +81,11 @@ final class Draft {
     return changesNodes || deletesTopics || movesStreams;
   }
 
+  /** A stream has been put on other nodes than its layout chose. */
+  void upsetLayouts() {
+    movesStreams = true;
+  }
+
   /** A node in any state, even removed. */
   @Nullable Node node(int id) {
     Node node = nodes.getOrDefault(id, committed.node(id));
@@ -97,6 +104,11 @@ final class Draft {
     Topic topic = committed.topicOf(stream);
     boolean deleted = topic != null && topic(topic.id()) == null;
     return deleted ? null : placements.getOrDefault(stream, committed.placement(stream));
+  }
+
+  /** As {@link Metadata#streamsOn}. The streams of topics that this draft deletes still count. */
+  int streamsOn(int node) {
+    return committed.streamsOn(node) + addedStreamsByNode.get(node);
   }
 
   boolean hasValue(String key) {
@@ -136,6 +148,11 @@ final class Draft {
         deletesTopics = true;
       }
       case Change.Placed(Placement placement) -> {
+        Placement before = placement(placement.stream());
+        if (before != null) {
+          before.holders().forEach(seat -> addedStreamsByNode.decrementAndGet(seat.node()));
+        }
+        placement.holders().forEach(seat -> addedStreamsByNode.incrementAndGet(seat.node()));
         placements.put(placement.stream(), placement);
         movesStreams |= placement.stream() < nextStream;
         nextStream = Math.max(nextStream, placement.stream() + 1);

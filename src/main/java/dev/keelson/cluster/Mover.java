@@ -170,6 +170,7 @@ final class Mover {
     }
     var racks = new Racks(draft.committed().nodes());
     var later = new ArrayList<Move>();
+    var capacity = new Capacity(draft, health::keepsUp);
     for (Move move : planned) {
       long stream = move.from().stream();
       Placement now = draft.placement(stream);
@@ -179,15 +180,16 @@ final class Mover {
         }
         continue;
       }
-      Placement next = draft.isLarge() ? null : firstStep(move, racks, draft.version(), busy);
-      if (next == null) {
+      Move fitted = draft.isLarge() ? null : capacity.fit(move);
+      Placement next = fitted == null ? null : firstStep(fitted, racks, draft.version(), busy);
+      if (fitted == null || next == null) {
         later.add(move);
       } else {
         next.holders().forEach(seat -> busy.incrementAndGet(seat.node()));
         moving.add(stream);
         draft.add(new Change.Placed(next));
-        if (!next.replicas().equals(move.to())) {
-          later.add(new Move(next.settled(), move.to()));
+        if (!next.replicas().equals(fitted.to())) {
+          later.add(new Move(next.settled(), fitted.to()));
         }
       }
     }

@@ -6,9 +6,17 @@ import dev.keelson.peer.Address;
  * A node, as it last registered.
  *
  * @param rack empty if none was given
+ * @param maxReplicas how many replicas it can run
  */
 public record Node(
-    int id, String rack, int incarnation, Address kafka, Address http, Address peer, State state) {
+    int id,
+    String rack,
+    int incarnation,
+    Address kafka,
+    Address http,
+    Address peer,
+    int maxReplicas,
+    State state) {
 
   /** The ordinal is stored and sent. */
   public enum State {
@@ -23,6 +31,6 @@ public record Node(
   }
 
   Node in(State newState) {
-    return new Node(id, rack, incarnation, kafka, http, peer, newState);
+    return new Node(id, rack, incarnation, kafka, http, peer, maxReplicas, newState);
   }
 }

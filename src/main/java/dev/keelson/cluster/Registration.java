@@ -189,6 +189,7 @@ final class Registration {
         settings.kafka(),
         settings.http(),
         settings.peer(),
+        settings.maxReplicas(),
         state);
   }
 }

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** What a node asks of the controller. */
 sealed interface Request {
-  int FORMAT = 3;
+  int FORMAT = 4;
 
   /**
    * A command, which must not be carried out twice.

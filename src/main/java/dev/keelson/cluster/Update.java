@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
  * log, in gossip and in each node's note.
  */
 sealed interface Update {
-  int FORMAT = 3;
+  int FORMAT = 4;
 
   /**
    * One more than the offset in the controller's log for which it was decided, plus the version at

@@ -14,7 +14,10 @@ public enum Verdict {
   TOO_LARGE("The request, or the cluster's metadata, would be too large. Ask for less."),
   BEING_DELETED(
       "Nodes that held a deleted stream of that name are out of reach, and may still be serving it."
-          + " Bring them back or remove them, or use another name.");
+          + " Bring them back or remove them, or use another name."),
+  NO_CAPACITY(
+      "The nodes cannot run that many partitions. A node runs 80 replicas for each MiB of its"
+          + " --memory. Raise --memory, add nodes, or delete streams.");
 
   private final String explanation;
 

@@ -40,7 +40,7 @@ record Commands(Cluster cluster) {
     switch (verdict) {
       case DONE -> {}
       case NOT_FOUND -> throw missing;
-      case ALREADY_EXISTS, NOT_ENOUGH_NODES, NOT_DRAINED, TOO_LARGE, BEING_DELETED ->
+      case ALREADY_EXISTS, NOT_ENOUGH_NODES, NOT_DRAINED, TOO_LARGE, BEING_DELETED, NO_CAPACITY ->
           throw new Problem(Problem.Kind.CONFLICT, verdict.explanation());
       case INVALID_NAME, INVALID_PARTITIONS, INVALID_REPLICAS, INVALID_SETTINGS ->
           throw Problem.badRequest(verdict.explanation());

@@ -65,7 +65,7 @@ final class Verdicts {
           case INVALID_REPLICAS, NOT_ENOUGH_NODES -> Errors.INVALID_REPLICATION_FACTOR;
           case INVALID_SETTINGS -> Errors.INVALID_CONFIG;
           case NOT_DRAINED -> Errors.INVALID_REQUEST;
-          case TOO_LARGE, BEING_DELETED -> Errors.POLICY_VIOLATION;
+          case TOO_LARGE, BEING_DELETED, NO_CAPACITY -> Errors.POLICY_VIOLATION;
         };
     return error == Errors.NONE ? null : new Refusal(error, verdict.explanation());
   }

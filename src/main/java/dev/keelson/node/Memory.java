@@ -8,6 +8,7 @@ package dev.keelson.node;
 public record Memory(long totalBytes) {
   public static final long MIN_BYTES = 256L << 20;
 
+  private static final int REPLICAS_PER_MIB = 80;
   private static final long PRODUCER_BYTES = 400;
 
   // What an idle connection holds on the heap. For HTTP that includes one ordinary request.
@@ -15,6 +16,14 @@ public record Memory(long totalBytes) {
   static final long HTTP_CONNECTION_BYTES = 5 << 10;
   static final long PEER_CONNECTION_BYTES = 2 << 10;
   static final long TLS_BYTES = 4 << 10;
+
+  /**
+   * As many replicas as fit in half the heap, at a little over 3 KB each. Nothing else sets a lower
+   * limit: a replica keeps no file open, and an idle one takes no time.
+   */
+  public int maxReplicas() {
+    return (int) Math.min(Integer.MAX_VALUE, (totalBytes >> 20) * REPLICAS_PER_MIB);
+  }
 
   /** Direct: the newest entries of all logs. */
   long storeBytes() {

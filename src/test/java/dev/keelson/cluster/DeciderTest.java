@@ -147,7 +147,8 @@ class DeciderTest {
     desk.decide(new Request.Register(List.of(old)));
     assertThat(desk.metadata().node(4)).isNull();
 
-    var emptied = new Node(4, "", 99, old.kafka(), old.http(), old.peer(), old.state());
+    var emptied =
+        new Node(4, "", 99, old.kafka(), old.http(), old.peer(), old.maxReplicas(), old.state());
     desk.decide(new Request.Register(List.of(emptied)));
     assertThat(desk.metadata().node(4)).isEqualTo(emptied);
   }

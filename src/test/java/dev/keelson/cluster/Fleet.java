@@ -41,7 +41,7 @@ final class Fleet {
 
   static Node node(int id, String rack) {
     var address = new Address("n" + id, 1);
-    return new Node(id, rack, 0, address, address, address, Node.State.ACTIVE);
+    return new Node(id, rack, 0, address, address, address, Integer.MAX_VALUE, Node.State.ACTIVE);
   }
 
   Fleet create(int count) {

@@ -33,7 +33,10 @@ public final class ScriptedCluster implements Cluster {
     this.loop = loop;
     for (int id = 1; id <= 3; id++) {
       var address = new Address("node" + id, 9092);
-      apply(new Change.NodePut(new Node(id, "", 0, address, address, address, Node.State.ACTIVE)));
+      apply(
+          new Change.NodePut(
+              new Node(
+                  id, "", 0, address, address, address, Integer.MAX_VALUE, Node.State.ACTIVE)));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.keelson.store.StoreSettings;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class Setup {
   long maxProducers = Long.MAX_VALUE;
   long rebuildAfterNanos = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS;
   long restartWaitNanos = RestartWait.DEFAULT_NANOS;
+  IntUnaryOperator maxReplicas = _ -> Integer.MAX_VALUE;
   long maxCycleNanos;
   @Nullable Consumer<String> trace;
 
@@ -73,6 +75,12 @@ public final class Setup {
     return this;
   }
 
+  /** How many replicas each node can run, given its id. By default, any number. */
+  public Setup maxReplicas(IntUnaryOperator ofNode) {
+    maxReplicas = ofNode;
+    return this;
+  }
+
   public Setup rebuildAfterNanos(long nanos) {
     rebuildAfterNanos = nanos;
     return this;
@@ -114,6 +122,7 @@ public final class Setup {
             new Address("n" + machine, 9092),
             new Address("n" + machine, 8080),
             peerAddress(machine),
+            maxReplicas.applyAsInt(id),
             rebuildAfterNanos);
     return new Core.Settings(
         id, seeds, cluster, unansweredBytes, maxProducers, restartWaitNanos, exit);
