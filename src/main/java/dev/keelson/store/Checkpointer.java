@@ -40,9 +40,13 @@ final class Checkpointer {
   /** Appends are held back when the log is this many checkpoints long. */
   private static final int MAX_CHECKPOINTS_BEHIND = 8;
 
-  /** A checkpoint on its way to disk, and what waits for it. */
+  /**
+   * A checkpoint that waits for its segments to be synced, and what waits for it. That can take a
+   * minute, so its contents, which are large on a crowded node, are not kept.
+   */
   private record Pending(
-      Checkpoint checkpoint,
+      long position,
+      WalFrame.Place replayFrom,
       SequencedMap<String, Long> unsyncedFrom,
       Queue<Segment> discarded,
       List<Runnable> waiters) {}
@@ -200,16 +204,17 @@ final class Checkpointer {
   }
 
   private void draft(Runnable resume, Runnable whenOver) {
-    Pending pending = cut();
+    Checkpoint checkpoint = cut();
+    Pending pending = takePending(checkpoint);
     workers.spill.run(
-        () -> files.draft(pending.checkpoint()),
+        () -> files.draft(checkpoint),
         () -> {
           syncSegments(pending, whenOver);
           resume.run();
         });
   }
 
-  private Pending cut() {
+  private Checkpoint cut() {
     List<LogState.Image> images = new ArrayList<>();
     for (DiskLog log : catalog.logs.values()) {
       LogState state = log.state();
@@ -227,18 +232,23 @@ final class Checkpointer {
     cutNanos = loop.nanos();
     dueNanos = loop.nanos() + SWEEPS_BETWEEN_CHECKPOINTS * settings.sweepNanos();
     catalog.discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
+    return new Checkpoint(
+        catalog.incarnation,
+        cutPosition,
+        wal.salt(),
+        settings.walFileBytes(),
+        wal.durable(),
+        catalog.nextSegmentSerial,
+        catalog.clock.millis(),
+        new TreeMap<>(catalog.notes),
+        images);
+  }
+
+  private Pending takePending(Checkpoint checkpoint) {
     Pending pending =
         new Pending(
-            new Checkpoint(
-                catalog.incarnation,
-                cutPosition,
-                wal.salt(),
-                settings.walFileBytes(),
-                wal.durable(),
-                catalog.nextSegmentSerial,
-                catalog.clock.millis(),
-                new TreeMap<>(catalog.notes),
-                images),
+            checkpoint.position(),
+            checkpoint.replayFrom(),
             new LinkedHashMap<>(unsyncedFrom),
             new ArrayDeque<>(catalog.discarded),
             List.copyOf(waiters));
@@ -271,8 +281,8 @@ final class Checkpointer {
 
   private void finish(Pending pending, Runnable whenOver) {
     running = false;
-    adoptedPosition = pending.checkpoint().position();
-    wal.files().recycleBefore(pending.checkpoint().replayFrom().file());
+    adoptedPosition = pending.position();
+    wal.files().recycleBefore(pending.replayFrom().file());
     delete(pending.discarded());
     pending.waiters().forEach(Runnable::run);
     whenOver.run();
