@@ -109,7 +109,12 @@ final class Replica implements Host, StoredLog.Owner {
 
   /** Asks for links to the {@link #nodes()}, in place of those that it asked for before. */
   void reviewLinks() {
-    int[] wanted = deleted ? NO_NODES : nodes().mapToInt(Integer::intValue).toArray();
+    List<Long> members = raft.membership().members();
+    List<Seat> seats = assignment == null ? List.of() : assignment.seats();
+    int[] wanted = deleted ? NO_NODES : new int[members.size() + seats.size()];
+    for (int i = 0; i < wanted.length; i++) {
+      wanted[i] = i < seats.size() ? seats.get(i).node() : nodeOf(members.get(i - seats.size()));
+    }
     node.wantedLinks.replace(linkedNodes, wanted);
     linkedNodes = wanted;
   }
