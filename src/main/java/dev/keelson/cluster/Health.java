@@ -56,6 +56,7 @@ final class Health {
   private final Map<Integer, Status> statuses = new TreeMap<>();
   private final Map<Integer, Long> suspectedSinceNanos = new TreeMap<>();
   private final Map<Integer, Long> suspectAtNanos = new HashMap<>();
+  private final Map<Integer, Long> firstLinkedAtNanos = new HashMap<>();
   private final Set<Integer> news = new TreeSet<>();
   private long checkedAtNanos;
   private long awakeAtCheckNanos;
@@ -109,6 +110,7 @@ final class Health {
       put(peers.self(), new Status(own.sequence() + 1, false, ownFitness));
     }
     suspectAtNanos.keySet().retainAll(audience.chosen());
+    firstLinkedAtNanos.keySet().retainAll(audience.chosen());
     for (int node : audience.chosen()) {
       if (peers.isUp(node)) {
         linkUp(node);
@@ -118,8 +120,19 @@ final class Health {
     }
   }
 
+  /**
+   * Called when a link opens, and at each check while it is up. A node that is still opening its
+   * other links may be too busy to keep its first, so only a link that has lasted shortens the time
+   * that {@link #FIRST_CONTACT_NANOS} allows.
+   */
   void linkUp(int node) {
-    suspectAtNanos.put(node, awakeNanos() + CHECK_NANOS + SUSPECT_AFTER_NANOS);
+    long nowNanos = awakeNanos();
+    long usualNanos = nowNanos + CHECK_NANOS + SUSPECT_AFTER_NANOS;
+    boolean isNew =
+        nowNanos - firstLinkedAtNanos.computeIfAbsent(node, _ -> nowNanos) < SUSPECT_AFTER_NANOS;
+    long graceNanos =
+        Math.min(suspectAtNanos.getOrDefault(node, 0L), nowNanos + FIRST_CONTACT_NANOS);
+    suspectAtNanos.put(node, isNew ? Math.max(usualNanos, graceNanos) : usualNanos);
   }
 
   static List<Map.Entry<Integer, Status>> decode(Decoder in) {
