@@ -55,6 +55,12 @@ class CompactionTest {
       victims.forEach(SimNode::start);
       depot.findCoordinator();
 
+      long atLeastFirst = acknowledged[0];
+      // This one is asked in the instant of the power cut, so it may be refused. No later one may.
+      assertThat(depot.await(reader.fetch(0)))
+          .satisfiesAnyOf(
+              offset -> assertThat(offset).isEqualTo(Reader.REFUSED),
+              offset -> assertThat(offset).isBetween(atLeastFirst, sent[0]));
       for (int partition = 0; partition < PARTITIONS; partition++) {
         long atLeast = acknowledged[partition];
         assertThat(depot.await(reader.fetch(partition))).isBetween(atLeast, sent[partition]);
