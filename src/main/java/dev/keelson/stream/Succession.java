@@ -126,7 +126,7 @@ final class Succession {
    */
   private boolean isInTheWay(Replica replica) {
     long stuckNanos = replica.raft.stuckNanos();
-    return stuckNanos > (isWell(links.health().report()) ? STUCK_NANOS : STUCK_NANOS / 2)
+    return stuckNanos > (links.health().fitness() == Fitness.SLOW ? STUCK_NANOS / 2 : STUCK_NANOS)
         && (stuckNanos > STUCK_WHILE_BUSY_NANOS || !seemsOnlyBusy(replica))
         && replica.raft.membership().isMajority(m -> m != replica.raft.self() && mayBeWell(m));
   }
