@@ -11,6 +11,7 @@ import dev.keelson.cluster.Recoveries.Outcome;
 import dev.keelson.cluster.Recoveries.Scope;
 import dev.keelson.cluster.RecoveryPlan.Loss;
 import dev.keelson.cluster.RecoveryPlan.Obstacle;
+import dev.keelson.raft.Raft;
 import dev.keelson.sim.Publish;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -154,6 +155,52 @@ class RecoveryTest {
     survivor.crash();
     assertThat(cluster.readAll("scans")).startsWith("parcel 1", "parcel 2").doesNotContain("lost");
     assertThat(others.getFirst().store().incarnation()).isEqualTo(incarnation);
+  }
+
+  /** Their volumes have stayed mounted, so no wait after a restart holds them back. */
+  @Test
+  void anOldMajorityElectsNobodyWhileItFetchesTheMetadata() {
+    cluster = Simulation.ofNodes(4).withStream("scans");
+    operator = new Operator(cluster);
+    saveEverywhere("parcel 1");
+    List<SimNode> replicas = cluster.replicasOf("scans");
+    List<SimNode> old = replicas.subList(0, 2);
+    SimNode spare =
+        cluster.nodes().stream().filter(node -> !replicas.contains(node)).findFirst().orElseThrow();
+    old.forEach(SimNode::crash);
+    cluster.runFor(seconds(2));
+    operator.recover(spare);
+    operator.save("scans", "parcel 2");
+    replicas.getLast().crash();
+
+    // The only node that knows is so far away that its metadata comes after the roll call.
+    spare.host().setLagNanos(millis(100));
+    old.forEach(SimNode::start);
+    cluster.await("links", () -> old.stream().allMatch(n -> n.core().peers().isUp(spare.id())));
+
+    spare.host().setLagNanos(millis(300));
+
+    assertThat(cluster.runUntil(() -> old.stream().anyMatch(this::leads), seconds(5))).isFalse();
+    assertThat(old).allMatch(node -> node.metadata().version() == spare.metadata().version());
+  }
+
+  @Test
+  void anOldMajorityElectsNobodyWhileItsReplicasWaitToBeDeleted() {
+    saveEverywhere("parcel 1");
+    survivor.host().isolate();
+    cluster.runFor(seconds(3));
+    saveEverywhere("lost");
+    others.forEach(SimNode::crash);
+    survivor.host().rejoin();
+    operator.recover(survivor);
+
+    survivor.host().setLagNanos(millis(50));
+    others.forEach(SimNode::start);
+    cluster.runFor(millis(100));
+    others.forEach(node -> node.disk().freeze()); // So the metadata is never saved.
+
+    assertThat(cluster.runUntil(() -> others.stream().anyMatch(this::leads), seconds(5))).isFalse();
+    assertThat(others).allMatch(node -> node.metadata().version() == survivor.metadata().version());
   }
 
   @Test
@@ -340,6 +387,11 @@ class RecoveryTest {
   private void saveEverywhere(String stream, String text) {
     operator.save(stream, text);
     cluster.runFor(seconds(2));
+  }
+
+  private boolean leads(SimNode node) {
+    Raft raft = node.core().raftOf(stream());
+    return raft != null && raft.isLeader();
   }
 
   private long sentBytes() {
