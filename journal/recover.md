@@ -39,8 +39,17 @@ These alternatives were weighed on paper, and not built:
 ## What it costs
 
 On one busy machine, three nodes with 10,001 partitions were killed and their folders copied. The plan took 2.2 s and carrying it out 3.1 s,
-each with the command's own start, and all was well 1.1 s later. A node's loop stood still for up to 0.3 s meanwhile. In the simulator,
+each with the command's own start, and all was well 1.1 s later. A node's loop stood still for up to 0.3 s meanwhile. With 50,000 partitions
+those times were 4.1 s, 8.1 s, 9.5 s and 1.1 s, which is long enough for links to drop and come back: planning is not spread over cycles.
+In that run the newest stream was in the controller's log alone, so it appeared only in a second plan. In the simulator,
 recovering three moved folders with 2 MB in a partition sends under 0.2 MB.
+
+## What the tests catch
+
+1,500 random seeds pass. Each of five mechanisms was switched off in turn, and a story then failed: the handshake's fence, stopping an old
+replica at once, deleting a log that is ahead, reading the controller's log, and the new incarnation for a seat that returns.
+At first no test failed for the two fences, because other waits after a restart hid their absence. Each now has a story of its own.
+The random runs have no moves of replicas, no retention and no network faults during a recovery.
 
 ## Limits
 

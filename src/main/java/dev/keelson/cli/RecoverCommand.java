@@ -95,7 +95,7 @@ final class RecoverCommand implements Callable<Integer> {
     JsonNode answer = client.send("POST", path + "plan=" + ApiClient.escape(planId), null);
     api.print(
         answer,
-        "Recovered %s. 'keelson status' says healthy once all replicas are rebuilt."
+        "Recovered %s. Run 'keelson recover' again, to see that nothing is left to do."
             .formatted(subjectOf(ApiClient.as(RecoveryPlan.class, answer))));
     return 0;
   }
