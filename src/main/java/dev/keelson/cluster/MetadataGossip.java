@@ -29,8 +29,10 @@ final class MetadataGossip {
   /** What each node has said that it has, since its link came up. */
   private final Map<Integer, Long> versions = new TreeMap<>();
 
-  /** What each node first said that it has, since this process started. */
-  private final Map<Integer, Long> firstVersions = new TreeMap<>();
+  /**
+   * The least that each node has said it has, since this process started. It may have lost some.
+   */
+  private final Map<Integer, Long> lowestVersions = new TreeMap<>();
 
   private boolean fetching;
 
@@ -49,11 +51,11 @@ final class MetadataGossip {
   }
 
   boolean hasCaughtUpWith(int node) {
-    return firstVersions.getOrDefault(node, Long.MAX_VALUE) <= copy.version();
+    return lowestVersions.getOrDefault(node, Long.MAX_VALUE) <= copy.version();
   }
 
   void announced(int from, long version) {
-    firstVersions.putIfAbsent(from, version);
+    lowestVersions.merge(from, version, Math::min);
     versions.put(from, version);
     if (version > copy.version()) {
       fetchIfBehind.ask();

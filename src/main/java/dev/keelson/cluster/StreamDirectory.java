@@ -44,6 +44,11 @@ final class StreamDirectory implements Hosting.Directory {
   }
 
   @Override
+  public boolean isUp(int node) {
+    return cluster.isUp(node);
+  }
+
+  @Override
   public int leaderOf(long stream) {
     Placement placement = cluster.metadata().placement(stream);
     Leader leader = cluster.leaderOf(stream);

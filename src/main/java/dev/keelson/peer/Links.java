@@ -7,6 +7,7 @@ import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +46,7 @@ public final class Links implements Peers {
   private final DuplicateIds duplicateIds;
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final Map<Integer, Address> addresses = new HashMap<>();
+  private final Set<Integer> stalled = new HashSet<>();
   private final List<Listener> listeners = new ArrayList<>();
   private Runnable onNewIncarnation = () -> {};
   private List<Integer> up = List.of();
@@ -299,6 +301,7 @@ public final class Links implements Peers {
     addresses.put(peer.node, hello.address());
     peer.linked(new Link(this, peer, hello, control, data, first));
     listUp();
+    stalled.remove(peer.node);
     post.forgetRouteTo(peer.node);
     post.flushSoon(peer);
     listeners.forEach(listener -> listener.up(peer.node));
@@ -358,7 +361,7 @@ public final class Links implements Peers {
         LOG.warn(
             "One of the two connections from node {} has stalled, so its link counts as down. If that lasts, look for a firewall or an MTU that drops large packets.",
             peer.node);
-        peer.hasStalled = true;
+        stalled.add(peer.node);
         drop(peer);
       } else if (!wanted && !link.latest().wanted()) {
         drop(peer);
@@ -418,8 +421,7 @@ public final class Links implements Peers {
 
   /** Whether the last link to the node ended in a stall. */
   boolean hasStalled(int node) {
-    Peer peer = peers.get(node);
-    return peer != null && peer.hasStalled;
+    return stalled.contains(node);
   }
 
   Peer peer(int node) {

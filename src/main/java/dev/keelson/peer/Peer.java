@@ -19,9 +19,6 @@ final class Peer {
   @Nullable Link link;
   boolean flushDue;
 
-  /** Whether its last link ended in a stall. */
-  boolean hasStalled;
-
   /** When the oldest message in the batch began to wait for a link. */
   long waitingSinceNanos;
 
@@ -53,7 +50,7 @@ final class Peer {
 
   void linked(Link opened) {
     link = opened;
-    hasStalled = false;
+
     redialNanos = FIRST_REDIAL_NANOS;
   }
 }

@@ -18,7 +18,6 @@ final class Election {
   private static final long NOT_YET = Long.MAX_VALUE;
   private static final long FIRST_RETRY_NANOS = 10_000_000;
   private static final int MAX_DOUBLINGS = 6;
-  private static final int ATTEMPTS_BY_RANK = 3;
 
   private final Raft raft;
   private long votedFor = NOBODY;
@@ -164,12 +163,13 @@ final class Election {
   }
 
   /**
-   * Two replicas that canvass at once would each give way to the other. The lower one goes on, but
-   * it may be unable to win, so after a few attempts chance decides.
+   * Two replicas whose pre-votes cross would each give way to the other, so the lower one goes on.
+   * A rival that asks after it has answered shows that this replica has not won, and gets its turn.
    */
   private boolean winsTieWith(long rival) {
-    return raft.role() instanceof PreCandidate
-        && (attempts <= ATTEMPTS_BY_RANK ? raft.self() < rival : raft.host.jitterNanos(2) == 0);
+    return raft.role() instanceof PreCandidate asking
+        && raft.self() < rival
+        && !asking.hasAnswerFrom(rival);
   }
 
   private int compareWithOwnLog(long lastTerm, long lastIndex) {

@@ -9,6 +9,7 @@ final class PreCandidate implements Role {
   private final Raft raft;
   private final long proposedTerm;
   private final Set<Long> granted = new HashSet<>();
+  private final Set<Long> answered = new HashSet<>();
   private final long retryAtNanos;
 
   PreCandidate(Raft raft, long proposedTerm, long retryAtNanos) {
@@ -19,11 +20,18 @@ final class PreCandidate implements Role {
 
   @Override
   public void on(long from, Message message) {
+    if (message instanceof PreVote) {
+      answered.add(from);
+    }
     if (message instanceof PreVote vote && vote.granted() && vote.term() == proposedTerm) {
       count(from);
     } else if (message instanceof PreVote refusal && refusal.voterTerm() >= proposedTerm) {
       raft.election.canvass(); // The term was too low, and a higher one is now known.
     }
+  }
+
+  boolean hasAnswerFrom(long voter) {
+    return answered.contains(voter);
   }
 
   void count(long voter) {

@@ -18,6 +18,11 @@ public interface Hosting {
     /** The node last known to lead the stream, or else any that has a replica; -1 if none. */
     int leaderOf(long stream);
 
+    /**
+     * Whether the cluster believes the node to be running, whether or not this one can reach it.
+     */
+    boolean isUp(int node);
+
     /** Whether the controller is known to have made a version after this process started. */
     boolean isAfterStart(long version);
 

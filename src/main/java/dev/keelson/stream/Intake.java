@@ -23,6 +23,7 @@ final class Intake {
   static final long PATIENCE_FOR_LEADER_NANOS = Nanos.millis(500);
   static final long ANSWER_WITHIN_NANOS = Nanos.seconds(25);
 
+  private static final long LEADERLESS_FOR_NANOS = Nanos.seconds(2);
   private static final int PROMPT_ATTEMPTS = 3;
 
   final long stream;
@@ -40,6 +41,7 @@ final class Intake {
   private long heldBytes;
   private long progressAtNanos;
   private long routableAtNanos;
+  private long leaderlessUntilNanos;
   private int forwarded;
   private Post.@Nullable Path forwardedBy;
   private int forwardedTo = -1;
@@ -93,7 +95,10 @@ final class Intake {
         !unanswered.isEmpty()
             && gateway.isStuckSince(progressAtNanos, nowNanos)
             && (replica == null || !node.succession.awaitsOnlyCredit(replica));
-    boolean lags = stuck || (replica != null && gateway.laggards.lacksQuickMajority(replica));
+    boolean lags =
+        stuck
+            || nowNanos < leaderlessUntilNanos
+            || (replica != null && gateway.laggards.lacksQuickMajority(replica));
     if (lags != lagging) {
       lagging = lags;
       gateway.laggards.charge(lags ? heldBytes : -heldBytes);
@@ -115,7 +120,16 @@ final class Intake {
 
   void progressed(Publish saved) {
     progressAtNanos = node.loop.nanos();
+    leaderlessUntilNanos = 0;
     gateway.progressed(saved);
+  }
+
+  /**
+   * Its publishes are refused before any has waited long, but their retries hold memory all the
+   * same.
+   */
+  void foundNoLeader() {
+    leaderlessUntilNanos = node.loop.nanos() + LEADERLESS_FOR_NANOS;
   }
 
   void answered(Publish publish) {

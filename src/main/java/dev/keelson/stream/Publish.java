@@ -79,6 +79,9 @@ final class Publish {
   }
 
   void refuse(Outcome.Reason reason) {
+    if (reason == Outcome.Reason.NO_LEADER) {
+      intake.foundNoLeader();
+    }
     answer(new Outcome.Refused(reason));
   }
 

@@ -367,6 +367,11 @@ public final class Replicas implements Hosting {
     }
 
     @Override
+    public boolean isUp(int node) {
+      return false;
+    }
+
+    @Override
     public boolean hasCaughtUpWith(int node) {
       return false;
     }

@@ -82,7 +82,7 @@ final class Succession {
     }
     var movable = new ArrayList<Replica>(0);
     for (Replica replica : led) {
-      if (isInTheWay(replica)) {
+      if (isInTheWay(replica) || refusesWhatOthersCouldSave(replica)) {
         node.emit(Kind.LOST_QUORUM, replica.stream, -1);
         replica.raft.abdicate();
       } else if (node.loop.nanos() >= replica.handOffAfterNanos
@@ -129,6 +129,16 @@ final class Succession {
     return stuckNanos > (links.health().fitness() == Fitness.SLOW ? STUCK_NANOS / 2 : STUCK_NANOS)
         && (stuckNanos > STUCK_WHILE_BUSY_NANOS || !seemsOnlyBusy(replica))
         && replica.raft.membership().isMajority(m -> m != replica.raft.self() && mayBeWell(m));
+  }
+
+  /** A leader that reaches no majority with room refuses publishes, and so never looks stuck. */
+  private boolean refusesWhatOthersCouldSave(Replica replica) {
+    return replica.writer.outOfSpaceNanos() > STUCK_NANOS / 4
+        && replica
+            .raft
+            .membership()
+            .isMajority(
+                m -> m != replica.raft.self() && mayBeWell(m) && node.directory.isUp(nodeOf(m)));
   }
 
   /** Followers that are short of credit would be no quicker under another leader. */
@@ -209,7 +219,7 @@ final class Succession {
     List<Integer> seated = preferenceOrder(replica);
     return replica.raft.followers().stream()
         .filter(replica.raft::canTransferTo)
-        .filter(f -> fitnessOf(f).canLead() || (own == Fitness.LEAVING && fitnessOf(f) != own))
+        .filter(f -> isFitterThan(own, f))
         .filter(f -> !own.canLead() || seated.contains(nodeOf(f.member())))
         .min(
             Comparator.comparing(this::fitnessOf)
@@ -217,6 +227,21 @@ final class Succession {
                 .thenComparing(f -> seated.indexOf(nodeOf(f.member())) != 0)
                 .thenComparing(f -> handedTo.getOrDefault(nodeOf(f.member()), 0)))
         .orElse(null);
+  }
+
+  /**
+   * A disk counts as slow for some seconds after it has recovered. It is still the better choice
+   * when this node is running out of memory to write into.
+   */
+  private boolean isFitterThan(Fitness own, Progress follower) {
+    Fitness theirs = fitnessOf(follower);
+    DiskReport disk = links.diskOf(nodeOf(follower.member()));
+    return theirs.canLead()
+        || (own == Fitness.LEAVING && theirs != own)
+        || (theirs == Fitness.SLOW
+            && disk != null
+            && links.health().isMemoryShort()
+            && links.health().report().isFarBehind(disk.latencyNanos()));
   }
 
   private Fitness fitnessOf(Progress follower) {

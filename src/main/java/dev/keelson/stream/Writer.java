@@ -35,6 +35,7 @@ final class Writer {
   private long leaderKnownAtNanos;
   private boolean confirmingGaps;
   private boolean outOfSpace;
+  private long outOfSpaceSinceNanos;
 
   Writer(Replicas node, Replica replica) {
     this.node = node;
@@ -220,7 +221,14 @@ final class Writer {
   }
 
   void setOutOfSpace(boolean value) {
+    if (value && !outOfSpace) {
+      outOfSpaceSinceNanos = node.loop.nanos();
+    }
     outOfSpace = value;
+  }
+
+  long outOfSpaceNanos() {
+    return outOfSpace ? node.loop.nanos() - outOfSpaceSinceNanos : 0;
   }
 
   boolean isQuiet() {
@@ -240,6 +248,7 @@ final class Writer {
     } else if (nowNanos - ledAtNanos > WAIT_FOR_SUCCESSOR_NANOS && isWaiting()) {
       giveUpAfter(0);
     }
+    outOfSpace &= replica.raft.isLeader();
     if (replica.leaderNode() >= 0) {
       leaderKnownAtNanos = nowNanos;
     } else if (nowNanos - leaderKnownAtNanos > Intake.PATIENCE_FOR_LEADER_NANOS) {
