@@ -31,6 +31,9 @@ final class RecordScan extends InputStream {
   /** A block is unpacked whole, on the heap. Some clients make each batch one block. */
   private static final int MAX_SNAPPY_BLOCK_BYTES = 8 << 20;
 
+  /** The most that RFC 8878 asks a decoder to support, and what levels up to 19 use at most. */
+  private static final int MAX_ZSTD_WINDOW_BYTES = 8 << 20;
+
   /** The first record, from {@code fromIndex} on, that is not before {@code timeMillis}. */
   record Sought(long timeMillis, long fromIndex) {
     static final Sought NOTHING = new Sought(0, Long.MAX_VALUE);
@@ -53,6 +56,7 @@ final class RecordScan extends InputStream {
   private final boolean compressed;
   private final long maxWork;
   private InputStream records = InputStream.nullInputStream();
+  private long maxUnpackedBytes = MAX_UNPACKED_BYTES;
   private long position;
   private long work;
 
@@ -78,8 +82,10 @@ final class RecordScan extends InputStream {
       return walk(sought);
     } catch (IOException | RuntimeException e) {
       return new Unsound(
-          position > MAX_UNPACKED_BYTES
-              ? new Refusal(Errors.MESSAGE_TOO_LARGE, "A batch may unpack to 64 MiB at most.")
+          position > maxUnpackedBytes
+              ? new Refusal(
+                  Errors.MESSAGE_TOO_LARGE,
+                  "A batch may unpack to 64 MiB at most, or to 8 MiB with a Zstandard level above 19.")
               : new Refusal(Errors.INVALID_RECORD, "The records are malformed: " + e.getMessage()));
     }
   }
@@ -121,6 +127,10 @@ final class RecordScan extends InputStream {
     ByteBuffer body = bytes.slice(bytes.position() + headerBytes, bytes.remaining() - headerBytes);
     if (batch.compressionType() == CompressionType.SNAPPY) {
       checkSnappyBlocks(body);
+    } else if (batch.compressionType() == CompressionType.ZSTD
+        && ZstdFrames.largestWindowBytes(body) > MAX_ZSTD_WINDOW_BYTES) {
+      // Only the part of a window that has been written to takes memory.
+      maxUnpackedBytes = MAX_ZSTD_WINDOW_BYTES;
     }
     return compressed ? batch.recordInputStream(buffers) : new Plain(body);
   }
@@ -175,7 +185,7 @@ final class RecordScan extends InputStream {
   private void advance(long length, long cost) throws IOException {
     position += length;
     work += cost;
-    if (position > MAX_UNPACKED_BYTES || ranOutOfWork()) {
+    if (position > maxUnpackedBytes || ranOutOfWork()) {
       throw new IOException("the batch is too long");
     }
   }

@@ -118,6 +118,20 @@ class ProduceTest {
   }
 
   @Test
+  void zstandardMayFillNoWindowOverEightMebibytes() {
+    String large = "x".repeat(9 << 20);
+
+    assertThat(errorOf(publish(batch(Compression.zstd().build(), large)))).isEqualTo(Errors.NONE);
+    assertThat(errorOf(publish(withHugeWindow("small")))).isEqualTo(Errors.NONE);
+    assertThat(errorOf(publish(withHugeWindow(large)))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+  }
+
+  /** The frame follows the batch's 61 bytes of header, and its sixth byte gives the window. */
+  private static ByteBuffer withHugeWindow(String value) {
+    return resealed(batch(Compression.zstd().build(), value).put(61 + 5, (byte) (17 << 3)));
+  }
+
+  @Test
   void largeBatchIsUnpackedOffTheLoopAndIsNotOvertaken() {
     var large = produce("scans", batch(Compression.gzip().build(), "a".repeat(900_000), "b"));
 
