@@ -150,6 +150,11 @@ public final class Call {
     connection.outliveClient();
   }
 
+  /** Says how one of the call's batches ended. */
+  void published(boolean refused) {
+    connection.published(refused);
+  }
+
   int correlationId() {
     return correlationId;
   }

@@ -81,6 +81,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean flushDue;
   private boolean readingLargeRequest;
   private boolean outlivesClient;
+  private boolean lastPublishRefused;
 
   Connection(
       Loop loop,
@@ -160,6 +161,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       // that would be copied again for each read.
       boolean draining = !channel.config().isAutoRead();
       inbox.add(arrived, draining || !inflow.isFull() || inflow.isFinisher(this));
+      if (draining && inflow.mustDrop(this)) {
+        drop("it sent what could not start while memory was short");
+      }
       resume();
     } else {
       arrived.release();
@@ -244,7 +248,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return false;
     }
     return api == ApiKeys.PRODUCE
-        ? inflow.mayPublish(this)
+        ? inflow.mayPublish(this) && (!lastPublishRefused || turns.mayStart(this))
         : api == ApiKeys.FETCH || (outflow.mayAsk(this) && turns.mayStart(this));
   }
 
@@ -265,7 +269,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Null if the request must wait for memory. */
   @Nullable Call begin(RequestHeaderData header, int frameBytes, long weightBytes) {
     short api = header.requestApiKey();
-    turns.spend(api == ApiKeys.PRODUCE.id || api == ApiKeys.FETCH.id ? 0 : weightBytes);
+    if (api != ApiKeys.PRODUCE.id) {
+      turns.spend(api == ApiKeys.FETCH.id ? 0 : weightBytes);
+    } else if (lastPublishRefused) {
+      turns.spend(Turns.REFUSED_PUBLISH_BYTES + weightBytes);
+    }
     if (!heap.mayStart(this, weightBytes)) {
       return null;
     }
@@ -315,6 +323,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
       inflow.chargeKept(call.isPublish ? -call.frameBytes : 0);
       flushAtCycleEnd();
     }
+  }
+
+  /** A publish that is refused holds no memory, so only {@link Turns} can slow its sender. */
+  void published(boolean refused) {
+    lastPublishRefused = refused;
   }
 
   void outliveClient() {

@@ -30,7 +30,9 @@ final class Inbox {
       if (arrived.readableBytes() > bytes.writableBytes()) {
         // Room follows the bytes that have really come, never the length that the client claims.
         int claimed = mayGrow && hasPrefix() ? Frames.LENGTH_BYTES + length() : needed;
-        moveTo(arrived.alloc().ioBuffer(Math.max(needed, Math.min(claimed, 2 * needed))));
+        // Behind a whole request comes only what a client that has hung up left in its socket.
+        int wanted = hasWholeRequest() ? 2 * needed : Math.min(claimed, 2 * needed);
+        moveTo(arrived.alloc().ioBuffer(Math.max(needed, wanted)));
       }
       bytes.writeBytes(arrived);
       arrived.release();

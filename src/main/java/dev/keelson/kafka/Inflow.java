@@ -135,15 +135,31 @@ final class Inflow {
         && loop.nanos() - reading.firstEntry().getValue() > ARRIVAL_NANOS) {
       reading.pollFirstEntry().getKey().drop("its request stalled while memory was short");
     }
-    long ceilingBytes = limitBytes + limitBytes / 2;
-    if (inboxBytes > ceilingBytes) {
-      long finishingBytes = finishers.keySet().stream().mapToLong(Connection::inboxBytes).sum();
+    if (excessBytes() > 0) {
       Connection.dropHeaviest(
           connections.stream().filter(connection -> !isFinisher(connection)).toList(),
           Connection::inboxBytes,
-          inboxBytes - finishingBytes - ceilingBytes,
+          excessBytes(),
           "it had sent the most that could not start while memory was short");
     }
+  }
+
+  /**
+   * Whether a connection that is being read against the node's will must go at once. A crowd that
+   * hangs up hands over all that its sockets hold in one cycle, before any patrol.
+   */
+  boolean mustDrop(Connection connection) {
+    return connection.inboxBytes() > SMALL_REQUEST_BYTES
+        && excessBytes() > 0
+        && !isFinisher(connection);
+  }
+
+  /** How far requests that have not started are above their ceiling, leaving out the finishers. */
+  private long excessBytes() {
+    long overBytes = inboxBytes - limitBytes - limitBytes / 2;
+    return overBytes <= 0
+        ? 0
+        : overBytes - finishers.keySet().stream().mapToLong(Connection::inboxBytes).sum();
   }
 
   private void retrySoon() {

@@ -322,6 +322,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
 
       private void refuse(Refusal refusal) {
         failed = true;
+        call.published(true);
         answer.setErrorCode(refusal.code()).setErrorMessage(refusal.message());
         bytes = NO_BYTES;
       }
@@ -330,6 +331,7 @@ final class ProduceApi implements Api<ProduceRequestData> {
       public void accept(Outcome outcome) {
         Errors error = producer.errorFor(outcome, stream, position, isResent, loop.nanos());
         failed |= error != Errors.NONE;
+        call.published(outcome instanceof Outcome.Refused);
         answer.setErrorCode(error.code());
         if (outcome instanceof Outcome.Saved(long offset)) {
           answer.setBaseOffset(offset);

@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
  * Limits how many requests other than publishes and fetches start in one cycle. One that is
  * answered at once gives its memory back at once, so the budgets alone would let a flood of them
  * make a cycle last for seconds. Beyond the limit, connections take turns, one request each.
+ * Publishes take turns too, from a connection whose last one was refused.
  */
 final class Turns {
   /** By {@link RationedReader}'s weight: about 200 heartbeats. */
   private static final long CYCLE_BYTES = 256 << 10;
+
+  static final long REFUSED_PUBLISH_BYTES = 1 << 10;
 
   private final Loop loop;
   private final Alarm nextCycle;
