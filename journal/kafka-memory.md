@@ -65,4 +65,4 @@ and we take the loop to be flooded with work, but have not profiled it.
 
 - The budgets are shared by connection, first come first served. Clients that stall can keep others' large requests
   and answers waiting, 3 s for each. That needs quotas by user.
-- Zstandard's window is native memory, up to the 64 MiB that a batch may unpack to, on each of two workers. No budget counts it.
+- Zstandard's window, the flood of tiny publishes and a crowd that hangs up were dealt with [afterwards](node-heap-account.md).

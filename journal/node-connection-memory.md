@@ -65,4 +65,4 @@ cost the leader 44 to 50 µs of CPU before, and 46 to 50 after (`wrk`, 100 conne
 
 The shares on the heap add up to about one and a half heaps. Those above were safe when filled alone, and strangers reach little of them, but
 nothing stops signed-in users from filling all at once. Shrinking every share would cost all ordinary loads, so the remedy
-is one account for the heap, from which the budgets borrow. Memory is also shared by connection, and not by user.
+is [one account for the heap](node-heap-account.md), built since, from which the budgets borrow. Memory is also shared by connection, and not by user.

@@ -57,6 +57,10 @@ final class Desk {
         });
   }
 
+  long stateBytes() {
+    return ledger.table().weightBytes();
+  }
+
   void addPositions(List<Position> positions, int most) {
     if (loaded) {
       ledger.table().addPositions(positions, most);

@@ -7,6 +7,7 @@ import dev.keelson.cluster.Leader;
 import dev.keelson.cluster.Node;
 import dev.keelson.cluster.Topic;
 import dev.keelson.cluster.TopicSettings;
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Peers;
@@ -49,8 +50,8 @@ public final class Groups {
   private final Streams streams;
   private final Cluster cluster;
   private final long streamBytes;
-  private final Budget forwarded;
-  private final Budget coordinated;
+  private final HeapAccount.Share forwarded;
+  private final HeapAccount.Share coordinated;
   private final Map<Long, Desk> desks = new TreeMap<>();
   private final Map<Long, Courier> couriers = new HashMap<>();
   private final List<Runnable> awaitingTopic = new ArrayList<>();
@@ -61,10 +62,16 @@ public final class Groups {
    * @param stateBytes the heap for members and offsets. Each stream gets an equal part, since one
    *     node may come to lead them all. Requests in progress may take about half as much again.
    */
-  public Groups(Loop loop, Peers peers, Streams streams, Cluster cluster, long stateBytes) {
+  public Groups(
+      Loop loop,
+      Peers peers,
+      Streams streams,
+      Cluster cluster,
+      HeapAccount account,
+      long stateBytes) {
     this.streamBytes = Math.min(Limits.MOST_STREAM_BYTES, stateBytes / STREAMS);
-    this.forwarded = Budget.ofNode(Limits.groupBytes(streamBytes));
-    this.coordinated = Budget.ofNode(Limits.groupBytes(streamBytes));
+    this.forwarded = Budget.ofNode(account, Limits.groupBytes(streamBytes));
+    this.coordinated = Budget.ofNode(account, Limits.groupBytes(streamBytes));
     this.loop = loop;
     this.peers = peers;
     this.streams = streams;
@@ -78,6 +85,11 @@ public final class Groups {
                 called(message, answer -> reply.accept(unlessCrowded(from, answer))));
     streams.onTenure(this::coordinate);
     cluster.onChange(() -> List.copyOf(desks.values()).forEach(Desk::startRequests));
+  }
+
+  /** The heap that the members and offsets of the groups coordinated here take. */
+  public long stateBytes() {
+    return desks.values().stream().mapToLong(Desk::stateBytes).sum();
   }
 
   /** Creates the topic if need be, and calls back whether or not that worked. */
@@ -172,7 +184,7 @@ public final class Groups {
     short apiKey = request.apiKey();
     Courier courier =
         couriers.computeIfAbsent(
-            stream, _ -> new Courier(loop, peers, cluster, stream, forwarded.forOneStream()));
+            stream, _ -> new Courier(loop, peers, cluster, stream, new Budget(forwarded)));
     // A client's request may not encode. That fails only the request, since nothing has changed.
     ByteBuffer message = envelope.encode();
     loop.runOrFail(
@@ -227,7 +239,7 @@ public final class Groups {
         || !topic.streams().contains(tenure.stream())) {
       return;
     }
-    var desk = new Desk(loop, cluster, tenure, streamBytes, coordinated.forOneStream());
+    var desk = new Desk(loop, cluster, tenure, streamBytes, new Budget(coordinated));
     desks.put(tenure.stream(), desk);
     tenure.watch(
         () -> {

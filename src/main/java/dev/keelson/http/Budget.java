@@ -1,5 +1,6 @@
 package dev.keelson.http;
 
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.Comparator;
@@ -29,13 +30,16 @@ final class Budget {
 
   private final Loop loop;
   private final long capacityBytes;
-  private final Half small = new Half();
-  private final Half large = new Half();
+  private final Half small;
+  private final Half large;
   private long arrivals;
 
-  Budget(Loop loop, long capacityBytes) {
+  /** {@code forMessages} is false for answers such as metrics, which must pass in a shortage. */
+  Budget(Loop loop, HeapAccount account, long capacityBytes, boolean forMessages) {
     this.loop = loop;
     this.capacityBytes = capacityBytes;
+    this.small = new Half(account.share(capacityBytes / 2), false);
+    this.large = new Half(account.share(capacityBytes / 2), forMessages);
   }
 
   /** Null if the caller would have to wait. */
@@ -59,7 +63,7 @@ final class Budget {
   }
 
   long usedBytes() {
-    return small.usedBytes + large.usedBytes;
+    return small.share.usedBytes() + large.share.usedBytes();
   }
 
   long capacityBytes() {
@@ -78,7 +82,7 @@ final class Budget {
     private Reservation(Half half, long bytes) {
       this.half = half;
       this.bytes = bytes;
-      half.usedBytes += bytes;
+      half.share.charge(bytes);
     }
 
     long bytes() {
@@ -102,7 +106,7 @@ final class Budget {
     }
 
     void shrinkTo(long fewerBytes) {
-      half.usedBytes -= bytes - fewerBytes;
+      half.share.charge(fewerBytes - bytes);
       bytes = fewerBytes;
       if (!half.waiters.isEmpty()) {
         half.serveSoon();
@@ -121,10 +125,16 @@ final class Budget {
         new TreeSet<>(Comparator.comparingLong(Waiter::bytes).thenComparingLong(Waiter::arrival));
     final SequencedMap<Reservation, Stall> stalled = new LinkedHashMap<>();
     final SequencedMap<Reservation, Runnable> spare = new LinkedHashMap<>();
-    long usedBytes;
+    final HeapAccount.Share share;
+    private final boolean forLargeMessages;
     private boolean serveDue;
     private boolean evicted;
     private Loop.Timer recheck = () -> {};
+
+    Half(HeapAccount.Share share, boolean forLargeMessages) {
+      this.share = share;
+      this.forLargeMessages = forLargeMessages;
+    }
 
     void markStalled(Reservation reservation, Runnable evict) {
       stalled.putIfAbsent(reservation, new Stall(loop.nanos(), evict));
@@ -146,8 +156,10 @@ final class Budget {
       }
     }
 
+    /** A floor is no room for a large message, or each budget could overdraw the heap by one. */
     private boolean isFull() {
-      return usedBytes >= capacityBytes / 2;
+      return share.usedBytes() >= share.limitBytes()
+          || (forLargeMessages && share.isAccountOverdrawn());
     }
 
     /**

@@ -7,6 +7,7 @@ import dev.keelson.http.status.Metrics;
 import dev.keelson.http.status.Monitor;
 import dev.keelson.http.status.NodeMetrics;
 import dev.keelson.http.status.Overview;
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.Peers;
 import dev.keelson.store.FaultyDisk;
@@ -49,6 +50,7 @@ public final class HttpDoor {
    *
    * @param bufferBytes memory for the bodies of publishes, as much for pages of messages, and half
    *     as much for other answers and for the messages that readers at a stream's end share
+   * @param account what all of those borrow from
    * @param faults the disk's fault layer, or null if the node was not started with one
    * @param background where requests are parsed and answers rendered
    * @param onLoop runs a task on the loop, from any thread
@@ -56,6 +58,7 @@ public final class HttpDoor {
   public HttpDoor(
       Parts node,
       long bufferBytes,
+      HeapAccount account,
       @Nullable FaultyDisk faults,
       Executor background,
       Executor onLoop) {
@@ -64,10 +67,10 @@ public final class HttpDoor {
     monitor = new Monitor(loop, node.store(), node.streams(), node.hosting(), cluster);
     var overview = new Overview(loop, node.peers(), cluster, monitor, faults != null);
     var catalog = new Catalog(loop, cluster);
-    var bodies = new Budget(loop, bufferBytes);
-    var pages = new Budget(loop, bufferBytes);
-    var tails = new Budget(loop, bufferBytes / 4);
-    var answers = new Budget(loop, bufferBytes / 4);
+    var bodies = new Budget(loop, account, bufferBytes, true);
+    var pages = new Budget(loop, account, bufferBytes, true);
+    var tails = new Budget(loop, account, bufferBytes / 4, true);
+    var answers = new Budget(loop, account, bufferBytes / 4, false);
 
     routes.addAll(new PublishRoutes(loop, node.streams(), catalog, monitor).routes());
     routes.addAll(new ReadRoutes(loop, node.streams(), catalog, pages, tails).routes());

@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import io.netty.util.AttributeKey;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -14,8 +15,8 @@ final class FetchApi implements Api<FetchRequestData> {
 
   private final FetchSession.Shared shared;
 
-  FetchApi(Loop loop, Routing routing, News news, Outflow outflow, long sessionBytes) {
-    this.shared = new FetchSession.Shared(loop, routing, news, outflow, sessionBytes);
+  FetchApi(Loop loop, Routing routing, News news, Outflow outflow, HeapAccount.Share sessions) {
+    this.shared = new FetchSession.Shared(loop, routing, news, outflow, sessions);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ final class FetchSession {
   private static final int CURSOR_BYTES = 250;
 
   private static final int NAME_CHARS_PER_CURSOR = 64;
-  private static final int MOST_CROWDED_CURSORS = 200_000;
+  private static final int MOST_CURSORS = 250_000;
 
   private static final int SMALL_SESSION_CURSORS = 256;
 
@@ -34,13 +35,10 @@ final class FetchSession {
     final News news;
     final Outflow outflow;
 
-    /** Once a node has this many cursors, only small sessions may add more. */
-    private final long crowdedCursors;
+    private final HeapAccount.Share heap;
 
-    private int cursors;
-
-    Shared(Loop loop, Routing routing, News news, Outflow outflow, long limitBytes) {
-      this.crowdedCursors = Math.min(MOST_CROWDED_CURSORS, limitBytes / CURSOR_BYTES);
+    Shared(Loop loop, Routing routing, News news, Outflow outflow, HeapAccount.Share heap) {
+      this.heap = heap;
       this.loop = loop;
       this.routing = routing;
       this.news = news;
@@ -170,7 +168,7 @@ final class FetchSession {
       cursor = new FetchCursor(key, poll, shared);
       cursors.put(key, cursor);
       weight += weightOf(key);
-      shared.cursors += Math.max(0, weight - chargedWeight);
+      shared.heap.charge((long) CURSOR_BYTES * Math.max(0, weight - chargedWeight));
       chargedWeight = Math.max(chargedWeight, weight);
     }
     return cursor;
@@ -183,10 +181,12 @@ final class FetchSession {
 
   private boolean hasRoomFor(FetchCursor.Key key) {
     int wanted = weight + weightOf(key);
-    boolean full = shared.cursors >= shared.crowdedCursors + shared.crowdedCursors / 4;
+    long held = shared.heap.usedBytes() / CURSOR_BYTES;
+    long most = Math.min(MOST_CURSORS, shared.heap.limitBytes() / CURSOR_BYTES);
+    // The last fifth is kept for small sessions.
     return wanted <= chargedWeight
-        || shared.cursors < shared.crowdedCursors
-        || wanted <= (full ? TINY_SESSION_CURSORS : SMALL_SESSION_CURSORS);
+        || held < most - most / 5
+        || wanted <= (held >= most ? TINY_SESSION_CURSORS : SMALL_SESSION_CURSORS);
   }
 
   private boolean forget(@Nullable FetchCursor cursor) {
@@ -202,7 +202,7 @@ final class FetchSession {
     poll.close();
     cursors.values().forEach(this::forget);
     cursors.clear();
-    shared.cursors -= chargedWeight;
+    shared.heap.charge((long) -CURSOR_BYTES * chargedWeight);
     chargedWeight = 0;
     poll.dropClosedCursors();
   }

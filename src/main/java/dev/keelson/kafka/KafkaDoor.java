@@ -1,6 +1,7 @@
 package dev.keelson.kafka;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.stream.Streams;
@@ -37,6 +38,7 @@ public final class KafkaDoor {
    * @param limitBytes the size of each of four budgets: for requests that have not fully arrived or
    *     cannot start yet, for requests in progress, for fetch sessions, and for answers that
    *     clients have not read. Connections are bounded by the caller.
+   * @param account what requests in progress and fetch sessions borrow from
    * @param background for large batches and answers. It gets at most one task a connection.
    * @param senders {@link #SENDERS} threads that help a busy loop to write answers
    * @param onLoop runs a task on the loop, from any thread
@@ -46,6 +48,7 @@ public final class KafkaDoor {
       Streams streams,
       Cluster cluster,
       long limitBytes,
+      HeapAccount account,
       Executor background,
       Executor senders,
       Executor onLoop) {
@@ -56,7 +59,7 @@ public final class KafkaDoor {
     this.inflow = new Inflow(loop, streams, limitBytes);
     this.outflow = new Outflow(loop, limitBytes, senders);
 
-    this.heap = new RequestHeap(loop, limitBytes);
+    this.heap = new RequestHeap(loop, account.share(limitBytes));
     this.turns = new Turns(loop);
     var news = new News(loop, streams, cluster);
     var routing = new Routing(loop, streams, cluster, news);
@@ -64,7 +67,9 @@ public final class KafkaDoor {
     this.produce = new ProduceApi(loop, streams, routing, news, unpacker);
     register(produce);
     register(new InitProducerIdApi(loop));
-    register(new FetchApi(loop, routing, news, outflow, limitBytes));
+    register(
+        new FetchApi(
+            loop, routing, news, outflow, account.lastingShare(limitBytes + limitBytes / 4)));
     register(new ListOffsetsApi(loop, routing, unpacker));
     register(new OffsetForLeaderEpochApi(routing));
     register(new DeleteRecordsApi(routing));
@@ -136,6 +141,7 @@ public final class KafkaDoor {
       dismissClients();
     }
     inflow.evictStalled(connections);
+    heap.resumeThoseThatFit();
     heap.evictHeaviest(connections);
     outflow.evict(connections);
   }

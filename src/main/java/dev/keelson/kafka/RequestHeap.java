@@ -1,5 +1,6 @@
 package dev.keelson.kafka;
 
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.Collection;
@@ -25,19 +26,18 @@ final class RequestHeap {
   private record Wait(long bytes, long sinceNanos) {}
 
   private final Loop loop;
-  private final long limitBytes;
+  private final HeapAccount.Share share;
   private final Alarm retry;
   private final Map<Connection, Wait> waiting = new LinkedHashMap<>();
-  private long heldBytes;
 
-  RequestHeap(Loop loop, long limitBytes) {
+  RequestHeap(Loop loop, HeapAccount.Share share) {
     this.loop = loop;
-    this.limitBytes = limitBytes;
+    this.share = share;
     this.retry = new Alarm(loop, this::resumeThoseThatFit);
   }
 
   long heldBytes() {
-    return heldBytes;
+    return share.usedBytes();
   }
 
   int waitingConnections() {
@@ -46,11 +46,11 @@ final class RequestHeap {
 
   /** The most that one request may weigh. */
   long maxRequestBytes() {
-    return limitBytes - limitBytes / 4;
+    return share.ceilingBytes() - share.ceilingBytes() / 4;
   }
 
   void charge(long bytes) {
-    heldBytes += bytes;
+    share.charge(bytes);
     if (bytes < 0 && !waiting.isEmpty()) {
       retry.ringBy(loop.nanos() + RETRY_NANOS);
     }
@@ -105,7 +105,8 @@ final class RequestHeap {
 
   private long shortfallBytes(Connection connection, long bytes) {
     boolean light = connection.decodedBytes() + bytes <= LIGHT_BYTES;
-    return heldBytes + bytes - (light ? limitBytes : maxRequestBytes());
+    long limitBytes = share.limitBytes();
+    return share.usedBytes() + bytes - (light ? limitBytes : limitBytes - limitBytes / 4);
   }
 
   /** What the connection would hold if its next request started. */
@@ -114,7 +115,8 @@ final class RequestHeap {
     return connection.decodedBytes() + (wait == null ? 0 : wait.bytes());
   }
 
-  private void resumeThoseThatFit() {
+  /** Room also comes when other budgets give back what they borrowed, of which nobody is told. */
+  void resumeThoseThatFit() {
     waiting.keySet().stream()
         .filter(connection -> !keepsWaiting(connection))
         .sorted(Comparator.comparingLong(this::wantedBytes))

@@ -1,5 +1,7 @@
 package dev.keelson.node;
 
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
@@ -32,6 +34,8 @@ final class ClientPorts {
 
   private static final Logger LOG = LoggerFactory.getLogger(ClientPorts.class);
   private static final int FILES_FOR_SIGN_IN = 256;
+  private static final long GIVE_BACK_NANOS = Nanos.millis(100);
+  private static final int MAX_CLOSED_AT_ONCE = 256;
 
   private final EventLoop loop;
   private final Wire wire;
@@ -43,7 +47,7 @@ final class ClientPorts {
   private final RareWarning crowded;
   private final Set<Channel> clients = new HashSet<>();
 
-  ClientPorts(EventLoop loop, Wire wire, Memory memory) {
+  ClientPorts(EventLoop loop, Wire wire, Memory memory, HeapAccount heap) {
     this.loop = loop;
     this.wire = wire;
     this.crowded =
@@ -53,12 +57,24 @@ final class ClientPorts {
             "Refusing clients beyond {}. Raise --memory and the limit on open files, or add nodes.");
     // Some files are kept for signing in, or a full node could not tell whom to make room for.
     long filesForSignIn = Math.min(FILES_FOR_SIGN_IN, FileTable.MAX_CLIENTS / 8);
-    served = new ConnectionLimit(FileTable.MAX_CLIENTS - filesForSignIn, memory.connectionBytes());
-    authenticated = ConnectionBudget.forAuthenticated(memory.connectionBufferBytes());
-    unauthenticated = ConnectionBudget.forUnauthenticated(memory.unauthenticatedClientBytes());
+    served =
+        new ConnectionLimit(
+            FileTable.MAX_CLIENTS - filesForSignIn, heap.lastingShare(memory.connectionBytes()));
+    authenticated = ConnectionBudget.forAuthenticated(heap, memory.connectionBufferBytes());
+    unauthenticated =
+        ConnectionBudget.forUnauthenticated(heap, memory.unauthenticatedClientBytes());
     long mostServed =
         memory.connectionBytes() / (Memory.KAFKA_CONNECTION_BYTES + wire.connectionBytes());
     FileTable.makeRoomFor(Math.min(mostServed + 2 * Lobby.MAX_STRANGERS, FileTable.MAX_CLIENTS));
+    loop.every(GIVE_BACK_NANOS, () -> giveBack(heap));
+  }
+
+  /** The node's state has grown into heap that was lent to connections and their fetch sessions. */
+  private void giveBack(HeapAccount heap) {
+    for (int i = 0; i < MAX_CLOSED_AT_ONCE && heap.isOvercommitted(); i++) {
+      crowded.give(served.connections());
+      served.displaceOne();
+    }
   }
 
   ConnectionLimit served() {

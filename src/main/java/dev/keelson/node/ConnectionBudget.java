@@ -1,5 +1,6 @@
 package dev.keelson.node;
 
+import dev.keelson.loop.HeapAccount;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -13,26 +14,25 @@ import org.jspecify.annotations.Nullable;
  * among equals the one that has held memory the longest. So a crowd cannot lock out a newcomer.
  */
 final class ConnectionBudget {
-  private final long capacityBytes;
+  private final HeapAccount.Share share;
   private final long ordinaryBytes;
   private final SequencedSet<Account> holders = new LinkedHashSet<>();
   private final SequencedSet<Account> largeHolders = new LinkedHashSet<>();
-  private long usedBytes;
   private long evictions;
 
-  ConnectionBudget(long capacityBytes, long ordinaryBytes) {
-    this.capacityBytes = capacityBytes;
+  ConnectionBudget(HeapAccount.Share share, long ordinaryBytes) {
+    this.share = share;
     this.ordinaryBytes = ordinaryBytes;
   }
 
   /** The ordinary size is enough for a handshake with post-quantum keys. */
-  static ConnectionBudget forUnauthenticated(long capacityBytes) {
-    return new ConnectionBudget(capacityBytes, 40 << 10);
+  static ConnectionBudget forUnauthenticated(HeapAccount account, long capacityBytes) {
+    return new ConnectionBudget(account.share(capacityBytes), 40 << 10);
   }
 
   /** The ordinary size is enough for the headers that a browser sends. */
-  static ConnectionBudget forAuthenticated(long capacityBytes) {
-    return new ConnectionBudget(capacityBytes, 4 << 10);
+  static ConnectionBudget forAuthenticated(HeapAccount account, long capacityBytes) {
+    return new ConnectionBudget(account.share(capacityBytes), 4 << 10);
   }
 
   Account open(Channel channel) {
@@ -43,11 +43,11 @@ final class ConnectionBudget {
   }
 
   long usedBytes() {
-    return usedBytes;
+    return share.usedBytes();
   }
 
   long capacityBytes() {
-    return capacityBytes;
+    return share.ceilingBytes();
   }
 
   long evictions() {
@@ -55,13 +55,13 @@ final class ConnectionBudget {
   }
 
   private void record(Account account, long oldBytes, long newBytes) {
-    usedBytes += newBytes - oldBytes;
+    share.charge(newBytes - oldBytes);
     setMember(holders, account, newBytes > 0);
     setMember(largeHolders, account, newBytes > ordinaryBytes);
   }
 
   private void evictWhileOver() {
-    while (usedBytes > capacityBytes) {
+    while (share.usedBytes() > share.limitBytes()) {
       Account offender = (largeHolders.isEmpty() ? holders : largeHolders).getFirst();
       evictions++;
       offender.moveTo(null);

@@ -1,5 +1,6 @@
 package dev.keelson.node;
 
+import dev.keelson.loop.HeapAccount;
 import io.netty.channel.Channel;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,29 +25,28 @@ final class ConnectionLimit {
   private record Admission(Object address, Source source, long bytes) {}
 
   private final long maxConnections;
-  private final long capacityBytes;
+  private final HeapAccount.Share share;
   private final Map<Channel, Admission> admitted = new HashMap<>();
   private final Map<Object, Source> sources = new HashMap<>();
   private final TreeSet<Source> bySize =
       new TreeSet<>(Comparator.comparingInt(Source::size).thenComparingLong(Source::arrival));
-  private long usedBytes;
   private long arrivals;
 
-  ConnectionLimit(long maxConnections, long capacityBytes) {
+  ConnectionLimit(long maxConnections, HeapAccount.Share share) {
     this.maxConnections = maxConnections;
-    this.capacityBytes = capacityBytes;
+    this.share = share;
   }
 
   /** False if there is no room, and none is to be made for this address. */
   boolean admit(Channel channel, Object address, long bytes) {
-    while (admitted.size() >= maxConnections || usedBytes + bytes > capacityBytes) {
+    // A passing overdraft of another budget must not make one newcomer displace a crowd.
+    long limitBytes = Math.max(share.limitBytes(), share.usedBytes());
+    while (admitted.size() >= maxConnections || share.usedBytes() + bytes > limitBytes) {
       Source own = sources.get(address);
       if (bySize.isEmpty() || bySize.last().size() <= (own == null ? 0 : own.size()) + 1) {
         return false;
       }
-      Channel displaced = bySize.last().channels().getLast();
-      remove(displaced);
-      Wire.abort(displaced);
+      displaceOne();
     }
     Source source =
         sources.computeIfAbsent(
@@ -55,17 +55,26 @@ final class ConnectionLimit {
     source.channels().add(channel);
     bySize.add(source);
     admitted.put(channel, new Admission(address, source, bytes));
-    usedBytes += bytes;
+    share.charge(bytes);
     channel.closeFuture().addListener(_ -> remove(channel));
     return true;
   }
 
+  /** Closes the newest connection of the address with the most, if there is any. */
+  void displaceOne() {
+    if (!bySize.isEmpty()) {
+      Channel displaced = bySize.last().channels().getLast();
+      remove(displaced);
+      Wire.abort(displaced);
+    }
+  }
+
   long usedBytes() {
-    return usedBytes;
+    return share.usedBytes();
   }
 
   long capacityBytes() {
-    return capacityBytes;
+    return share.ceilingBytes();
   }
 
   int connections() {
@@ -77,7 +86,7 @@ final class ConnectionLimit {
     if (admission == null) {
       return;
     }
-    usedBytes -= admission.bytes();
+    share.charge(-admission.bytes());
     Source source = admission.source();
     bySize.remove(source);
     source.channels().remove(channel);

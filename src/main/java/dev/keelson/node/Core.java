@@ -3,6 +3,7 @@ package dev.keelson.node;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterMember;
 import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Links;
@@ -16,6 +17,7 @@ import dev.keelson.stream.Replicas;
 import dev.keelson.stream.Streams;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ public final class Core {
   /**
    * What a node is told at start.
    *
+   * @param account what unanswered publishes borrow from
    * @param unansweredBytes the memory for publishes that have been taken and not yet answered
    * @param maxProducers how many producers all its replicas together may remember
    * @param restartWaitNanos how long a replica waits for absent peers after its volume was mounted
@@ -36,8 +39,9 @@ public final class Core {
       int node,
       List<Address> seeds,
       ClusterSettings cluster,
+      HeapAccount account,
       long unansweredBytes,
-      long maxProducers,
+      LongSupplier maxProducers,
       long restartWaitNanos,
       Consumer<String> refusal) {}
 
@@ -55,7 +59,9 @@ public final class Core {
             settings.restartWaitNanos,
             settings.refusal);
     links = new Links(loop, network, store, identity);
-    replicas = new Replicas(loop, store, links, settings.unansweredBytes, settings.maxProducers);
+    replicas =
+        new Replicas(
+            loop, store, links, settings.account, settings.unansweredBytes, settings.maxProducers);
     cluster = new ClusterMember(loop, links, replicas.streams(), replicas, store, settings.cluster);
   }
 
@@ -69,6 +75,10 @@ public final class Core {
 
   public Hosting hosting() {
     return replicas;
+  }
+
+  long lastCountedProducers() {
+    return replicas.lastCountedProducers();
   }
 
   public Cluster cluster() {

@@ -10,9 +10,11 @@ import dev.keelson.kafka.KafkaDoor;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.security.SecureGuard;
 import dev.keelson.logging.LogQueue;
+import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Peers;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.Passwords;
+import dev.keelson.store.DiskStore;
 import dev.keelson.store.FaultyDisk;
 import dev.keelson.store.Store;
 import java.util.Map;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The Kafka and HTTP doors, wired to a node's core. */
 final class Doors {
+  private static final long RECOUNT_NANOS = Nanos.millis(100);
+
   private final KafkaDoor kafka;
   private final HttpDoor http;
   private final Gate gate;
@@ -29,18 +33,41 @@ final class Doors {
   /** {@code accounts} is null on a node that asks nobody to sign in. */
   Doors(
       EventLoop loop,
-      Store store,
+      DiskStore store,
       Core core,
       Memory memory,
+      HeapDivision heap,
       @Nullable Accounts accounts,
       @Nullable FaultyDisk faults) {
     // Apart from the HTTP door's, whose readers could otherwise delay a large publish.
     Executor workers = threads("keelson-work-", 2);
     Executor senders = threads("keelson-send-", KafkaDoor.SENDERS);
     long kafkaBytes = memory.kafkaDoorBytes();
-    kafka = new KafkaDoor(loop, core.streams(), core.cluster(), kafkaBytes, workers, senders, loop);
+    kafka =
+        new KafkaDoor(
+            loop,
+            core.streams(),
+            core.cluster(),
+            kafkaBytes,
+            heap.account(),
+            workers,
+            senders,
+            loop);
     var groups =
-        new Groups(loop, core.peers(), core.streams(), core.cluster(), memory.groupBytes());
+        new Groups(
+            loop,
+            core.peers(),
+            core.streams(),
+            core.cluster(),
+            heap.account(),
+            memory.groupBytes());
+    loop.every(
+        RECOUNT_NANOS,
+        () ->
+            heap.update(
+                store.logs().size(),
+                core.lastCountedProducers(),
+                groups.stateBytes() + store.heapBytes()));
     GroupApis.register(kafka, groups);
 
     if (accounts == null) {
@@ -52,15 +79,22 @@ final class Doors {
     var parts =
         new HttpDoor.Parts(
             loop, store, core.peers(), core.streams(), core.hosting(), core.cluster());
-    http = new HttpDoor(parts, memory.httpDoorBytes(), faults, threads("keelson-http-", 2), loop);
+    http =
+        new HttpDoor(
+            parts,
+            memory.httpDoorBytes(),
+            heap.account(),
+            faults,
+            threads("keelson-http-", 2),
+            loop);
     kafka.onPublish(http.monitor()::published);
 
     LagMetrics.register(http.metrics(), http.monitor(), core.cluster(), groups);
-    measure(loop, store, core, memory);
+    measure(loop, store, core, memory, heap);
     http.rehearse();
   }
 
-  private void measure(EventLoop loop, Store store, Core core, Memory memory) {
+  private void measure(EventLoop loop, Store store, Core core, Memory memory, HeapDivision heap) {
     Metrics metrics = http.metrics();
     var cycles = new LongestCycle(loop);
     metrics.gauge(
@@ -78,11 +112,19 @@ final class Doors {
     metrics.buffer(
         "unanswered_publishes", core.hosting()::unansweredBytes, memory.unansweredBytes());
     metrics.buffer("store", () -> store.capacityBytes() - store.roomBytes(), store.capacityBytes());
+    metrics.gauge(
+        "heap_lendable_bytes",
+        "The heap that the node's state leaves for clients' budgets, beyond their floors.",
+        heap.account()::lendableBytes);
+    metrics.gauge(
+        "heap_borrowed_bytes",
+        "How much of that the budgets hold. When they hold it all, each counts as full.",
+        heap.account()::borrowedBytes);
     metrics.buffer("fullest_peer_link", core.peers()::longestQueueBytes, Peers.MAX_QUEUED_BYTES);
     metrics.gauge(
         "producer_memory_used_ratio",
         "How much of the memory for recognizing producers' retries is in use. At 1, the least recent are forgotten.",
-        () -> (double) core.hosting().producers() / memory.maxProducers());
+        () -> (double) core.hosting().producers() / heap.maxProducers());
     metrics.gauge(
         "log_queue_used_ratio",
         "How full the queue of lines for the log is. At 1, lines are dropped.",

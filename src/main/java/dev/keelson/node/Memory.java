@@ -1,15 +1,28 @@
 package dev.keelson.node;
 
+import dev.keelson.loop.HeapAccount;
+
 /**
- * The shares of a node's one memory budget. bin/keelson gives half of it to the heap and half to
- * direct buffers; what the shares leave of each is for metadata and the collector. The table in
- * docs/operations.md lists every share.
+ * The shares of a node's one memory budget. bin/keelson gives half of it to the heap. The shares on
+ * the heap are ceilings that add up to more than that, so they borrow from a {@link HeapAccount}.
+ * docs/operations.md lists every share, and MemoryTest holds the sums.
  */
 public record Memory(long totalBytes) {
   public static final long MIN_BYTES = 256L << 20;
 
   private static final int REPLICAS_PER_MIB = 80;
-  private static final long PRODUCER_BYTES = 400;
+  private static final long MIN_PRODUCERS = 5_000;
+  static final long REPLICA_BYTES = 3_250;
+  static final long PRODUCER_BYTES = 400;
+
+  /**
+   * An idle node's 21 MiB, and 27 for large messages in passing: the one that overdraws the
+   * account, and those that are being read from disk, unpacked or copied.
+   */
+  static final long UNCOUNTED_HEAP_BYTES = 48L << 20;
+
+  /** However much state there is, enough for a request or session that names many partitions. */
+  static final long MIN_LENDABLE_BYTES = 8L << 20;
 
   // What an idle connection holds on the heap. For HTTP that includes one ordinary request.
   static final long KAFKA_CONNECTION_BYTES = 3 << 10;
@@ -17,12 +30,46 @@ public record Memory(long totalBytes) {
   static final long PEER_CONNECTION_BYTES = 2 << 10;
   static final long TLS_BYTES = 4 << 10;
 
+  long heapBytes() {
+    return totalBytes / 2;
+  }
+
+  /** The heap that replicas, consumer groups and producers may take together. */
+  long stateBytes() {
+    return heapBytes() - heapBytes() / 16 - UNCOUNTED_HEAP_BYTES - floorBytes();
+  }
+
   /**
-   * As many replicas as fit in half the heap, at a little over 3 KB each. Nothing else sets a lower
-   * limit: a replica keeps no file open, and an idle one takes no time.
+   * What clients' budgets may borrow beside this much state. Their memory turns over quickly, so
+   * they leave the collector a quarter of the heap, where state leaves it a sixteenth.
+   */
+  long lendableBytes(long stateBytes) {
+    long leftBytes = heapBytes() - heapBytes() / 4 - UNCOUNTED_HEAP_BYTES - floorBytes();
+    return Math.max(MIN_LENDABLE_BYTES, leftBytes - stateBytes);
+  }
+
+  /** The sum of the floors of all budgets that borrow from the heap's account. */
+  long floorBytes() {
+    long ceilingBytes =
+        unansweredBytes() * 3 / 2
+            + kafkaDoorBytes() * 9 / 4
+            + httpDoorBytes() * 5 / 2
+            + groupBytes() / 2
+            + connectionBytes()
+            + connectionBufferBytes()
+            + unauthenticatedClientBytes()
+            + unauthenticatedPeerBytes();
+    return ceilingBytes / HeapAccount.CEILING_PER_FLOOR;
+  }
+
+  /**
+   * As many replicas as fit beside full consumer groups, and in half the heap. Nothing else sets a
+   * lower limit: a replica keeps no file open, and an idle one takes no time.
    */
   public int maxReplicas() {
-    return (int) Math.min(Integer.MAX_VALUE, (totalBytes >> 20) * REPLICAS_PER_MIB);
+    long roomBytes = stateBytes() - groupBytes() - MIN_PRODUCERS * PRODUCER_BYTES;
+    long fitting = Math.min((totalBytes >> 20) * REPLICAS_PER_MIB, roomBytes / REPLICA_BYTES);
+    return (int) Math.min(Integer.MAX_VALUE, fitting);
   }
 
   /** Direct: the newest entries of all logs. */
@@ -35,9 +82,10 @@ public record Memory(long totalBytes) {
     return totalBytes / 20;
   }
 
-  /** Heap: as many remembered producers as fit in a tenth, with their copies in snapshots. */
-  long maxProducers() {
-    return totalBytes / 10 / PRODUCER_BYTES;
+  /** Heap: as many remembered producers as fit in a tenth, and beside the other state. */
+  long maxProducers(long otherStateBytes) {
+    long roomBytes = Math.min(totalBytes / 10, stateBytes() - otherStateBytes);
+    return Math.max(MIN_PRODUCERS, roomBytes / PRODUCER_BYTES);
   }
 
   /** Heap: consumer groups' members and offsets. Their requests may take half as much again. */

@@ -63,22 +63,26 @@ public final class Server {
             Server::onStoreFailure);
     Preload.await(preloaded);
 
-    var callers = ConnectionBudget.forUnauthenticated(settings.memory().unauthenticatedPeerBytes());
+    var heap = new HeapDivision(settings.memory());
+    var callers =
+        ConnectionBudget.forUnauthenticated(
+            heap.account(), settings.memory().unauthenticatedPeerBytes());
     var network = new TcpNetwork(loop, settings.listen().peer(), wire, callers);
     var coreSettings =
         new Core.Settings(
             settings.id(),
             settings.seeds(),
             settings.cluster(),
+            heap.account(),
             settings.memory().unansweredBytes(),
-            settings.memory().maxProducers(),
+            heap::maxProducers,
             settings.restartWaitNanos(),
             Server::quit);
     core = new Core(loop, network, store, coreSettings);
     loop.every(Links.TICK_NANOS, this::tick);
     var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
-    var doors = new Doors(loop, store, core, settings.memory(), accounts, faults);
-    var ports = new ClientPorts(loop, wire, settings.memory());
+    var doors = new Doors(loop, store, core, settings.memory(), heap, accounts, faults);
+    var ports = new ClientPorts(loop, wire, settings.memory(), heap.account());
     doors.measureConnections(ports, callers);
     doors.open(ports, settings.listen());
     departure = new Departure(loop, core.hosting(), ports, doors, network, store);

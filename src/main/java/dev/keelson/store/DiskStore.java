@@ -151,6 +151,11 @@ public final class DiskStore implements Store {
     return sweeper.roomBytes();
   }
 
+  /** The entries that were moved to the heap because they have waited long for a commit. */
+  public long heapBytes() {
+    return sweeper.heapBytes();
+  }
+
   @Override
   public long oldestPendingWriteNanos() {
     return wal.oldestPendingWriteNanos();

@@ -84,6 +84,10 @@ final class Sweeper {
     return Math.max(0, Math.min(capacity - used, checkpointer.roomBytes()));
   }
 
+  long heapBytes() {
+    return heapBytes;
+  }
+
   /** Runs {@code done} once a checkpoint of everything written so far is durable. */
   void checkpointNow(Runnable done) {
     checkpointer.request(done);

@@ -8,6 +8,7 @@ import dev.keelson.peer.Peers.Service;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +23,11 @@ final class Forgetting {
 
   private final Links links;
   private final List<Replica> replicas;
-  private final long maxProducers;
+  private final LongSupplier maxProducers;
+  private long lastCounted;
   private long warnAfterNanos;
 
-  Forgetting(Links links, List<Replica> replicas, long maxProducers) {
+  Forgetting(Links links, List<Replica> replicas, LongSupplier maxProducers) {
     this.links = links;
     this.replicas = replicas;
     this.maxProducers = maxProducers;
@@ -36,18 +38,24 @@ final class Forgetting {
     return replicas.stream().mapToLong(replica -> replica.ledger.producerCount()).sum();
   }
 
+  long lastCounted() {
+    return lastCounted;
+  }
+
   /** Asks again each time, for as long as the node is over its bound. Returns whether it is. */
   boolean review(long nowNanos) {
-    if (remembered() <= maxProducers) {
+    lastCounted = remembered();
+    long most = maxProducers.getAsLong();
+    if (lastCounted <= most) {
       return false;
     }
-    int kept = fairShare();
+    int kept = fairShare(most);
     if (nowNanos >= warnAfterNanos) {
       warnAfterNanos = nowNanos + BETWEEN_WARNINGS_NANOS;
       LOG.warn(
           "this node can remember {} producers, so its streams now keep only their {} most recent."
               + " Raise --memory if more than that may still retry.",
-          maxProducers,
+          most,
           kept);
     }
     relieve(links.self(), kept);
@@ -58,9 +66,9 @@ final class Forgetting {
   }
 
   /** The most that each stream may keep, given that those with fewer keep all of theirs. */
-  private int fairShare() {
+  private int fairShare(long most) {
     int[] counts = replicas.stream().mapToInt(r -> r.ledger.producerCount()).sorted().toArray();
-    long left = maxProducers;
+    long left = most;
     int small = 0;
     while (counts[small] <= left / (counts.length - small)) {
       left -= counts[small++];

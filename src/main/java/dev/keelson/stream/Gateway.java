@@ -1,5 +1,6 @@
 package dev.keelson.stream;
 
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
@@ -19,22 +20,21 @@ final class Gateway implements Streams {
   final Laggards laggards;
   private final Replicas node;
   private final Reading reading;
-  private final long budgetBytes;
+  private final HeapAccount.Share unanswered;
   private final Long2ObjectHashMap<Intake> intakes = new Long2ObjectHashMap<>();
   private final List<Intake> awake = new ArrayList<>();
   private final List<Consumer<Tenure>> listeners = new ArrayList<>();
-  private long unansweredBytes;
   private long savedAtNanos;
   private long newestSavedArrivedNanos;
   private long patienceNanos = STUCK_AFTER_NANOS;
   private boolean cutOff;
 
-  Gateway(Replicas node, long budgetBytes) {
+  Gateway(Replicas node, HeapAccount account, long budgetBytes) {
     this.node = node;
-    this.budgetBytes = budgetBytes;
+    unanswered = account.share(budgetBytes + budgetBytes / 2);
     forwarding = new Forwarding(node, this);
     replays = new Replays(node.loop);
-    laggards = new Laggards(node.links, budgetBytes);
+    laggards = new Laggards(node.links, this::budgetBytes);
     reading = new Reading(node, this);
   }
 
@@ -66,16 +66,21 @@ final class Gateway implements Streams {
 
   @Override
   public boolean isCongested() {
-    return unansweredBytes >= budgetBytes;
+    return unansweredBytes() >= budgetBytes();
+  }
+
+  /** The last third of the share is for what other nodes forward. */
+  private long budgetBytes() {
+    return unanswered.limitBytes() - unanswered.limitBytes() / 3;
   }
 
   boolean isNearlyFull() {
-    return unansweredBytes >= budgetBytes - budgetBytes / 4;
+    return unansweredBytes() >= budgetBytes() - budgetBytes() / 4;
   }
 
   /** Doors stop reading at the budget, but other nodes cannot be made to stop forwarding. */
   boolean isOverfull() {
-    return unansweredBytes >= budgetBytes + budgetBytes / 2;
+    return unansweredBytes() >= unanswered.limitBytes();
   }
 
   void progressed(Publish saved) {
@@ -94,11 +99,11 @@ final class Gateway implements Streams {
   }
 
   long unansweredBytes() {
-    return unansweredBytes;
+    return unanswered.usedBytes();
   }
 
   void charge(long bytes) {
-    unansweredBytes += bytes;
+    unanswered.charge(bytes);
   }
 
   @Override

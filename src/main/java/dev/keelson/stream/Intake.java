@@ -63,7 +63,8 @@ final class Intake {
     if (unanswered.isEmpty()) {
       progressAtNanos = nowNanos;
     }
-    if (gateway.isOverfull() || (lagging && !gateway.laggards.haveRoomForOneThatHolds(heldBytes))) {
+    if (gateway.isOverfull()
+        || (lagging && !gateway.laggards.haveRoomFor(payload.remaining(), heldBytes))) {
       done.accept(new Outcome.Refused(Outcome.Reason.OVERLOADED));
       return null;
     }

@@ -4,6 +4,7 @@ import static dev.keelson.stream.Assignment.Seat.nodeOf;
 
 import dev.keelson.peer.DiskReport;
 import dev.keelson.peer.Links;
+import java.util.function.LongSupplier;
 
 /**
  * The streams that save far more slowly than others on this node can, or not at all. Together they
@@ -12,30 +13,38 @@ import dev.keelson.peer.Links;
  */
 final class Laggards {
   private final Links links;
-  private final long shareBytes;
+  private final LongSupplier budgetBytes;
   private long heldBytes;
   private long attainableNanos;
 
-  Laggards(Links links, long budgetBytes) {
+  Laggards(Links links, LongSupplier budgetBytes) {
     this.links = links;
-    this.shareBytes = budgetBytes / 2;
+    this.budgetBytes = budgetBytes;
   }
 
   void charge(long bytes) {
     heldBytes += bytes;
   }
 
-  /** Each may hold as much as is still free, so a busy one leaves room for a quiet one. */
-  boolean haveRoomForOneThatHolds(long bytes) {
-    return bytes < shareBytes - heldBytes;
+  /**
+   * Each may hold as much as is still free, so a busy one leaves room for a quiet one. A publish
+   * may overdraw the share, or a large one could never pass, but not the budget's last quarter.
+   */
+  boolean haveRoomFor(long publishBytes, long heldByItsStreamBytes) {
+    return heldByItsStreamBytes < shareBytes() - heldBytes
+        && heldBytes + publishBytes <= shareBytes() + shareBytes() / 2;
   }
 
   boolean exceedShare() {
-    return heldBytes > shareBytes;
+    return heldBytes > shareBytes();
   }
 
   boolean farExceedShare() {
-    return heldBytes > shareBytes + shareBytes / 2;
+    return heldBytes > shareBytes() + shareBytes() / 2;
+  }
+
+  private long shareBytes() {
+    return budgetBytes.getAsLong() / 2;
   }
 
   /**

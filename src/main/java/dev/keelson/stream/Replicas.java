@@ -2,6 +2,7 @@ package dev.keelson.stream;
 
 import static dev.keelson.stream.Assignment.Seat.nodeOf;
 
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Slices;
 import dev.keelson.peer.DiskReport;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -57,12 +59,17 @@ public final class Replicas implements Hosting {
 
   /** Brings back the replicas that the store has recovered. They need no controller to work. */
   public Replicas(
-      Loop loop, Store store, Links links, long unansweredBudgetBytes, long maxProducers) {
+      Loop loop,
+      Store store,
+      Links links,
+      HeapAccount account,
+      long unansweredBudgetBytes,
+      LongSupplier maxProducers) {
     this.loop = loop;
     this.store = store;
     this.links = links;
     wantedLinks = new WantedLinks(loop, links);
-    gateway = new Gateway(this, unansweredBudgetBytes);
+    gateway = new Gateway(this, account, unansweredBudgetBytes);
     succession = new Succession(this);
     repairs = new Repairs(this);
     receipts = new Receipts(this);
@@ -88,6 +95,11 @@ public final class Replicas implements Hosting {
           }
         });
     loop.every(Links.TICK_NANOS, this::tick);
+  }
+
+  /** As of the last review, and so with no walk over the replicas. */
+  public long lastCountedProducers() {
+    return forgetting.lastCounted();
   }
 
   public Streams streams() {

@@ -3,6 +3,7 @@ package dev.keelson.cluster;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Links;
 import dev.keelson.peer.PeerSettings;
@@ -38,7 +39,7 @@ class HoldingsTest {
       var network = new SimNetwork(scheduler).host(SEEDS.getFirst()).start(loop);
       var identity = new PeerSettings(1, SEEDS.getFirst(), SEEDS, 0, _ -> {});
       var links = new Links(loop, network, store, identity);
-      var replicas = new Replicas(loop, store, links, 1 << 20, 100);
+      var replicas = new Replicas(loop, store, links, HeapAccount.unlimited(), 1 << 20, () -> 100);
       var client = new ControllerClient(loop, links, copy, new Gossip(loop, links, copy).leaders);
       new Holdings(1, loop, store, replicas, copy, client, () -> {}).recover(new Metadata(1, 0, 0));
     }

@@ -2,6 +2,7 @@ package dev.keelson.group;
 
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.TopicSettings;
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.time.Duration;
@@ -47,7 +48,13 @@ final class Depot {
           var loop = new HastyLoop(node.loop(), () -> skippedNanos);
           groupsByNode.put(
               node.id(),
-              new Groups(loop, core.peers(), core.streams(), core.cluster(), STATE_BYTES));
+              new Groups(
+                  loop,
+                  core.peers(),
+                  core.streams(),
+                  core.cluster(),
+                  HeapAccount.unlimited(),
+                  STATE_BYTES));
         });
     createTopic();
     findCoordinator();

@@ -9,6 +9,7 @@ import dev.keelson.kafka.Client;
 import dev.keelson.kafka.Guard;
 import dev.keelson.kafka.KafkaDoor;
 import dev.keelson.kafka.groups.GroupApis;
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -83,6 +84,7 @@ class GroupApisTest {
             core.streams(),
             core.cluster(),
             48 << 20,
+            HeapAccount.unlimited(),
             Runnable::run,
             Runnable::run,
             node.loop());

@@ -1,5 +1,6 @@
 package dev.keelson.http;
 
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.node.Core;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -10,6 +11,9 @@ import java.util.Objects;
 /** The real HTTP door, on every node of a simulation. The loop stands in for the workers. */
 final class SimDoors {
   static final int BUFFER_BYTES = 256 << 10;
+
+  /** One account for the doors of all nodes. */
+  final HeapAccount heap = HeapAccount.unlimited();
 
   private final Simulation cluster;
   private final Map<Integer, HttpDoor> doors = new HashMap<>();
@@ -53,6 +57,6 @@ final class SimDoors {
             core.streams(),
             core.hosting(),
             core.cluster());
-    doors.put(node.id(), new HttpDoor(parts, BUFFER_BYTES, null, node.loop(), node.loop()));
+    doors.put(node.id(), new HttpDoor(parts, BUFFER_BYTES, heap, null, node.loop(), node.loop()));
   }
 }

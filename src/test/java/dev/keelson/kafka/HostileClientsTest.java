@@ -8,6 +8,7 @@ import static dev.keelson.kafka.Requests.metadata;
 import static dev.keelson.kafka.Requests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.loop.HeapAccount;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -61,6 +62,62 @@ class HostileClientsTest {
 
     assertThat(peakBytes).isLessThan(LIMIT_BYTES);
     assertThat(readers).isEmpty();
+  }
+
+  @Test
+  void floodOfPublishesThatAreRefusedTakesTurnsAndOthersDoNot() {
+    scans.end();
+    var flood = new ProduceRequestData[Connection.MAX_CALLS];
+    Arrays.setAll(flood, _ -> Requests.produce("scans", batch("x")));
+    List<TestDoor.Wire> flooders = crowd(20);
+    TestDoor.Wire honest = node.connect();
+    node.loop.setCycleCost(() -> 1_000_000);
+
+    flooders.forEach(flooder -> flooder.send(12, flood));
+    honest.send(12, Requests.produce("films", batch("a")), Requests.produce("films", batch("b")));
+    node.runMillis(3);
+
+    assertThat(node.streams.publishes)
+        .hasSizeLessThan(5 * flood.length)
+        .filteredOn(publish -> publish.stream() == films.stream())
+        .hasSize(2);
+    node.runMillis(100);
+    assertThat(node.streams.publishes).hasSize(20 * flood.length + 2);
+    node.loop.setCycleCost(() -> 0);
+  }
+
+  /** Netty reads all that a socket holds once its client has hung up, wanted or not. */
+  @Test
+  void crowdThatHangsUpWithFullSocketsStaysWithinTheCeiling() {
+    node.streams.congestedAt = 0;
+    byte[] request = TestDoor.frame(Requests.produce("scans", batch("x".repeat(60_000))), 12, 1);
+    long peakBytes = 0;
+
+    for (TestDoor.Wire client : crowd(20)) {
+      for (int i = 0; i < 20 && client.isOpen(); i++) {
+        client.channel.writeInbound(Unpooled.wrappedBuffer(request));
+        peakBytes = Math.max(peakBytes, node.door.stats().requestBytes());
+      }
+    }
+
+    assertThat(peakBytes).isLessThan(2 * LIMIT_BYTES);
+  }
+
+  @Test
+  void heavyRequestWaitsWhileOtherBudgetsHoldTheHeapAndLightOnesDoNot() {
+    HeapAccount.Share other = node.heap.share(1L << 30);
+    node.heap.setLendableBytes(LIMIT_BYTES);
+    other.charge(other.limitBytes());
+    TestDoor.Wire heavy = node.connect();
+
+    heavy.send(12, Requests.fetch("scans", new long[3_000]).setMaxWaitMs(0));
+    node.runMillis(1_000);
+    assertThat(heavy.hasAnswer()).isFalse();
+    assertOthersAreServed();
+
+    other.charge(-other.usedBytes());
+    node.runMillis(1_000);
+    assertThat(heavy.hasAnswer()).isTrue();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.keelson.kafka;
 import dev.keelson.cluster.Leader;
 import dev.keelson.cluster.ScriptedCluster;
 import dev.keelson.cluster.TopicSettings;
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
@@ -34,6 +35,7 @@ final class TestDoor {
   final ScriptedCluster cluster = new ScriptedCluster(loop);
   final Queue<Runnable> background = new ArrayDeque<>();
   final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true, true);
+  final HeapAccount heap = HeapAccount.unlimited();
   final KafkaDoor door;
 
   TestDoor() {
@@ -41,7 +43,9 @@ final class TestDoor {
   }
 
   TestDoor(long limitBytes) {
-    door = new KafkaDoor(loop, streams, cluster, limitBytes, background::add, Runnable::run, loop);
+    door =
+        new KafkaDoor(
+            loop, streams, cluster, limitBytes, heap, background::add, Runnable::run, loop);
   }
 
   /** Adds a topic whose partitions this node leads at epoch 1. */

@@ -2,6 +2,7 @@ package dev.keelson.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.loop.HeapAccount;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
@@ -9,7 +10,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ConnectionBudgetTest {
-  private final ConnectionBudget budget = new ConnectionBudget(1000, 100);
+  private final ConnectionBudget budget =
+      new ConnectionBudget(HeapAccount.unlimited().share(1000), 100);
 
   @Test
   void theOldestOfACrowdMakesRoomForANewcomer() {
@@ -35,7 +37,7 @@ class ConnectionBudgetTest {
 
   @Test
   void aConnectionThatHasSignedInIsOutOfTheReachOfStrangers() {
-    var signedIn = new ConnectionBudget(1000, 100);
+    var signedIn = new ConnectionBudget(HeapAccount.unlimited().share(1000), 100);
     var client = new EmbeddedChannel();
     ConnectionBudget.Account account = budget.open(client);
     account.newMeter().accept(500);

@@ -2,6 +2,7 @@ package dev.keelson.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.loop.HeapAccount;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
@@ -9,7 +10,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ConnectionLimitTest {
-  private final ConnectionLimit limit = new ConnectionLimit(100, 1000);
+  private final ConnectionLimit limit =
+      new ConnectionLimit(100, HeapAccount.unlimited().lastingShare(1000));
 
   @Test
   void aHostThatFillsTheNodeLocksOutOnlyItself() {
@@ -32,6 +34,20 @@ class ConnectionLimitTest {
 
     fleet.getFirst().close();
     assertThat(connect("newcomer", 1).isOpen()).isTrue();
+  }
+
+  @Test
+  void anotherBudgetsOverdraftCostsOneConnectionForEachNewcomerAndNoMore() {
+    var heap = new HeapAccount(1000);
+    var shared = new ConnectionLimit(100, heap.lastingShare(1000));
+    for (int i = 0; i < 50; i++) {
+      shared.admit(new EmbeddedChannel(), "fleet", 10);
+    }
+    heap.share(1000).charge(5000);
+
+    assertThat(shared.admit(new EmbeddedChannel(), "fleet", 10)).isFalse();
+    assertThat(shared.admit(new EmbeddedChannel(), "newcomer", 10)).isTrue();
+    assertThat(shared.connections()).isEqualTo(50);
   }
 
   @Test

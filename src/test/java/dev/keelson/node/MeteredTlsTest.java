@@ -2,6 +2,7 @@ package dev.keelson.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.security.Keyring;
 import dev.keelson.security.NodeSecrets;
 import dev.keelson.security.Tls;
@@ -25,7 +26,8 @@ class MeteredTlsTest {
   private final ThreadPoolExecutor handshakes =
       new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), _ -> null);
 
-  private final ConnectionBudget budget = ConnectionBudget.forUnauthenticated(1 << 20);
+  private final ConnectionBudget budget =
+      ConnectionBudget.forUnauthenticated(HeapAccount.unlimited(), 1 << 20);
   private final EmbeddedChannel server = new EmbeddedChannel();
   private final EmbeddedChannel client = new EmbeddedChannel();
   private SslHandler clientTls;

@@ -3,6 +3,7 @@ package dev.keelson.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
@@ -23,7 +24,8 @@ class TcpNetworkTest {
             throw new AssertionError(failure);
           });
   private final Address address = freeAddress();
-  private final ConnectionBudget callers = ConnectionBudget.forUnauthenticated(100_000);
+  private final ConnectionBudget callers =
+      ConnectionBudget.forUnauthenticated(HeapAccount.unlimited(), 100_000);
   private final TcpNetwork network = new TcpNetwork(loop, address, new Wire.Plain(), callers);
   private final Ear caller = new Ear();
   private final Ear called = new Ear();

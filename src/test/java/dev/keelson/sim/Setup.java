@@ -1,6 +1,7 @@
 package dev.keelson.sim;
 
 import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.node.Core;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.RestartWait;
@@ -125,7 +126,14 @@ public final class Setup {
             maxReplicas.applyAsInt(id),
             rebuildAfterNanos);
     return new Core.Settings(
-        id, seeds, cluster, unansweredBytes, maxProducers, restartWaitNanos, exit);
+        id,
+        seeds,
+        cluster,
+        HeapAccount.unlimited(),
+        unansweredBytes,
+        () -> maxProducers,
+        restartWaitNanos,
+        exit);
   }
 
   static Address peerAddress(int machine) {

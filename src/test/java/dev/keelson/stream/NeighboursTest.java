@@ -37,6 +37,19 @@ class NeighboursTest {
   }
 
   @Test
+  void largePublishToAStreamWithNoMajorityNeverStopsTheNodeFromReading() {
+    cluster = start(64 << 10);
+    shared = cluster.leaderOf("s0");
+    cluster.followersOf("s0").forEach(node -> node.disk().freeze());
+    cluster.publish(shared, "s0", "x".repeat(12 << 10));
+    cluster.runFor(seconds(2));
+
+    cluster.publish(shared, "s0", "x".repeat(56 << 10));
+
+    assertThat(cluster.runUntil(shared.core().streams()::isCongested, seconds(1))).isFalse();
+  }
+
+  @Test
   void busyStreamWithTwoSlowDisksGoesOnAndHoldsUpNoOther() {
     bad.forEach(node -> node.disk().setSyncNanos(millis(400)));
     List<Producer> crowd = crowdOn("s0", shared);

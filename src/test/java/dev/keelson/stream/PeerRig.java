@@ -11,6 +11,7 @@ import dev.keelson.cluster.TopicSettings;
 import dev.keelson.group.Caller;
 import dev.keelson.group.Groups;
 import dev.keelson.group.Reply;
+import dev.keelson.loop.HeapAccount;
 import dev.keelson.node.Core;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
@@ -87,8 +88,16 @@ final class PeerRig {
               loop,
               this,
               store,
-              new Core.Settings(id, ADDRESSES, cluster, 1 << 20, 100, 0, _ -> {}));
-      groups = new Groups(loop, core.peers(), core.streams(), core.cluster(), 64 << 20);
+              new Core.Settings(
+                  id, ADDRESSES, cluster, HeapAccount.unlimited(), 1 << 20, () -> 100, 0, _ -> {}));
+      groups =
+          new Groups(
+              loop,
+              core.peers(),
+              core.streams(),
+              core.cluster(),
+              HeapAccount.unlimited(),
+              64 << 20);
     }
 
     @Override

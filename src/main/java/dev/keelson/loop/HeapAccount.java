@@ -1,0 +1,107 @@
+package dev.keelson.loop;
+
+/**
+ * The heap that all of a node's budgets for clients borrow from. Their ceilings add up to more than
+ * there is, so that any one kind of load can use much of it. Each budget has a floor that is always
+ * its own, and may go beyond that only while the account has something free. Use it only on the
+ * loop.
+ */
+public final class HeapAccount {
+  /** A budget's floor is its ceiling divided by this. */
+  public static final int CEILING_PER_FLOOR = 16;
+
+  private long lendableBytes;
+  private long borrowedBytes;
+  private long lastingBytes;
+
+  /** {@code lendableBytes} is what the budgets may hold together beyond their floors. */
+  public HeapAccount(long lendableBytes) {
+    this.lendableBytes = lendableBytes;
+  }
+
+  /** An account in which each budget can always reach its ceiling. */
+  public static HeapAccount unlimited() {
+    return new HeapAccount(Long.MAX_VALUE / 2);
+  }
+
+  /** For a budget whose holders finish, or are closed, when it is over its limit. */
+  public Share share(long ceilingBytes) {
+    return new Share(ceilingBytes, false);
+  }
+
+  /** For a budget whose holders keep their memory for as long as they stay connected. */
+  public Share lastingShare(long ceilingBytes) {
+    return new Share(ceilingBytes, true);
+  }
+
+  /** Replicas and other state cannot be refused here, so there is less to lend as they grow. */
+  public void setLendableBytes(long bytes) {
+    lendableBytes = bytes;
+  }
+
+  public long lendableBytes() {
+    return lendableBytes;
+  }
+
+  public long borrowedBytes() {
+    return borrowedBytes;
+  }
+
+  /** Whether the lasting shares alone hold too much, which only closing connections can mend. */
+  public boolean isOvercommitted() {
+    return lastingBytes > lendableBytes;
+  }
+
+  /** What one budget holds, and may hold. */
+  public final class Share {
+    private final long ceilingBytes;
+    private final long floorBytes;
+    private final boolean lasting;
+    private long usedBytes;
+
+    private Share(long ceilingBytes, boolean lasting) {
+      this.ceilingBytes = ceilingBytes;
+      this.floorBytes = ceilingBytes / CEILING_PER_FLOOR;
+      this.lasting = lasting;
+    }
+
+    public long usedBytes() {
+      return usedBytes;
+    }
+
+    public long ceilingBytes() {
+      return ceilingBytes;
+    }
+
+    /** The most that the budget may hold now, given what the others hold. */
+    public long limitBytes() {
+      long leftByOthersBytes = lendableBytes - (borrowedBytes - bytesAboveFloor());
+      if (lasting) {
+        // A quarter stays for memory that comes back, so that whoever waits for it is served.
+        long lastingLeftBytes = lendableBytes - lendableBytes / 4 - lastingBytes;
+        leftByOthersBytes = Math.min(leftByOthersBytes, lastingLeftBytes + bytesAboveFloor());
+      }
+      return Math.clamp(floorBytes + leftByOthersBytes, floorBytes, ceilingBytes);
+    }
+
+    /** Whether more has been lent than there is, as after a large message took the last of it. */
+    public boolean isAccountOverdrawn() {
+      return borrowedBytes > lendableBytes;
+    }
+
+    /** Records memory that was taken, or with a negative number given back. */
+    public void charge(long bytes) {
+      long beforeBytes = bytesAboveFloor();
+      usedBytes += bytes;
+      long moreBytes = bytesAboveFloor() - beforeBytes;
+      borrowedBytes += moreBytes;
+      if (lasting) {
+        lastingBytes += moreBytes;
+      }
+    }
+
+    private long bytesAboveFloor() {
+      return Math.max(0, usedBytes - floorBytes);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.keelson.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.peer.Peers;
+import dev.keelson.stream.Streams;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The shares of a node's memory must add up, when all are full at once. */
+class MemoryTest {
+  @ParameterizedTest
+  @ValueSource(longs = {256, 300, 512, 640, 1024, 2048, 16_384})
+  void stateAndEveryBudgetFitInTheHeap(long mib) {
+    var memory = new Memory(mib << 20);
+    for (int replicas : new int[] {0, memory.maxReplicas() / 2, memory.maxReplicas()}) {
+      for (long groupBytes : new long[] {0, memory.groupBytes()}) {
+        var heap = new HeapDivision(memory);
+        heap.update(replicas, 0, groupBytes);
+        long producers = heap.maxProducers();
+        heap.update(replicas, producers, groupBytes);
+
+        long stateBytes =
+            replicas * Memory.REPLICA_BYTES + groupBytes + producers * Memory.PRODUCER_BYTES;
+        long clientBytes = 0;
+        for (HeapAccount.Share share : shares(memory, heap.account())) {
+          share.charge(share.limitBytes());
+          assertThat(share.usedBytes()).isPositive();
+          clientBytes += share.usedBytes();
+        }
+        assertThat(Memory.UNCOUNTED_HEAP_BYTES + stateBytes + clientBytes)
+            .isLessThanOrEqualTo(memory.heapBytes());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {640, 2048})
+  void onANodeWithLittleStateAnyOneBudgetReachesItsCeiling(long mib) {
+    var memory = new Memory(mib << 20);
+    var heap = new HeapDivision(memory);
+    heap.update(1_000, 30_000, 1 << 20);
+
+    assertThat(shares(memory, heap.account()))
+        .allMatch(share -> share.limitBytes() == share.ceilingBytes());
+  }
+
+  @Test
+  void aDefaultNodeRunsFiftyThousandReplicas() {
+    assertThat(new Memory(640L << 20).maxReplicas()).isEqualTo(51_200);
+  }
+
+  @Test
+  void connectionsMustGiveBackWhatStateGrowsInto() {
+    var memory = new Memory(640L << 20);
+    var heap = new HeapDivision(memory);
+    heap.account().lastingShare(memory.connectionBytes()).charge(memory.connectionBytes());
+    assertThat(heap.account().isOvercommitted()).isFalse();
+
+    heap.update(memory.maxReplicas(), 0, 0);
+
+    assertThat(heap.account().isOvercommitted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {256, 640, 2048, 16_384})
+  void directBuffersStayBelowTheLimitThatTheLauncherSets(long mib) throws IOException {
+    assertThat(Files.readString(Path.of("bin/keelson")))
+        .contains("direct_mib=$((half_mib * 9 / 8 + 256))");
+    var memory = new Memory(mib << 20);
+    long largestBytes = Streams.MAX_BATCH_BYTES;
+    // The ceiling for requests, and finishers of three sizes, the largest of which may be 16 MiB.
+    long kafkaRequestBytes = memory.kafkaDoorBytes() * 9 / 4 + (18 << 20);
+    long kafkaAnswerBytes = memory.kafkaDoorBytes() * 3 / 2 + largestBytes;
+    long httpAnswerBytes = memory.httpDoorBytes() * 3 / 2 + 2 * largestBytes;
+    long linkBytes = 2 * Peers.MAX_QUEUED_BYTES;
+
+    assertThat(
+            memory.storeBytes()
+                + kafkaRequestBytes
+                + kafkaAnswerBytes
+                + httpAnswerBytes
+                + memory.connectionBufferBytes()
+                + linkBytes)
+        .isLessThan(memory.heapBytes() * 9 / 8 + (256 << 20));
+  }
+
+  /** As the node's parts open them. */
+  private static List<HeapAccount.Share> shares(Memory memory, HeapAccount account) {
+    return List.of(
+        account.lastingShare(memory.connectionBytes()),
+        account.lastingShare(memory.kafkaDoorBytes() * 5 / 4),
+        account.share(memory.kafkaDoorBytes()),
+        account.share(memory.unansweredBytes() * 3 / 2),
+        account.share(memory.httpDoorBytes()),
+        account.share(memory.httpDoorBytes() * 3 / 2),
+        account.share(memory.groupBytes() / 2),
+        account.share(memory.connectionBufferBytes()),
+        account.share(memory.unauthenticatedClientBytes()),
+        account.share(memory.unauthenticatedPeerBytes()));
+  }
+}
