@@ -36,5 +36,10 @@ without it behaves as before.
 file system. So the mount's identity is used only on a short list of local file systems. On btrfs a snapshot can be renamed into place
 within one mount, so the device number is part of the identity. These two were reasoned from the documentation, not run.
 
+**A third, found by an independent audit, lost a message.** `rsync -a` of a running node's folder, put back before the next checkpoint, passes over the unchanged
+seal and replaces only the log. The old rule did not see that copy either, but its wait covered it; the new rule saw the same mount and went ahead at once.
+A seal that changes only at checkpoints cannot close this. So the log's threads now also write their position to a tiny file that is never synced. A tool must
+replace that file or leave it ahead of the log, and either counts as a remount.
+
 **Closed on the way.** A volume from before a move used to be judged by its old assignment, unless it was a copy. A peer now counts as
 heard only once its metadata has arrived, which may name more peers to wait for.

@@ -33,7 +33,7 @@ public final class DiskStore implements Store {
     this.catalog = new Catalog(loop, start);
     this.incarnation = catalog.incarnation;
     this.hasNewIncarnation = start.hasNewIncarnation();
-    this.mountId = disk.mountId();
+    this.mountId = start.mountId();
     this.wal = new Wal(loop, disk, settings, workers, start.checkpoint());
     this.space = new FreeSpace(disk, settings, workers);
     this.sweeper = new Sweeper(loop, disk, settings, workers, wal, catalog, space);

@@ -32,6 +32,7 @@ final class Recovery {
   record Result(
       Checkpoint checkpoint,
       boolean hasNewIncarnation,
+      long mountId,
       long sealNumber,
       long firstNewSegmentSerial,
       List<LogState> logs) {}
@@ -302,9 +303,17 @@ final class Recovery {
     return new Result(
         checkpoint,
         hasNewIncarnation,
+        mountId(),
         checkpointFiles.lastSeal(),
         firstNewSerial,
         List.copyOf(logs.values()));
+  }
+
+  /** A log that was put back file by file counts as a new mount, though the volume stayed. */
+  private long mountId() throws IOException {
+    long stamp = WalEndFile.check(disk, foundFiles, position);
+    long mountId = disk.mountId();
+    return mountId == Store.UNKNOWN_MOUNT ? mountId : mountId * 0x9e3779b97f4a7c15L + stamp;
   }
 
   private void discardStraySegments() throws IOException {

@@ -26,8 +26,9 @@ public interface Store {
   boolean hasNewIncarnation();
 
   /**
-   * The same for two starts only if the file system stayed mounted between them, so that it cannot
-   * have been rolled back. {@link #UNKNOWN_MOUNT} where the kernel cannot say.
+   * The same for two starts only if the file system stayed mounted between them and no older log
+   * was put in, so that nothing can have been rolled back. {@link #UNKNOWN_MOUNT} where the kernel
+   * cannot say.
    */
   long mountId();
 

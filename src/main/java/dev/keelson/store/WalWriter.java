@@ -35,6 +35,7 @@ final class WalWriter {
   private volatile long published;
   private volatile long confirmed;
   private Place place;
+  private @Nullable WalEndFile endFile;
 
   WalWriter(
       Disk disk, StoreSettings settings, WalMemory memory, WalFiles files, long salt, Place start) {
@@ -97,6 +98,10 @@ final class WalWriter {
         syncs += place.position() < end ? 1 : 0;
       }
     }
+    if (endFile == null) {
+      endFile = new WalEndFile(disk);
+    }
+    endFile.write(place.position());
     return new Synced(place, entered, syncs);
   }
 

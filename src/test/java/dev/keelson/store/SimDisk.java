@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
@@ -189,6 +190,20 @@ public final class SimDisk implements Disk {
     Map<String, SimFile> copies = new TreeMap<>();
     backup.files.forEach((name, file) -> copies.put(name, copy.apply(file)));
     folder.become(copies);
+  }
+
+  /** Kills the process and copies back some files, passing over empty ones as rsync would. */
+  public void restoreSome(Backup backup, Predicate<String> names) {
+    crash();
+    Map<String, SimFile> files = new TreeMap<>(visible);
+    backup.files.forEach(
+        (name, old) -> {
+          SimFile present = visible.get(name);
+          if (names.test(name) && (present == null || present.size() > 0)) {
+            files.put(name, old.copy(- ++filesMade));
+          }
+        });
+    folder.become(files);
   }
 
   /** The files of a kind that are not empty. */

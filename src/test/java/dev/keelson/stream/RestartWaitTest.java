@@ -48,6 +48,21 @@ class RestartWaitTest extends OneStream {
     assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".wal"})
+  void filesThatArePutBackAroundTheSealCountAsARemount(String suffix) {
+    rollBackBehindTheStaleNodesBack(
+        (node, backup) -> {
+          int incarnation = node.store().incarnation();
+          node.crash();
+          node.tamper(disk -> disk.restoreSome(backup, name -> name.endsWith(suffix)));
+          node.start();
+          assertThat(node.store().incarnation()).as("the seal is whole").isEqualTo(incarnation);
+        });
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(RestartWait.DEFAULT_NANOS - seconds(1));
+  }
+
   @Test
   void twoRestoredFoldersDoNotVouchForEachOther() {
     stale.host().isolate();
