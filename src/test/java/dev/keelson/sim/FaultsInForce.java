@@ -31,6 +31,10 @@ final class FaultsInForce {
   static final long ACQUAINTED_AFTER_NANOS = seconds(3);
 
   private static final long LONGEST_USUAL_JOB_NANOS = millis(50);
+
+  /** The load alone can give a simulated disk this much to do, and that disk is then slow. */
+  private static final long OVERLOADED_NANOS = millis(500);
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Machine {
@@ -39,6 +43,9 @@ final class FaultsInForce {
 
     /** The nodes with which the present process has had time to get acquainted. */
     final BitSet heard = new BitSet();
+
+    /** Those of them with which it then shared a partition. It has no link to most others. */
+    final BitSet heardAsCoReplica = new BitSet();
 
     boolean healthy;
     boolean remounted;
@@ -137,7 +144,7 @@ final class FaultsInForce {
 
   /** Whether the node's present process has heard the other node, or can do so now. */
   boolean canHaveHeard(SimNode node, SimNode other) {
-    return of(node).heard.get(other.id()) || steadyForNanos(node, other) >= 0;
+    return of(node).heardAsCoReplica.get(other.id()) || steadyForNanos(node, other) >= 0;
   }
 
   /** Brings all up to date. Called at each fault, and often enough to see processes come and go. */
@@ -153,12 +160,22 @@ final class FaultsInForce {
             steady ? Math.min(sinceNanos[other.id()], simulation.nanos()) : NEVER;
         if (steadyForNanos(node, other) >= ACQUAINTED_AFTER_NANOS) {
           machine.heard.set(other.id());
+          if (machine.remounted
+              && !machine.heardAsCoReplica.get(other.id())
+              && shareAPartition(node, other)) {
+            machine.heardAsCoReplica.set(other.id());
+          }
         }
       }
       if (machine.remounted) {
         endDoubt(node, machine);
       }
     }
+  }
+
+  private boolean shareAPartition(SimNode one, SimNode other) {
+    return simulation.metadata().placements().stream()
+        .anyMatch(placement -> placement.replicas().containsAll(List.of(one.id(), other.id())));
   }
 
   private void observeNode(SimNode node) {
@@ -170,6 +187,7 @@ final class FaultsInForce {
         node.isRunning()
             && !node.loop().isPaused()
             && !node.disk().isFrozen()
+            && node.disk().busyForNanos() <= OVERLOADED_NANOS
             && node.host().lagNanos() == 0
             && machine.ailments.isEmpty();
     boolean restarted = machine.process != node.processId();
@@ -179,11 +197,13 @@ final class FaultsInForce {
     }
     if (restarted) {
       machine.heard.clear();
+      machine.heardAsCoReplica.clear();
       interrupted(node);
     }
     if (machine.tamperings != node.tamperings()) {
       machine.suspect = machine.incarnation;
       machine.heard.clear();
+      machine.heardAsCoReplica.clear();
       interrupted(node);
     }
     machine.remounted |=

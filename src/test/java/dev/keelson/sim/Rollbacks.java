@@ -38,6 +38,7 @@ final class Rollbacks {
     final int incarnation;
     final long position;
     final SimDisk.Backup files;
+    final boolean hasCluster;
 
     /** For each partition, the nodes that the node would take for voters if it were put back. */
     final Set<List<Integer>> electorates;
@@ -53,6 +54,7 @@ final class Rollbacks {
       incarnation = node.store().incarnation();
       position = node.store().appendedPosition();
       files = node.disk().syncedOnly();
+      hasCluster = node.metadata().version() > 0;
     }
   }
 
@@ -105,8 +107,12 @@ final class Rollbacks {
   }
 
   private void restoreOneCopy(SimNode node, long downNanos) {
-    List<Snapshot> old = snapshots.stream().filter(any -> any.node.equals(node)).toList();
     boolean survivable = lyingDisks.canForget(node);
+    // Seeds that have all forgotten their cluster found a second one, as the guarantees say.
+    List<Snapshot> old =
+        snapshots.stream()
+            .filter(any -> any.node.equals(node) && (survivable || any.hasCluster))
+            .toList();
     if (old.isEmpty() || unnoticed || !(survivable || plan.losesMajorities())) {
       return;
     }
