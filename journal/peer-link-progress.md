@@ -52,4 +52,15 @@ The first run failed 5 of 400 seeds, and the next 15 of 2,500. In the order in w
 7. **The mirror image of the audit's fault.** The heartbeats stalled while data flowed. Data counted as a sign of life, so the link stayed up for ever on
    a stale report: a term ceiling of "cannot vote yet", or a disk that had once been full. I had thought about one of the two connections only.
 
-Several failures were the check's own. It expected a relay through a node that had not joined, or that the entrance had never heard of.
+A first search of 70,000 seeds then failed 40, and the next of 100,000 failed 9. None lost a message.
+
+8. A leader that reached only full or slow disks refused or crawled for ever, and never looked stuck, while a healthy majority lay beyond a cut.
+9. A frozen leader whose memory was full kept its partitions, because its followers' disks still counted as slow after they had recovered.
+10. Ties between pre-votes were broken by chance after three attempts, and with five voters they knocked each other out for seconds. That was the
+    second bug in this rule, so it became simpler: the lower replica wins only while the two requests are crossing.
+11. A partition with no leader never counted as stalled, since each publish was refused after half a second. Its retries filled the node's budget.
+12. A node that woke from a pause excused its peers for the pause on top of what it had just read, and so trusted a dead link for as long again.
+13. A node that was cut off from gossip kept sending to one replica that knew no leader.
+
+Four kinds of failure were the check's own. It expected a relay through a node that the entrance had never heard of. It took a node to have heard a peer with which
+it shared nothing. It called a disk healthy that the load alone had put a second behind. And it restored all seeds to before their cluster was founded.

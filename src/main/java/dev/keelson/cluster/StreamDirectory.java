@@ -49,6 +49,12 @@ final class StreamDirectory implements Hosting.Directory {
   }
 
   @Override
+  public List<Integer> replicasOf(long stream) {
+    Placement placement = cluster.metadata().placement(stream);
+    return placement == null ? List.of() : placement.replicas();
+  }
+
+  @Override
   public int leaderOf(long stream) {
     Placement placement = cluster.metadata().placement(stream);
     Leader leader = cluster.leaderOf(stream);

@@ -45,14 +45,16 @@ final class Handshakes {
       pending.add(this);
     }
 
-    /** Each trial that gets through earns the handshake its full time again. */
+    /** Each step that gets through earns the handshake its full time again. */
+    void progressed() {
+      startedNanos = loop.nanos();
+      pending.remove(this);
+      pending.add(this);
+    }
+
     void sendAttach(Channel on, long session, int trials) {
-      if (trials > 0) {
-        tried = true;
-        startedNanos = loop.nanos();
-        pending.remove(this);
-        pending.add(this);
-      }
+      tried |= trials > 0;
+      progressed();
       on.send(new Attach(session, links.heartbeat(0, 0, true), trials).encode());
     }
 

@@ -110,9 +110,11 @@ final class Link implements Batch.Reader, Post.Path {
 
   /** This node was not listening for a while, and that is not the other's fault. */
   void excuse(long nanos) {
-    heardAtNanos += nanos;
-    dataMovedAtNanos += nanos;
-    heartbeatAtNanos += nanos;
+    // What was read on waking has been timed already, and must not be put into the future.
+    long nowNanos = links.loop.nanos();
+    heardAtNanos = Math.min(heardAtNanos + nanos, nowNanos);
+    dataMovedAtNanos = Math.min(dataMovedAtNanos + nanos, nowNanos);
+    heartbeatAtNanos = Math.min(heartbeatAtNanos + nanos, nowNanos);
   }
 
   void close() {

@@ -18,6 +18,9 @@ public interface Hosting {
     /** The node last known to lead the stream, or else any that has a replica; -1 if none. */
     int leaderOf(long stream);
 
+    /** The nodes that the metadata gives a replica of the stream. */
+    List<Integer> replicasOf(long stream);
+
     /**
      * Whether the cluster believes the node to be running, whether or not this one can reach it.
      */

@@ -46,6 +46,10 @@ final class Intake {
   private Post.@Nullable Path forwardedBy;
   private int forwardedTo = -1;
   private int hint = -1;
+
+  /** The last node that sent a publish back and could name no leader. */
+  private int clueless = -1;
+
   private boolean lagging;
   private boolean resting;
   private boolean draining;
@@ -153,6 +157,11 @@ final class Intake {
     wake();
     sentBack.add(publish);
     hint = leader;
+    if (leader < 0 && forwarded > 0) {
+      clueless = forwardedTo;
+    } else if (leader == clueless) {
+      clueless = -1;
+    }
     resting |= publish.attempts >= PROMPT_ATTEMPTS;
     routableAtNanos = node.loop.nanos();
   }
@@ -213,9 +222,19 @@ final class Intake {
       return leader == node.links.self() || node.links.isUp(leader) ? leader : -1;
     }
     int guess = hint >= 0 ? hint : node.directory.leaderOf(stream);
-    return guess >= 0 && guess != node.links.self() && node.links.post().pathTo(guess) != null
-        ? guess
-        : -1;
+    if (guess >= 0 && guess == clueless && replica == null) {
+      // Gossip may be cut off together with that node, so the other replicas are asked first.
+      for (int other : node.directory.replicasOf(stream)) {
+        if (other != clueless && canCall(other)) {
+          return other;
+        }
+      }
+    }
+    return canCall(guess) ? guess : -1;
+  }
+
+  private boolean canCall(int other) {
+    return other >= 0 && other != node.links.self() && node.links.post().pathTo(other) != null;
   }
 
   /** Whether no leader will turn up: this node is cut off, or the stream has been deleted. */
@@ -231,6 +250,7 @@ final class Intake {
     }
     if (unanswered.isEmpty() && queue.isEmpty() && sentBack.isEmpty()) {
       hint = -1;
+      clueless = lagging ? clueless : -1;
       return forwarded > 0 || lagging;
     }
     while (!unanswered.isEmpty()

@@ -384,6 +384,11 @@ public final class Replicas implements Hosting {
     }
 
     @Override
+    public List<Integer> replicasOf(long stream) {
+      return List.of();
+    }
+
+    @Override
     public boolean hasCaughtUpWith(int node) {
       return false;
     }

@@ -6,6 +6,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.peer.DiskReport;
 import dev.keelson.peer.DiskReport.Fitness;
 import dev.keelson.peer.Links;
+import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
 import dev.keelson.stream.Assignment.Seat;
 import dev.keelson.stream.StreamEvent.Kind;
@@ -26,6 +27,7 @@ final class Succession {
   private static final long STEADY_LINK_NANOS = Nanos.seconds(5);
   private static final long STUCK_NANOS = Nanos.seconds(2);
   private static final long STUCK_WHILE_BUSY_NANOS = Nanos.seconds(15);
+  private static final long BETWEEN_YIELDS_NANOS = Nanos.seconds(5);
   private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
   private static final long FEWEST_TICKS_TO_HAND_OFF = 8;
 
@@ -41,6 +43,7 @@ final class Succession {
   private final Map<Integer, Long> linkedAtNanos = new HashMap<>();
   private final Map<Integer, Integer> handedTo = new HashMap<>();
   private final Map<Integer, Ramp> handBacks = new HashMap<>();
+  private final Map<Long, Long> yieldAgainAtNanos = new HashMap<>();
   private long couldLeadAtNanos;
 
   Succession(Replicas node) {
@@ -82,7 +85,7 @@ final class Succession {
     }
     var movable = new ArrayList<Replica>(0);
     for (Replica replica : led) {
-      if (isInTheWay(replica) || refusesWhatOthersCouldSave(replica)) {
+      if (isInTheWay(replica) || yieldsToOthersOutOfReach(replica)) {
         node.emit(Kind.LOST_QUORUM, replica.stream, -1);
         replica.raft.abdicate();
       } else if (node.loop.nanos() >= replica.handOffAfterNanos
@@ -131,14 +134,31 @@ final class Succession {
         && replica.raft.membership().isMajority(m -> m != replica.raft.self() && mayBeWell(m));
   }
 
-  /** A leader that reaches no majority with room refuses publishes, and so never looks stuck. */
-  private boolean refusesWhatOthersCouldSave(Replica replica) {
-    return replica.writer.outOfSpaceNanos() > STUCK_NANOS / 4
-        && replica
-            .raft
-            .membership()
-            .isMajority(
-                m -> m != replica.raft.self() && mayBeWell(m) && node.directory.isUp(nodeOf(m)));
+  /**
+   * A leader whose only majority takes a full or a slow disk refuses or crawls, and so never looks
+   * stuck. Voters that are up, but out of its reach, may make a better one. They get a chance now
+   * and then, since they may be unable to take it.
+   */
+  private boolean yieldsToOthersOutOfReach(Replica replica) {
+    Membership membership = replica.raft.membership();
+    if (node.loop.nanos() < yieldAgainAtNanos.getOrDefault(replica.stream, 0L)
+        || membership.isMajority(voter -> isKnownToBeFit(nodeOf(voter)))
+        || !membership.isMajority(
+            voter -> voter != replica.raft.self() && mayBeFit(nodeOf(voter)))) {
+      return false;
+    }
+    yieldAgainAtNanos.values().removeIf(atNanos -> atNanos <= node.loop.nanos());
+    yieldAgainAtNanos.put(replica.stream, node.loop.nanos() + BETWEEN_YIELDS_NANOS);
+    return true;
+  }
+
+  private boolean isKnownToBeFit(int voter) {
+    DiskReport disk = links.diskOf(voter);
+    return disk != null && (disk.fitness().canLead() || isWell(disk));
+  }
+
+  private boolean mayBeFit(int voter) {
+    return links.diskOf(voter) == null ? node.directory.isUp(voter) : isKnownToBeFit(voter);
   }
 
   /** Followers that are short of credit would be no quicker under another leader. */

@@ -35,7 +35,6 @@ final class Writer {
   private long leaderKnownAtNanos;
   private boolean confirmingGaps;
   private boolean outOfSpace;
-  private long outOfSpaceSinceNanos;
 
   Writer(Replicas node, Replica replica) {
     this.node = node;
@@ -221,14 +220,7 @@ final class Writer {
   }
 
   void setOutOfSpace(boolean value) {
-    if (value && !outOfSpace) {
-      outOfSpaceSinceNanos = node.loop.nanos();
-    }
     outOfSpace = value;
-  }
-
-  long outOfSpaceNanos() {
-    return outOfSpace ? node.loop.nanos() - outOfSpaceSinceNanos : 0;
   }
 
   boolean isQuiet() {
