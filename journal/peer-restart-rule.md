@@ -33,13 +33,17 @@ that overwrites, and by none that changes an owner. If the reservation is missin
 without it behaves as before.
 
 **A second one.** "Mounted, so not rolled back" is false for ZFS, whose rollback suspends the mount and resumes it, and for any network
-file system. So the mount's identity is used only on a short list of local file systems. On btrfs a snapshot can be renamed into place
-within one mount, so the device number is part of the identity. These two were reasoned from the documentation, not run.
+file system. So the mount's identity is used only on a short list of local file systems. On btrfs a snapshot can be put in place
+within one mount. I expected the device number to show that; an audit ran it, found the number reused, and lost a message. So btrfs is not on the list.
 
 **A third, found by an independent audit, lost a message.** `rsync -a` of a running node's folder, put back before the next checkpoint, passes over the unchanged
 seal and replaces only the log. The old rule did not see that copy either, but its wait covered it; the new rule saw the same mount and went ahead at once.
 A seal that changes only at checkpoints cannot close this. So the log's threads now also write their position to a tiny file that is never synced. A tool must
 replace that file or leave it ahead of the log, and either counts as a remount.
+
+**A fourth** was in an exception made for `keelson recover`: a survivor that was still the only voter waited for nobody, or else it would never have
+finished a wait that counts only time with a link. But "still the only voter" was judged from a log that could itself be rolled back. Such a survivor now
+waits too, and for it time without a link counts.
 
 **Closed on the way.** A volume from before a move used to be judged by its old assignment, unless it was a copy. A peer now counts as
 heard only once its metadata has arrived, which may name more peers to wait for.

@@ -30,6 +30,7 @@ public final class RestartWait {
   private final Loop loop;
   private final Store store;
   private final Set<Integer> heard = new TreeSet<>();
+  private final long limitEndsNanos;
   private long leftNanos;
   private long rollCallEndsNanos = Long.MAX_VALUE;
   private boolean rollCalled;
@@ -38,6 +39,7 @@ public final class RestartWait {
     this.loop = loop;
     this.store = store;
     leftNanos = limitNanos;
+    limitEndsNanos = loop.nanos() + limitNanos;
     byte[] note = store.note(NOTE);
     if (store.hasNewIncarnation()) {
       onNewIncarnation();
@@ -60,6 +62,11 @@ public final class RestartWait {
   /** Whether a partition that is shared with the peer may go on, as far as that peer matters. */
   public boolean isOverFor(int peer) {
     return isOver() || heard.contains(peer);
+  }
+
+  /** Whether the wait would be over if time without any link counted too. */
+  public boolean isOverIfAlone() {
+    return isOver() || loop.nanos() >= limitEndsNanos;
   }
 
   public boolean isOver() {

@@ -20,9 +20,11 @@ import java.util.concurrent.TimeUnit;
  * What Linux can tell of a file's past: whether it is a copy, and whether it has stayed mounted.
  */
 final class FileIdentity {
-  /** ZFS and network file systems are not among these: they can be rolled back while mounted. */
+  /**
+   * ZFS, btrfs and network file systems are not among these: they can be rolled back while mounted.
+   */
   private static final Set<String> FIXED_WHILE_MOUNTED =
-      Set.of("ext3", "ext4", "xfs", "btrfs", "f2fs", "tmpfs");
+      Set.of("ext3", "ext4", "xfs", "f2fs", "tmpfs");
 
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final long RESERVED_BYTES = 16 << 10;
@@ -37,7 +39,7 @@ final class FileIdentity {
   // Offsets in struct statx.
   private static final int BLOCKS = 48;
   private static final int BTIME = 80;
-  private static final int DEVICE = 136;
+
   private static final int MNT_ID = 144;
 
   private final Libc open = new Libc("open", ADDRESS, JAVA_INT);
@@ -69,10 +71,7 @@ final class FileIdentity {
     return ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
   }
 
-  /**
-   * See {@link Store#mountId}. Linux 6.8 and later never reuse a mount's ID before they reboot. The
-   * device number tells apart the snapshots that btrfs shows within one mount.
-   */
+  /** See {@link Store#mountId}. Linux 6.8 and later never reuse a mount's ID before they reboot. */
   long mountId(Path folder, String fileSystemType) throws IOException {
     MemorySegment status = statx(folder, STATX_MNT_ID_UNIQUE);
     if (!has(status, STATX_MNT_ID_UNIQUE)
@@ -80,11 +79,7 @@ final class FileIdentity {
         || !Files.isReadable(BOOT_ID)) {
       return Store.UNKNOWN_MOUNT;
     }
-    String identity =
-        Files.readString(BOOT_ID)
-            + status.get(JAVA_LONG, MNT_ID)
-            + " "
-            + status.get(JAVA_LONG, DEVICE);
+    String identity = Files.readString(BOOT_ID) + status.get(JAVA_LONG, MNT_ID);
     return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getMostSignificantBits();
   }
 

@@ -61,10 +61,14 @@ final class Replica implements Host, StoredLog.Owner {
   private boolean deleted;
   private boolean takesPart;
 
+  /** Whether it got its seat in this run, and not from a disk that may have been rolled back. */
+  private boolean namedInThisRun;
+
   /** Whether the stream has been recovered since this replica got its name. */
   private boolean fenced;
 
-  Replica(Replicas node, StoredLog log) {
+  Replica(Replicas node, StoredLog log, boolean isNew) {
+    namedInThisRun = isNew;
     this.node = node;
     this.links = node.links;
     this.stream = log.id();
@@ -179,6 +183,7 @@ final class Replica implements Host, StoredLog.Owner {
       raft.rename(newName);
       raft.discardAfter(kept); // First, so that no crash leaves those entries under the new name.
       log.setGeneration(generation);
+      namedInThisRun = true;
       fenced = false;
     }
   }
@@ -227,8 +232,10 @@ final class Replica implements Host, StoredLog.Owner {
     if (assignment == null) {
       return false;
     }
-    // The operator has given up the absent nodes, and none has become a voter since.
+    // The operator has given up the absent nodes, so there may never be a link for the wait to
+    // count.
     if (assignment.recovery().version() > 0
+        && (namedInThisRun || links.restartWait().isOverIfAlone())
         && raft.membership().voters().equals(assignment.founders())
         && assignment.founders().stream()
             .map(Seat::nodeOf)

@@ -76,7 +76,7 @@ public final class Replicas implements Hosting {
     conflicts = new Conflicts(loop, event -> emit(event.kind(), event.stream(), event.node()));
     forgetting = new Forgetting(links, all, maxProducers);
 
-    List.copyOf(store.logs()).forEach(this::open);
+    List.copyOf(store.logs()).forEach(log -> open(log, false));
     links.post().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
     links.post().beforeFlush(this::beforeFlush);
     links.onNewIncarnation(() -> all.forEach(replica -> replica.raft.rename(replica.member())));
@@ -122,8 +122,8 @@ public final class Replicas implements Hosting {
     return byStream.get(stream);
   }
 
-  private Replica open(StoredLog log) {
-    var replica = new Replica(this, log);
+  private Replica open(StoredLog log, boolean isNew) {
+    var replica = new Replica(this, log, isNew);
     byStream.put(log.id(), replica);
     all.add(replica);
     replica.reviewLinks();
@@ -141,7 +141,7 @@ public final class Replicas implements Hosting {
     long generation = ownSeat(assignment).generation();
     Replica replica = replica(assignment.stream());
     if (replica == null) {
-      replica = open(store.create(assignment.stream(), generation));
+      replica = open(store.create(assignment.stream(), generation), true);
     }
     if (replica.log.generation() < assignment.recovery().version()) {
       replica.keepThroughRecovery(assignment, generation);

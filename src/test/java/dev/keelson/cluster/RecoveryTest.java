@@ -326,7 +326,7 @@ class RecoveryTest {
   }
 
   @Test
-  void aLoneSurvivorDoesNotWaitForTheOthersAfterAReboot() {
+  void aLoneSurvivorDoesNotWaitForEverAfterAReboot() {
     loseTheOthersAfter(() -> {});
     survivor.cutPower();
     survivor.start();
@@ -336,6 +336,26 @@ class RecoveryTest {
 
     survivor.cutPower();
     survivor.start();
+
+    assertThat(cluster.readAll("scans")).containsExactly("parcel 1", "parcel 2");
+  }
+
+  @Test
+  void aLoneSurvivorThatIsRolledBackWaitsForThoseWhoMayHaveJoinedItSince() {
+    loseTheOthersAfter(() -> {});
+    operator.recover(survivor);
+    cluster.runFor(seconds(1));
+    var snapshot = survivor.disk().syncedOnly();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+    operator.save("scans", "parcel 2");
+    cluster.runFor(seconds(3));
+
+    cluster.nodes().forEach(SimNode::crash);
+    survivor.restartOnSnapshot(snapshot);
+    cluster.runFor(seconds(10));
+    assertThat(survivor.tenure(cluster.streamOf("scans"))).isNull();
+    cluster.nodes().forEach(SimNode::start);
 
     assertThat(cluster.readAll("scans")).containsExactly("parcel 1", "parcel 2");
   }
