@@ -70,6 +70,9 @@ public final class Simulate implements Callable<Integer> {
     }
   }
 
+  /** Of every frame that was sent, and when. A change that only moves code leaves it the same. */
+  private long digest;
+
   private int runMany() {
     long startNanos = System.nanoTime();
     var next = new AtomicLong(first);
@@ -95,6 +98,7 @@ public final class Simulate implements Callable<Integer> {
     System.out.printf(
         "They saved %d publishes that were owed: %d during faults, and %d of those after a wait.%n",
         probes.probes(), probes.duringFaults(), probes.late());
+    System.out.printf("The digest of their histories is %016x.%n", digest);
     return failures == 0 && passed == count ? 0 : 1;
   }
 
@@ -118,6 +122,7 @@ public final class Simulate implements Callable<Integer> {
     faults += summary.faults();
     elections += summary.elections();
     entries += summary.entries();
+    digest += summary.fingerprint();
     if (simulatedNanos.getCount() % PROGRESS_EVERY == 0) {
       System.out.println(simulatedNanos.getCount() + " passed");
     }
