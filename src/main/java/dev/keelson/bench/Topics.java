@@ -3,7 +3,7 @@ package dev.keelson.bench;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.bench.load.Broker;
-import dev.keelson.bench.load.Route;
+import dev.keelson.bench.load.KnownLeader;
 import dev.keelson.bench.load.Target;
 import dev.keelson.bench.result.Workload;
 import dev.keelson.security.ClientAccess;
@@ -102,7 +102,7 @@ public final class Topics implements AutoCloseable {
               topic.name(),
               topic.topicId().toString(),
               partition.replicas().stream().map(Node::id).toList(),
-              new Route(broker(partition.leader()), -1),
+              new KnownLeader(broker(partition.leader()), -1),
               0,
               rates[index],
               producers[index]));

@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.common.CommandFailure;
 import dev.keelson.demo.Demo;
 import dev.keelson.demo.Script;
 import java.io.IOException;

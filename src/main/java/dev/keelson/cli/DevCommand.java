@@ -1,8 +1,10 @@
 package dev.keelson.cli;
 
-import dev.keelson.http.status.Words;
+import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.CommandFailure;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
+import dev.keelson.status.Words;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;

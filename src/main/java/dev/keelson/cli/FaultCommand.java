@@ -1,7 +1,9 @@
 package dev.keelson.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import dev.keelson.http.status.Words;
+import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.Quantities;
+import dev.keelson.status.Words;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;

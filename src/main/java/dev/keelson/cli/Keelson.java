@@ -1,5 +1,8 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.bench.BenchCommand;
+import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.cli.common.SettingSources;
 import dev.keelson.peer.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;

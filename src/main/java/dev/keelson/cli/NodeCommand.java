@@ -2,12 +2,15 @@ package dev.keelson.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import dev.keelson.cluster.Node;
+import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.cli.common.TextTable;
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.http.client.ApiClient;
-import dev.keelson.http.status.ClusterStatus;
-import dev.keelson.http.status.ClusterStatus.NodeView;
-import dev.keelson.http.status.NodeStatus;
-import dev.keelson.http.status.Words;
+import dev.keelson.status.ClusterStatus;
+import dev.keelson.status.ClusterStatus.NodeView;
+import dev.keelson.status.NodeStatus;
+import dev.keelson.status.Words;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
@@ -25,7 +28,7 @@ final class NodeCommand {
   void list(@Mixin ApiOptions api) throws IOException {
     JsonNode answer = api.client().get("/v1/status");
     var table =
-        new Table(
+        new TextTable(
             "NODE", "STATE", "DISK", "SYNC", "FREE", "LEADS", "FOLLOWS", "LAG", "RACK", "HTTP");
     ClusterStatus status = ApiClient.as(ClusterStatus.class, answer);
     for (NodeView node : status.nodes()) {

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
-import dev.keelson.http.status.Words;
-import dev.keelson.stream.Streams;
+import dev.keelson.partition.Partitions;
+import dev.keelson.status.Words;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -78,7 +80,7 @@ final class PublishCommand implements Callable<Integer> {
     for (int next; (next = in.read()) >= 0; ) {
       if (next != '\n') {
         line.write(next);
-        if (line.size() > Streams.MAX_BATCH_BYTES) {
+        if (line.size() > Partitions.MAX_BATCH_BYTES) {
           flush(client);
           throw new CommandFailure("line " + (saved + 1) + " is too long to be a message.");
         }

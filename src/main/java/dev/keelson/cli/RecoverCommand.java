@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.cli.common.TextTable;
 import dev.keelson.cluster.RecoveryPlan;
 import dev.keelson.cluster.RecoveryPlan.Loss;
 import dev.keelson.cluster.RecoveryPlan.Obstacle;
 import dev.keelson.cluster.RecoveryPlan.Partition;
 import dev.keelson.http.client.ApiClient;
-import dev.keelson.http.status.Words;
-import dev.keelson.store.RestoredFolder;
+import dev.keelson.status.Words;
+import dev.keelson.store.checkpoint.RestoredFolder;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -173,7 +176,7 @@ final class RecoverCommand implements Callable<Integer> {
 
   private static String tableOf(List<Partition> partitions) {
     var table =
-        new Table(
+        new TextTable(
             "PARTITION",
             "SURVIVOR",
             "SAFE BELOW",

@@ -1,13 +1,14 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.common.CommandFailure;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.loop.Nanos;
-import dev.keelson.node.CannotStartException;
-import dev.keelson.node.Memory;
 import dev.keelson.node.NodeSettings;
 import dev.keelson.node.Server;
+import dev.keelson.node.net.CannotStartException;
+import dev.keelson.node.net.Memory;
 import dev.keelson.peer.Address;
-import dev.keelson.peer.RestartWait;
+import dev.keelson.peer.identity.RestartWait;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

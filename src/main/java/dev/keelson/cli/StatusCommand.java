@@ -1,10 +1,11 @@
 package dev.keelson.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.http.client.ApiClient;
-import dev.keelson.http.status.ClusterStatus;
-import dev.keelson.http.status.Traffic;
-import dev.keelson.http.status.Words;
+import dev.keelson.status.ClusterStatus;
+import dev.keelson.status.Traffic;
+import dev.keelson.status.Words;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.Callable;

@@ -6,14 +6,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.Quantities;
+import dev.keelson.cli.common.TextTable;
 import dev.keelson.http.client.ApiClient;
-import dev.keelson.http.status.StreamList;
-import dev.keelson.http.status.StreamView;
-import dev.keelson.http.status.StreamView.Log;
-import dev.keelson.http.status.StreamView.Partition;
-import dev.keelson.http.status.StreamView.Replica;
-import dev.keelson.http.status.StreamView.Role;
-import dev.keelson.http.status.Words;
+import dev.keelson.status.StreamList;
+import dev.keelson.status.StreamView;
+import dev.keelson.status.StreamView.Log;
+import dev.keelson.status.StreamView.Partition;
+import dev.keelson.status.StreamView.Replica;
+import dev.keelson.status.StreamView.Role;
+import dev.keelson.status.Words;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -98,7 +101,7 @@ final class StreamCommand {
     ApiClient client = api.client();
     ObjectNode all = JsonNodeFactory.instance.objectNode();
     ArrayNode streams = all.putArray("streams");
-    var table = new Table("NAME", "PARTITIONS", "MESSAGES", "SIZE", "STATE");
+    var table = new TextTable("NAME", "PARTITIONS", "MESSAGES", "SIZE", "STATE");
     String query = "/v1/streams?limit=500&prefix=" + ApiClient.escape(prefix) + "&after=";
     for (String after = ""; after != null; ) {
       JsonNode answer = client.get(query + ApiClient.escape(after));
@@ -117,9 +120,9 @@ final class StreamCommand {
       throws IOException {
     JsonNode answer = api.client().get(ApiClient.streamPath(name));
     StreamView stream = ApiClient.as(StreamView.class, answer);
-    var table = new Table("PARTITION", "LEADER", "EPOCH", "START", "END", "SIZE", "REPLICAS");
+    var table = new TextTable("PARTITION", "LEADER", "EPOCH", "START", "END", "SIZE", "REPLICAS");
     stream.partitions().forEach(partition -> addDetail(table, partition));
-    var settings = new Table("Name", name);
+    var settings = new TextTable("Name", name);
     settings.add("Retention", Quantities.Millis.format(stream.retentionMillis()));
     settings.add("Retention size", Quantities.Bytes.format(stream.retentionBytes()));
     settings.add("Max message size", Quantities.Bytes.format(stream.maxMessageBytes()));
@@ -150,7 +153,7 @@ final class StreamCommand {
     api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
   }
 
-  private static void addSummary(Table table, StreamView stream) {
+  private static void addSummary(TextTable table, StreamView stream) {
     List<Log> logs =
         stream.partitions().stream().map(Partition::log).filter(Objects::nonNull).toList();
     if (logs.size() < stream.partitions().size()) {
@@ -169,7 +172,7 @@ final class StreamCommand {
         whole ? "ok" : "a replica is down or joining");
   }
 
-  private static void addDetail(Table table, Partition partition) {
+  private static void addDetail(TextTable table, Partition partition) {
     String replicas = partition.replicas().stream().map(StreamCommand::text).collect(joining(", "));
     Log log = partition.log();
     if (log == null) {

@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.cli.common.ApiOptions;
 import dev.keelson.http.client.ApiClient;
 import java.io.BufferedOutputStream;
 import java.io.IOException;

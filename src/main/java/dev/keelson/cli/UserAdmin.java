@@ -1,5 +1,8 @@
 package dev.keelson.cli;
 
+import dev.keelson.cli.common.AccessOptions;
+import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.cli.common.Output;
 import dev.keelson.security.ClientAccess;
 import java.time.Duration;
 import java.util.Collection;

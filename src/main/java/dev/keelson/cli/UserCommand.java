@@ -3,6 +3,10 @@ package dev.keelson.cli;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.cli.common.AccessOptions;
+import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.cli.common.Output;
+import dev.keelson.cli.common.TextTable;
 import dev.keelson.security.Keyring;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -130,7 +134,7 @@ final class UserCommand {
       }
     }
     rulesByUser.values().forEach(rules -> rules.sort(null));
-    var table = new Table("USER", "RULES");
+    var table = new TextTable("USER", "RULES");
     rulesByUser.forEach((user, rules) -> table.add(user, String.join(", ", rules)));
     admin.print(new ObjectMapper().valueToTree(rulesByUser), table.toString());
   }

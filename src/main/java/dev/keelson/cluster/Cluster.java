@@ -1,6 +1,8 @@
 package dev.keelson.cluster;
 
-import dev.keelson.stream.Hosting;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.partition.ReplicaManager;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -8,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster as one node sees it. Only {@link #submit} needs the controller. */
 public interface Cluster {
-  /** The controller's own stream, which belongs to no topic. */
-  long CONTROLLER_STREAM = Hosting.CONTROLLER_STREAM;
+  /** The controller's own partition, which belongs to no topic. */
+  long CONTROLLER_PARTITION = ReplicaManager.CONTROLLER_PARTITION;
 
   /** This node's id. */
   int self();
@@ -19,7 +21,7 @@ public interface Cluster {
 
   /**
    * True once the metadata shows this node as it now is, and it has heard who leads what. It also
-   * waits until {@link #isChecked}, but only for a few seconds: streams work with no controller.
+   * waits until {@link #isChecked}, but only for a few seconds: partitions work with no controller.
    */
   boolean isReady();
 
@@ -32,9 +34,9 @@ public interface Cluster {
 
   /**
    * The newest leader heard of, which may since have died; before any, the preferred one at epoch
-   * 0. Null if there is no such stream.
+   * 0. Null if there is no such partition.
    */
-  @Nullable Leader leaderOf(long stream);
+  @Nullable LeaderAndEpoch leaderOf(long partitionId);
 
   /**
    * Whether the node is believed to be running. A death takes a second or two to be believed, and a
@@ -48,14 +50,14 @@ public interface Cluster {
   /** Runs {@code listener} after each change to the metadata. */
   void onChange(Runnable listener);
 
-  /** Tells {@code listener} of each stream for which a newer leader has been heard of. */
+  /** Tells {@code listener} of each partition for which a newer leader has been heard of. */
   void onLeaderChange(LongConsumer listener);
 
   /**
    * Has the controller carry out a command, at most once however often it must be resent. {@code
    * done} is called once, later, within half a minute.
    */
-  void submit(Command command, Consumer<Result> done);
+  void submit(Command command, Consumer<CommandResult> done);
 
   /** For partitions that have lost their majority, the controller's included. */
   Recoveries recoveries();

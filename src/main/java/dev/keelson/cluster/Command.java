@@ -1,5 +1,7 @@
 package dev.keelson.cluster;
 
+import dev.keelson.cluster.metadata.RecoveryOrder;
+import dev.keelson.cluster.metadata.TopicSettings;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;

@@ -12,7 +12,7 @@ public interface Recoveries {
   record Scope(@Nullable String topic, @Nullable Integer partition) {
     public static final Scope ALL = new Scope(null, null);
 
-    boolean includes(String name, int number) {
+    public boolean includes(String name, int number) {
       return (topic == null || topic.equals(name)) && (partition == null || partition == number);
     }
   }

@@ -44,7 +44,7 @@ public record RecoveryPlan(
   /**
    * One partition that would be recovered.
    *
-   * @param stream the topic's name, or null for the controller
+   * @param partition the topic's name, or null for the controller
    * @param survivor the node whose log goes on
    * @param savedOffset every saved message below this offset is kept. From here to {@code
    *     endOffset} the survivor has messages that it does not know to be saved, and the missing
@@ -67,6 +67,6 @@ public record RecoveryPlan(
       List<Integer> replicas,
       int minCopies) {}
 
-  /** {@code stream} is the topic's name, or null for the controller. */
+  /** {@code partition} is the topic's name, or null for the controller. */
   public record Skipped(@Nullable String stream, int partition, Obstacle why) {}
 }

@@ -4,15 +4,18 @@
  *
  * <ul>
  *   <li>A command goes from {@code ControllerClient} to the {@code Controller}, whose {@code
- *       Decider} turns it into changes in a {@code Draft}, which {@code ControllerLog} saves.
- *   <li>{@code Gossip} takes each saved {@code Update} to every node's {@code LocalCopy}, which
- *       {@code Holdings} turns into replicas. It also spreads {@code Leaders} and {@code Health},
- *       which are never stored and need no controller.
- *   <li>{@code Remnants} hold a deleted topic's name until its replicas are known to be gone.
- *   <li>A node joins by its {@code Registration}, which a seed's {@code Introductions} pass on.
- *   <li>Placement is pure: {@code CopysetDesign} groups the nodes, {@code Layout} puts a new stream
- *       on a group, and {@code Rebalance} plans the moves that {@code Mover} then paces. {@code
- *       Racks} has the rule that all of them obey first.
+ *       ControllerLogic} turns it into changes in a {@code MetadataDelta}, which {@code
+ *       ControllerLog} saves.
+ *   <li>{@code Gossip} takes each saved {@code MetadataUpdate} to every node's {@code
+ *       MetadataCache}, which {@code ReplicaReconciler} turns into replicas. It also spreads {@code
+ *       LeaderGossip} and {@code NodeHealth}, which are never stored and need no controller.
+ *   <li>{@code PendingDeletions} hold a deleted topic's name until its replicas are known to be
+ *       gone.
+ *   <li>A node joins by its {@code Registration}, which a seed's {@code RegistrationForwarder} pass
+ *       on.
+ *   <li>Placement is pure: {@code CopysetDesign} groups the nodes, {@code Layout} puts a new
+ *       partition on a group, and {@code Rebalance} plans the moves that {@code ReplicaMover} then
+ *       paces. {@code Racks} has the rule that all of them obey first.
  * </ul>
  */
 @NullMarked

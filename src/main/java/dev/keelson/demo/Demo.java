@@ -12,12 +12,12 @@ import dev.keelson.bench.load.Clients.Readers;
 import dev.keelson.bench.load.Job;
 import dev.keelson.bench.load.Target;
 import dev.keelson.bench.load.Tick;
-import dev.keelson.bench.result.Report;
 import dev.keelson.bench.result.Result;
+import dev.keelson.bench.result.ResultReport;
 import dev.keelson.bench.result.Workload;
 import dev.keelson.http.client.ApiClient;
-import dev.keelson.http.status.NodeStatus;
 import dev.keelson.local.LocalCluster;
+import dev.keelson.status.NodeStatus;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
@@ -77,7 +77,7 @@ public final class Demo {
           watcher.interrupt();
         }
       }
-      var report = new Report(result);
+      var report = new ResultReport(result);
       screen.verdict(report);
       var measured = IntStream.range(0, workload.seconds()).mapToObj(this::glanceAt).toList();
       return new Outcome(report.passed(), new Poster(script, victim, measured, result).svg());

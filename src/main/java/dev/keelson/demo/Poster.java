@@ -8,9 +8,9 @@ import dev.keelson.bench.plot.Chart.Panel;
 import dev.keelson.bench.plot.Chart.Point;
 import dev.keelson.bench.plot.Plots;
 import dev.keelson.bench.result.Numbers;
-import dev.keelson.bench.result.Report;
 import dev.keelson.bench.result.Result;
-import dev.keelson.http.status.NodeStatus;
+import dev.keelson.bench.result.ResultReport;
+import dev.keelson.status.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -24,7 +24,7 @@ record Poster(Script script, int victim, List<List<NodeStatus>> glances, Result 
     var p99 = new Line("", Chart.BLUE, Plots.p99BySecond(result, _ -> true));
     String title =
         "One disk takes 2 s for an fsync. Publish p99 is %s."
-            .formatted(Numbers.duration(new Report(result).affected().p99Ms()));
+            .formatted(Numbers.duration(new ResultReport(result).affected().p99Ms()));
     return new Chart(
             title,
             Script.NODES + " nodes, " + Plots.describeWithRate(result.workload()),

@@ -4,13 +4,13 @@ import static dev.keelson.bench.result.Numbers.count;
 import static dev.keelson.bench.result.Numbers.duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keelson.bench.Progress;
+import dev.keelson.bench.ProgressLine;
 import dev.keelson.bench.load.Tick;
-import dev.keelson.bench.result.Report;
+import dev.keelson.bench.result.ResultReport;
 import dev.keelson.bench.result.Row;
 import dev.keelson.bench.result.Slice;
 import dev.keelson.bench.result.Workload;
-import dev.keelson.http.status.NodeStatus;
+import dev.keelson.status.NodeStatus;
 import java.io.PrintStream;
 import java.net.URI;
 
@@ -76,12 +76,12 @@ final class Screen {
         bar(fsyncMillis / Script.SLOW_FSYNC_MILLIS, fsyncMillis > 100 ? ORANGE : GREEN),
         duration(fsyncMillis),
         bar(p99Millis / GOAL_MILLIS, p99Millis > GOAL_MILLIS ? RED : GREEN),
-        Progress.sofar(all, 0.99),
+        ProgressLine.sofar(all, 0.99),
         bar((double) leads * Script.NODES / script.workload().streams(), BLUE),
         leads);
   }
 
-  void verdict(Report report) {
+  void verdict(ResultReport report) {
     out.printf("%n%s%n", paint(BOLD, "  %-22s %9s %9s %9s".formatted("", "p50", "p99", "longest")));
     // The rows of spans of time are the indented ones.
     report.rows().stream().filter(row -> row.name().startsWith(" ")).forEach(this::row);

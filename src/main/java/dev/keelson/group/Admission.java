@@ -1,7 +1,9 @@
 package dev.keelson.group;
 
-import dev.keelson.group.Fact.Membership;
-import dev.keelson.group.Fact.Protocol;
+import dev.keelson.group.state.GroupLimits;
+import dev.keelson.group.state.GroupRecord.Membership;
+import dev.keelson.group.state.GroupRecord.Protocol;
+import dev.keelson.group.state.GroupRecordTable;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,10 +22,10 @@ final class Admission {
 
   static void join(
       Group group,
-      Table table,
+      GroupRecordTable table,
       Envelope envelope,
       JoinGroupRequestData request,
-      Reply<? super JoinGroupResponseData> reply) {
+      GroupReply<? super JoinGroupResponseData> reply) {
     String instance = request.groupInstanceId();
     boolean nameless = request.memberId().isEmpty();
     // The nonce is the same each time a request is forwarded, so a retry adds no second member.
@@ -34,7 +36,7 @@ final class Admission {
     // An ID says in which generation it was offered, so offers need not be stored or expired. One
     // that has ever been given partitions is of an earlier generation, and cannot get back in.
     String offerSuffix = "-g" + group.summary().generation();
-    Member known = group.roster.inSlot(Membership.slot(memberId, instance));
+    GroupMember known = group.roster.inSlot(Membership.slot(memberId, instance));
     Membership applicant =
         new Membership(
             memberId,
@@ -70,12 +72,13 @@ final class Admission {
         .toList();
   }
 
-  private static Errors objection(Group group, Table table, Membership applicant, String type) {
-    if (applicant.sessionMillis() < Limits.MIN_SESSION_MILLIS
-        || applicant.sessionMillis() > Limits.MAX_SESSION_MILLIS) {
+  private static Errors objection(
+      Group group, GroupRecordTable table, Membership applicant, String type) {
+    if (applicant.sessionMillis() < GroupLimits.MIN_SESSION_MILLIS
+        || applicant.sessionMillis() > GroupLimits.MAX_SESSION_MILLIS) {
       return Errors.INVALID_SESSION_TIMEOUT;
     }
-    if (isOversized(applicant) || type.length() > Limits.NAME_CHARS) {
+    if (isOversized(applicant) || type.length() > GroupLimits.NAME_CHARS) {
       return Errors.INVALID_REQUEST;
     }
     if (type.isEmpty()
@@ -83,20 +86,22 @@ final class Admission {
         || !group.roster.sharesProtocolWith(applicant)) {
       return Errors.INCONSISTENT_GROUP_PROTOCOL;
     }
-    boolean hasSeat =
+    boolean hasSlot =
         group.roster.inSlot(applicant.slot()) != null
-            || group.roster.all().size() < Limits.MEMBERS_PER_GROUP;
-    return hasSeat && table.hasRoom(group.id, group.roster.growthBytes(applicant))
+            || group.roster.all().size() < GroupLimits.MEMBERS_PER_GROUP;
+    return hasSlot && table.hasRoom(group.id, group.roster.growthBytes(applicant))
         ? Errors.NONE
         : Errors.GROUP_MAX_SIZE_REACHED;
   }
 
   private static boolean isOversized(Membership applicant) {
     List<Protocol> protocols = applicant.protocols();
-    return applicant.memberId().length() > Limits.NAME_CHARS
-        || (applicant.instance() != null && applicant.instance().length() > Limits.NAME_CHARS)
+    return applicant.memberId().length() > GroupLimits.NAME_CHARS
+        || (applicant.instance() != null && applicant.instance().length() > GroupLimits.NAME_CHARS)
         || protocols.size() > MAX_PROTOCOLS
-        || protocols.stream().anyMatch(protocol -> protocol.name().length() > Limits.NAME_CHARS)
-        || protocols.stream().mapToLong(p -> p.metadata().remaining()).sum() > Limits.MEMBER_BYTES;
+        || protocols.stream()
+            .anyMatch(protocol -> protocol.name().length() > GroupLimits.NAME_CHARS)
+        || protocols.stream().mapToLong(p -> p.metadata().remaining()).sum()
+            > GroupLimits.MEMBER_BYTES;
   }
 }

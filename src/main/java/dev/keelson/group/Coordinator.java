@@ -1,10 +1,14 @@
 package dev.keelson.group;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.group.Fact.Phase;
+import dev.keelson.group.state.GroupLimits;
+import dev.keelson.group.state.GroupRecord.Phase;
+import dev.keelson.group.state.GroupRecordKey;
+import dev.keelson.group.state.GroupRecordTable;
+import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.stream.Tenure;
+import dev.keelson.partition.LeaderHandle;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -30,8 +34,9 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Carries out requests on the groups of one stream. It acts and answers as if every change were
- * saved at once: its {@link Desk} holds the answers back. Each request names one group.
+ * Carries out requests on the groups of one partition. It acts and answers as if every change were
+ * saved at once: its {@link CoordinatorRuntime} holds the answers back. Each request names one
+ * group.
  */
 final class Coordinator {
   private static final long REBALANCE_TICK_NANOS = Nanos.millis(50);
@@ -40,28 +45,28 @@ final class Coordinator {
 
   private final Loop loop;
   private final Cluster cluster;
-  private final Tenure tenure;
-  private final Ledger ledger;
-  private final Table table;
+  private final LeaderHandle leadership;
+  private final GroupStateLog state;
+  private final GroupRecordTable table;
   private final Offsets offsets;
 
-  /** The groups that are not empty, and have been touched in this tenure. */
+  /** The groups that are not empty, and have been touched in this leadership. */
   private final Map<String, Group> awake = new HashMap<>();
 
-  Coordinator(Loop loop, Cluster cluster, Tenure tenure, Ledger ledger) {
+  Coordinator(Loop loop, Cluster cluster, LeaderHandle leadership, GroupStateLog state) {
     this.loop = loop;
     this.cluster = cluster;
-    this.tenure = tenure;
-    this.ledger = ledger;
-    this.table = ledger.table();
-    this.offsets = new Offsets(cluster, ledger);
+    this.leadership = leadership;
+    this.state = state;
+    this.table = state.table();
+    this.offsets = new Offsets(cluster, state);
   }
 
   void startSweeping() {
-    new Sweep(loop, cluster, tenure, ledger, id -> with(id, _ -> {})).start();
+    new GroupExpiry(loop, cluster, leadership, state, id -> with(id, _ -> {})).start();
   }
 
-  void handle(Envelope envelope, Reply<ApiMessage> reply) {
+  void handle(Envelope envelope, GroupReply<ApiMessage> reply) {
     switch (envelope.request()) {
       case JoinGroupRequestData join ->
           with(join.groupId(), group -> Admission.join(group, table, envelope, join, reply));
@@ -88,7 +93,7 @@ final class Coordinator {
   private void with(String id, Consumer<Group> action) {
     Group group = awake.get(id);
     if (group == null) {
-      group = new Group(id, loop, ledger);
+      group = new Group(id, loop, state);
     }
     action.accept(group);
     if (group.isEmpty()) {
@@ -102,7 +107,7 @@ final class Coordinator {
     loop.schedule(
         group.summary().phase() == Phase.STABLE ? STABLE_TICK_NANOS : REBALANCE_TICK_NANOS,
         () -> {
-          if (!tenure.isOver() && group.equals(awake.get(group.id))) {
+          if (!leadership.isOver() && group.equals(awake.get(group.id))) {
             with(group.id, Group::tick);
             tickLater(group);
           }
@@ -120,7 +125,7 @@ final class Coordinator {
       // Before version 3 a request names one member, and not in a list.
       return response.setErrorCode(group.leave(request.memberId(), null).code());
     }
-    if (request.members().size() > Limits.MEMBERS_PER_GROUP) {
+    if (request.members().size() > GroupLimits.MEMBERS_PER_GROUP) {
       return response.setErrorCode(Errors.INVALID_REQUEST.code());
     }
     for (var member : request.members()) {
@@ -136,7 +141,10 @@ final class Coordinator {
   }
 
   private void commit(
-      Group group, OffsetCommitRequestData request, Envelope envelope, Reply<ApiMessage> reply) {
+      Group group,
+      OffsetCommitRequestData request,
+      Envelope envelope,
+      GroupReply<ApiMessage> reply) {
     int via = envelope.via();
     boolean direct = via == cluster.self() && !envelope.held();
     Errors error =
@@ -154,18 +162,18 @@ final class Coordinator {
 
   /** The offset of a deleted topic would make a consumer skip the start of its namesake. */
   private void fetchOffsets(
-      OffsetFetchRequestData request, Reply<ApiMessage> reply, long deadlineNanos) {
+      OffsetFetchRequestData request, GroupReply<ApiMessage> reply, long deadlineNanos) {
     if (cluster.isChecked()) {
       reply.answer(offsets.fetch(request));
-    } else if (loop.nanos() < deadlineNanos && !tenure.isOver()) {
-      loop.schedule(Ledger.RETRY_NANOS, () -> fetchOffsets(request, reply, deadlineNanos));
+    } else if (loop.nanos() < deadlineNanos && !leadership.isOver()) {
+      loop.schedule(GroupStateLog.RETRY_NANOS, () -> fetchOffsets(request, reply, deadlineNanos));
     } else {
       reply.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
   }
 
   private void deleteOffsets(
-      Group group, OffsetDeleteRequestData request, Reply<ApiMessage> reply) {
+      Group group, OffsetDeleteRequestData request, GroupReply<ApiMessage> reply) {
     if (!exists(group)) {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     } else if (!group.isEmpty() && !group.summary().protocolType().equals("consumer")) {
@@ -182,15 +190,15 @@ final class Coordinator {
     return response;
   }
 
-  private void delete(Group group, Reply<ApiMessage> reply) {
+  private void delete(Group group, GroupReply<ApiMessage> reply) {
     if (!exists(group)) {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     } else if (!group.isEmpty()) {
       reply.refuse(Errors.NON_EMPTY_GROUP);
     } else {
       // The summary goes last, so that a group that is half deleted can still be found.
-      table.offsetKeys(group.id).forEach(key -> ledger.put(key, null));
-      ledger.put(Key.summary(group.id), null);
+      table.offsetKeys(group.id).forEach(key -> state.put(key, null));
+      state.put(GroupRecordKey.summary(group.id), null);
       var response = new DeleteGroupsResponseData();
       response.results().add(new DeletableGroupResult().setGroupId(group.id));
       reply.answer(response);

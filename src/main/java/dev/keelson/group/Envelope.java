@@ -1,5 +1,6 @@
 package dev.keelson.group;
 
+import dev.keelson.group.state.Caller;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.apache.kafka.common.message.ApiMessageType;
@@ -39,12 +40,15 @@ record Envelope(
    *
    * @param envelope null in a probe
    */
-  record Addressed(long stream, long coordinator, int sizeBytes, @Nullable Envelope envelope) {
+  record Addressed(long partitionId, long coordinator, int sizeBytes, @Nullable Envelope envelope) {
     static Addressed decode(ByteBuffer in) {
-      long stream = in.getLong();
+      long partitionId = in.getLong();
       long coordinator = in.getLong();
       return new Addressed(
-          stream, coordinator, in.remaining(), coordinator == PROBE ? null : Envelope.decode(in));
+          partitionId,
+          coordinator,
+          in.remaining(),
+          coordinator == PROBE ? null : Envelope.decode(in));
     }
   }
 
@@ -69,13 +73,13 @@ record Envelope(
     }
   }
 
-  static ByteBuffer probe(long stream) {
-    return address(ByteBuffer.allocate(ADDRESS_BYTES), stream, PROBE);
+  static ByteBuffer probe(long partitionId) {
+    return address(ByteBuffer.allocate(ADDRESS_BYTES), partitionId, PROBE);
   }
 
   /** Fills in the front of an encoded envelope. */
-  static ByteBuffer address(ByteBuffer message, long stream, long coordinator) {
-    return message.duplicate().putLong(0, stream).putLong(Long.BYTES, coordinator);
+  static ByteBuffer address(ByteBuffer message, long partitionId, long coordinator) {
+    return message.duplicate().putLong(0, partitionId).putLong(Long.BYTES, coordinator);
   }
 
   /** Marks an encoded envelope as {@link #held}. */

@@ -1,8 +1,11 @@
 package dev.keelson.group;
 
-import dev.keelson.group.Fact.Membership;
-import dev.keelson.group.Fact.Phase;
-import dev.keelson.group.Fact.Summary;
+import dev.keelson.group.state.GroupLimits;
+import dev.keelson.group.state.GroupRecord.Membership;
+import dev.keelson.group.state.GroupRecord.Phase;
+import dev.keelson.group.state.GroupRecord.Summary;
+import dev.keelson.group.state.GroupRecordKey;
+import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.nio.ByteBuffer;
@@ -36,20 +39,20 @@ final class Group {
   private static final long GATHER_NANOS = Nanos.millis(300);
 
   final String id;
-  final Roster roster;
+  final GroupMembers roster;
   private final Loop loop;
-  private final Ledger ledger;
+  private final GroupStateLog state;
   private Summary summary;
   private long phaseBeganNanos;
   private long gatherUntilNanos;
 
-  Group(String id, Loop loop, Ledger ledger) {
+  Group(String id, Loop loop, GroupStateLog state) {
     this.id = id;
     this.loop = loop;
-    this.ledger = ledger;
-    this.roster = new Roster(id, loop, ledger);
+    this.state = state;
+    this.roster = new GroupMembers(id, loop, state);
     this.summary =
-        ledger.table().summaries().getOrDefault(id, Summary.ofNewGroup(ledger.nowMillis()));
+        state.table().summaries().getOrDefault(id, Summary.ofNewGroup(state.nowMillis()));
     this.phaseBeganNanos = loop.nanos();
   }
 
@@ -63,8 +66,9 @@ final class Group {
   }
 
   /** Takes in a member that {@link Admission} has passed, new or not. */
-  void join(Membership applicant, String protocolType, Reply<? super JoinGroupResponseData> reply) {
-    Member known = roster.inSlot(applicant.slot());
+  void join(
+      Membership applicant, String protocolType, GroupReply<? super JoinGroupResponseData> reply) {
+    GroupMember known = roster.inSlot(applicant.slot());
     boolean restarted = known != null && !known.fact.memberId().equals(applicant.memberId());
     boolean undisturbed = known != null && fitsGeneration(known.fact, applicant, restarted);
     if (known != null) {
@@ -78,7 +82,7 @@ final class Group {
     if (!undisturbed) {
       beginRebalance();
     }
-    Member member = roster.put(applicant);
+    GroupMember member = roster.put(applicant);
     member.joining = reply;
     if (undisturbed) {
       member.answerJoin(joinResponse(member), loop.nanos());
@@ -100,15 +104,15 @@ final class Group {
       case STABLE ->
           restarted
               ? applicant.metadataFor(summary.protocol()) != null
-                  && Set.copyOf(Roster.topicsOf(known))
-                      .equals(Set.copyOf(Roster.topicsOf(applicant)))
+                  && Set.copyOf(GroupMembers.topicsOf(known))
+                      .equals(Set.copyOf(GroupMembers.topicsOf(applicant)))
               : unchanged && !leads(known);
     };
   }
 
-  void sync(SyncGroupRequestData request, Reply<? super SyncGroupResponseData> reply) {
+  void sync(SyncGroupRequestData request, GroupReply<? super SyncGroupResponseData> reply) {
     Errors error = heartbeat(request.memberId(), request.groupInstanceId(), request.generationId());
-    Member member = roster.find(request.memberId(), request.groupInstanceId());
+    GroupMember member = roster.find(request.memberId(), request.groupInstanceId());
     if (member == null || error != Errors.NONE) {
       reply.refuse(error);
     } else if (differs(request.protocolType(), summary.protocolType())
@@ -125,21 +129,21 @@ final class Group {
     }
   }
 
-  private void assign(Member leader, SyncGroupRequestData request) {
+  private void assign(GroupMember leader, SyncGroupRequestData request) {
     Map<String, ByteBuffer> shares = new HashMap<>();
     request.assignments().forEach(a -> shares.put(a.memberId(), ByteBuffer.wrap(a.assignment())));
     List<Membership> assigned =
         roster.all().stream()
             .map(m -> m.fact.withAssignment(shares.getOrDefault(m.fact.memberId(), NO_BYTES)))
             .toList();
-    if (shares.values().stream().anyMatch(share -> share.remaining() > Limits.MEMBER_BYTES)
-        || !ledger.table().hasRoom(id, assigned.stream().mapToLong(roster::growthBytes).sum())) {
+    if (shares.values().stream().anyMatch(share -> share.remaining() > GroupLimits.MEMBER_BYTES)
+        || !state.table().hasRoom(id, assigned.stream().mapToLong(roster::growthBytes).sum())) {
       leader.interrupt(Errors.GROUP_MAX_SIZE_REACHED, loop.nanos());
       beginRebalance();
       return;
     }
     assigned.forEach(roster::put);
-    enter(summary.entering(Phase.STABLE, ledger.nowMillis()));
+    enter(summary.entering(Phase.STABLE, state.nowMillis()));
     roster.all().forEach(member -> member.answerSync(syncResponse(member), loop.nanos()));
   }
 
@@ -162,7 +166,7 @@ final class Group {
   }
 
   private Errors recognise(String memberId, @Nullable String instance, int generation) {
-    Member member = roster.find(memberId, instance);
+    GroupMember member = roster.find(memberId, instance);
     if (member == null) {
       return roster.whyNotFound(instance);
     }
@@ -175,7 +179,7 @@ final class Group {
 
   /** An administrator removes a static member by its name alone. */
   Errors leave(String memberId, @Nullable String instance) {
-    Member member =
+    GroupMember member =
         memberId.isEmpty()
             ? roster.inSlot(Membership.slot(memberId, instance))
             : roster.find(memberId, instance);
@@ -196,8 +200,8 @@ final class Group {
     advance();
   }
 
-  private void evict(Predicate<Member> unwanted) {
-    for (Member member : roster.all().stream().filter(unwanted).toList()) {
+  private void evict(Predicate<GroupMember> unwanted) {
+    for (GroupMember member : roster.all().stream().filter(unwanted).toList()) {
       beginRebalance();
       roster.remove(member);
     }
@@ -205,7 +209,7 @@ final class Group {
 
   private void beginRebalance() {
     if (summary.phase() != Phase.JOINING) {
-      enter(summary.entering(Phase.JOINING, ledger.nowMillis()));
+      enter(summary.entering(Phase.JOINING, state.nowMillis()));
       roster.all().forEach(member -> member.interrupt(Errors.REBALANCE_IN_PROGRESS, loop.nanos()));
     }
   }
@@ -214,14 +218,14 @@ final class Group {
   private void advance() {
     if (summary.phase() != Phase.JOINING
         || (!roster.isEmpty() && loop.nanos() < gatherUntilNanos)
-        || !(roster.all().stream().allMatch(Member::isWaiting) || isOverdue())) {
+        || !(roster.all().stream().allMatch(GroupMember::isWaiting) || isOverdue())) {
       return;
     }
     // A static member that is late keeps its place for as long as its session.
     evict(member -> !member.isWaiting() && member.fact.instance() == null);
-    Member leader = roster.inSlot(summary.leaderSlot());
+    GroupMember leader = roster.inSlot(summary.leaderSlot());
     if (leader == null || !leader.isWaiting()) {
-      leader = roster.all().stream().filter(Member::isWaiting).findFirst().orElse(null);
+      leader = roster.all().stream().filter(GroupMember::isWaiting).findFirst().orElse(null);
     }
     if (leader != null) {
       enterNextGeneration(Phase.SYNCING, roster.favouriteProtocol(), leader.fact.slot());
@@ -240,25 +244,25 @@ final class Group {
   private void enterNextGeneration(Phase phase, String protocol, String leaderSlot) {
     int next = summary.generation() + 1;
     enter(
-        new Summary(phase, next, summary.protocolType(), protocol, leaderSlot, ledger.nowMillis()));
+        new Summary(phase, next, summary.protocolType(), protocol, leaderSlot, state.nowMillis()));
   }
 
   private void enter(Summary next) {
     summary = next;
     phaseBeganNanos = loop.nanos();
-    ledger.put(Key.summary(id), next);
+    state.put(GroupRecordKey.summary(id), next);
   }
 
   private boolean leads(Membership member) {
     return member.slot().equals(summary.leaderSlot());
   }
 
-  private JoinGroupResponseData joinResponse(Member member) {
-    Member leader = roster.inSlot(summary.leaderSlot());
+  private JoinGroupResponseData joinResponse(GroupMember member) {
+    GroupMember leader = roster.inSlot(summary.leaderSlot());
     // A static leader that returns to a stable group is not asked to assign again.
     boolean assigns = member == leader && summary.phase() == Phase.SYNCING;
     List<JoinGroupResponseMember> members = new ArrayList<>();
-    for (Member other : assigns ? roster.all() : List.<Member>of()) {
+    for (GroupMember other : assigns ? roster.all() : List.<GroupMember>of()) {
       members.add(
           new JoinGroupResponseMember()
               .setMemberId(other.fact.memberId())
@@ -274,7 +278,7 @@ final class Group {
         .setMembers(members);
   }
 
-  private SyncGroupResponseData syncResponse(Member member) {
+  private SyncGroupResponseData syncResponse(GroupMember member) {
     return new SyncGroupResponseData()
         .setProtocolType(summary.protocolType())
         .setProtocolName(summary.protocol())
@@ -289,7 +293,7 @@ final class Group {
             .setGroupState(summary.phase().kafkaName)
             .setProtocolType(summary.protocolType())
             .setProtocolData(stable ? summary.protocol() : "");
-    for (Member member : roster.all()) {
+    for (GroupMember member : roster.all()) {
       var entry =
           new DescribedGroupMember()
               .setMemberId(member.fact.memberId())
@@ -305,7 +309,7 @@ final class Group {
     return described;
   }
 
-  private byte[] subscriptionOf(Member member) {
+  private byte[] subscriptionOf(GroupMember member) {
     ByteBuffer metadata = member.fact.metadataFor(summary.protocol());
     return Utils.toArray(metadata == null ? NO_BYTES : metadata);
   }

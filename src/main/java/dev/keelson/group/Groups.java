@@ -3,16 +3,19 @@ package dev.keelson.group;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.CreateTopics;
 import dev.keelson.cluster.Command.NewTopic;
-import dev.keelson.cluster.Leader;
-import dev.keelson.cluster.Node;
-import dev.keelson.cluster.Topic;
-import dev.keelson.cluster.TopicSettings;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.group.state.Caller;
+import dev.keelson.group.state.CommittedOffset;
+import dev.keelson.group.state.GroupLimits;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.Peers;
-import dev.keelson.stream.Streams;
-import dev.keelson.stream.Tenure;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
+import dev.keelson.peer.transport.Peers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,8 +38,8 @@ public final class Groups {
   /** Created on first use. It has the name that Kafka's tools know, but a format of its own. */
   public static final String TOPIC = "__consumer_offsets";
 
-  /** Fixed, because a group's stream follows from its name. */
-  private static final int STREAMS = 8;
+  /** Fixed, because a group's partition follows from its name. */
+  private static final int PARTITIONS = 8;
 
   private static final int SHORT_ANSWER_BYTES = 8 << 10;
   private static final int MAX_AWAITING_TOPIC = 10_000;
@@ -47,49 +50,49 @@ public final class Groups {
 
   private final Loop loop;
   private final Peers peers;
-  private final Streams streams;
+  private final Partitions partitions;
   private final Cluster cluster;
-  private final long streamBytes;
+  private final long partitionBytes;
   private final HeapAccount.Share forwarded;
   private final HeapAccount.Share coordinated;
-  private final Map<Long, Desk> desks = new TreeMap<>();
-  private final Map<Long, Courier> couriers = new HashMap<>();
+  private final Map<Long, CoordinatorRuntime> desks = new TreeMap<>();
+  private final Map<Long, CoordinatorForwarder> couriers = new HashMap<>();
   private final List<Runnable> awaitingTopic = new ArrayList<>();
 
   /**
    * Starts with no groups.
    *
-   * @param stateBytes the heap for members and offsets. Each stream gets an equal part, since one
-   *     node may come to lead them all. Requests in progress may take about half as much again.
+   * @param stateBytes the heap for members and offsets. Each partition gets an equal part, since
+   *     one node may come to lead them all. Requests in progress may take about half as much again.
    */
   public Groups(
       Loop loop,
       Peers peers,
-      Streams streams,
+      Partitions partitions,
       Cluster cluster,
       HeapAccount account,
       long stateBytes) {
-    this.streamBytes = Math.min(Limits.MOST_STREAM_BYTES, stateBytes / STREAMS);
-    this.forwarded = Budget.ofNode(account, Limits.groupBytes(streamBytes));
-    this.coordinated = Budget.ofNode(account, Limits.groupBytes(streamBytes));
+    this.partitionBytes = Math.min(GroupLimits.MOST_PARTITION_BYTES, stateBytes / PARTITIONS);
+    this.forwarded = GroupRequestBudget.ofNode(account, GroupLimits.groupBytes(partitionBytes));
+    this.coordinated = GroupRequestBudget.ofNode(account, GroupLimits.groupBytes(partitionBytes));
     this.loop = loop;
     this.peers = peers;
-    this.streams = streams;
+    this.partitions = partitions;
     this.cluster = cluster;
     peers
-        .post()
+        .rpc()
         .respond(
             Peers.Service.GROUPS,
             Envelope.Addressed::decode,
             (from, message, reply) ->
                 called(message, answer -> reply.accept(unlessCrowded(from, answer))));
-    streams.onTenure(this::coordinate);
-    cluster.onChange(() -> List.copyOf(desks.values()).forEach(Desk::startRequests));
+    partitions.onLeadership(this::coordinate);
+    cluster.onChange(() -> List.copyOf(desks.values()).forEach(CoordinatorRuntime::startRequests));
   }
 
   /** The heap that the members and offsets of the groups coordinated here take. */
   public long stateBytes() {
-    return desks.values().stream().mapToLong(Desk::stateBytes).sum();
+    return desks.values().stream().mapToLong(CoordinatorRuntime::stateBytes).sum();
   }
 
   /** Creates the topic if need be, and calls back whether or not that worked. */
@@ -100,8 +103,8 @@ public final class Groups {
     }
     awaitingTopic.add(done);
     if (awaitingTopic.size() == 1) {
-      var settings = new TopicSettings(-1, -1, Streams.MAX_BATCH_BYTES, true);
-      var topic = new NewTopic(TOPIC, STREAMS, NewTopic.DEFAULT_REPLICAS, settings);
+      var settings = new TopicSettings(-1, -1, Partitions.MAX_BATCH_BYTES, true);
+      var topic = new NewTopic(TOPIC, PARTITIONS, NewTopic.DEFAULT_REPLICAS, settings);
       cluster.submit(
           new CreateTopics(List.of(topic)),
           _ -> {
@@ -112,25 +115,27 @@ public final class Groups {
     }
   }
 
-  /** The group's stream, or -1 before {@link #prepare} has worked. */
-  public long streamOf(String group) {
+  /** The group's partition, or -1 before {@link #prepare} has worked. */
+  public long partitionOf(String group) {
     Topic topic = topic();
-    return topic == null ? -1 : topic.stream(Math.floorMod(group.hashCode(), STREAMS));
+    return topic == null ? -1 : topic.partitionId(Math.floorMod(group.hashCode(), PARTITIONS));
   }
 
   /** Where a group's requests are best sent: to its coordinator, or else here, to be forwarded. */
   public @Nullable Node nodeFor(String group) {
-    Leader leader = cluster.leaderOf(streamOf(group));
+    LeaderAndEpoch leader = cluster.leaderOf(partitionOf(group));
     if (leader == null) {
       return null;
     }
     return cluster.metadata().node(cluster.isUp(leader.node()) ? leader.node() : cluster.self());
   }
 
-  /** The streams whose groups this node lists. A client asks every node, and joins the lists. */
-  public List<Long> listedStreams() {
+  /** The partitions whose groups this node lists. A client asks every node, and joins the lists. */
+  public List<Long> listedPartitions() {
     Topic topic = topic();
-    return topic == null ? List.of() : topic.streams().stream().filter(this::isLedHere).toList();
+    return topic == null
+        ? List.of()
+        : topic.partitionIds().stream().filter(this::isLedHere).toList();
   }
 
   /**
@@ -140,30 +145,30 @@ public final class Groups {
    * @param <R> the class of the request's response
    */
   public <R extends ApiMessage> void call(
-      String group, Caller caller, ApiMessage request, short version, Reply<R> reply) {
-    if (group.isEmpty() || group.length() > Limits.NAME_CHARS) {
+      String group, Caller caller, ApiMessage request, short version, GroupReply<R> reply) {
+    if (group.isEmpty() || group.length() > GroupLimits.NAME_CHARS) {
       reply.refuse(Errors.INVALID_GROUP_ID);
     } else {
-      send(streamOf(group), caller, request, version, reply);
+      send(partitionOf(group), caller, request, version, reply);
     }
   }
 
   /** The offsets that groups coordinated here have committed, up to {@code most} of them. */
-  public List<Position> positions(int most) {
-    var positions = new ArrayList<Position>();
+  public List<CommittedOffset> positions(int most) {
+    var positions = new ArrayList<CommittedOffset>();
     desks.values().forEach(desk -> desk.addPositions(positions, most));
     return positions;
   }
 
-  /** Lists the groups in one stream. */
-  public void list(long stream, short version, Reply<ListGroupsResponseData> reply) {
+  /** Lists the groups in one partition. */
+  public void list(long partitionId, short version, GroupReply<ListGroupsResponseData> reply) {
     var request = new ListGroupsRequestData();
-    send(stream, new Caller("", ""), request, version, reply);
+    send(partitionId, new Caller("", ""), request, version, reply);
   }
 
   private <R extends ApiMessage> void send(
-      long stream, Caller caller, ApiMessage request, short version, Reply<R> reply) {
-    if (stream < 0) {
+      long partitionId, Caller caller, ApiMessage request, short version, GroupReply<R> reply) {
+    if (partitionId < 0) {
       reply.refuse(Errors.NOT_COORDINATOR);
       return;
     }
@@ -182,9 +187,12 @@ public final class Groups {
             version,
             request);
     short apiKey = request.apiKey();
-    Courier courier =
+    CoordinatorForwarder courier =
         couriers.computeIfAbsent(
-            stream, _ -> new Courier(loop, peers, cluster, stream, new Budget(forwarded)));
+            partitionId,
+            _ ->
+                new CoordinatorForwarder(
+                    loop, peers, cluster, partitionId, new GroupRequestBudget(forwarded)));
     // A client's request may not encode. That fails only the request, since nothing has changed.
     ByteBuffer message = envelope.encode();
     loop.runOrFail(
@@ -207,16 +215,16 @@ public final class Groups {
 
   /** A short request can have a long answer, and those must not pile up in a link. */
   private ByteBuffer unlessCrowded(int node, ByteBuffer answer) {
-    return answer.remaining() > SHORT_ANSWER_BYTES && peers.post().queuedBytes(node) > streamBytes
+    return answer.remaining() > SHORT_ANSWER_BYTES && peers.rpc().queuedBytes(node) > partitionBytes
         ? Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS)
         : answer;
   }
 
   private void called(Envelope.Addressed message, Consumer<ByteBuffer> reply) {
-    long stream = message.stream();
+    long partitionId = message.partitionId();
     Envelope envelope = message.envelope();
-    coordinate(streams.tenure(stream));
-    Desk desk = desks.get(stream);
+    coordinate(partitions.leadership(partitionId));
+    CoordinatorRuntime desk = desks.get(partitionId);
     if (envelope == null) {
       reply.accept(
           desk == null
@@ -229,29 +237,31 @@ public final class Groups {
     }
   }
 
-  /** Also tried on each call, since a tenure may begin before the metadata names its topic. */
-  private void coordinate(@Nullable Tenure tenure) {
+  /** Also tried on each call, since a leadership may begin before the metadata names its topic. */
+  private void coordinate(@Nullable LeaderHandle leadership) {
     Topic topic = topic();
-    if (tenure == null
-        || tenure.isOver()
-        || desks.containsKey(tenure.stream())
+    if (leadership == null
+        || leadership.isOver()
+        || desks.containsKey(leadership.partitionId())
         || topic == null
-        || !topic.streams().contains(tenure.stream())) {
+        || !topic.partitionIds().contains(leadership.partitionId())) {
       return;
     }
-    var desk = new Desk(loop, cluster, tenure, streamBytes, new Budget(coordinated));
-    desks.put(tenure.stream(), desk);
-    tenure.watch(
+    var desk =
+        new CoordinatorRuntime(
+            loop, cluster, leadership, partitionBytes, new GroupRequestBudget(coordinated));
+    desks.put(leadership.partitionId(), desk);
+    leadership.watch(
         () -> {
-          if (tenure.isOver() && desks.remove(tenure.stream(), desk)) {
+          if (leadership.isOver() && desks.remove(leadership.partitionId(), desk)) {
             desk.close();
           }
         });
     desk.open();
   }
 
-  private boolean isLedHere(long stream) {
-    Leader leader = cluster.leaderOf(stream);
+  private boolean isLedHere(long partitionId) {
+    LeaderAndEpoch leader = cluster.leaderOf(partitionId);
     return leader != null && leader.node() == cluster.self();
   }
 

@@ -1,9 +1,13 @@
 package dev.keelson.group;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.Topic;
-import dev.keelson.group.Fact.Offset;
-import dev.keelson.group.Fact.Summary;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.group.state.GroupLimits;
+import dev.keelson.group.state.GroupRecord.Offset;
+import dev.keelson.group.state.GroupRecord.Summary;
+import dev.keelson.group.state.GroupRecordKey;
+import dev.keelson.group.state.GroupRecordTable;
+import dev.keelson.group.state.GroupStateLog;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -30,13 +34,13 @@ import org.jspecify.annotations.Nullable;
 /** Commits, fetches and deletes the offsets in one ledger. */
 final class Offsets {
   private final Cluster cluster;
-  private final Ledger ledger;
-  private final Table table;
+  private final GroupStateLog state;
+  private final GroupRecordTable table;
 
-  Offsets(Cluster cluster, Ledger ledger) {
+  Offsets(Cluster cluster, GroupStateLog state) {
     this.cluster = cluster;
-    this.ledger = ledger;
-    this.table = ledger.table();
+    this.state = state;
+    this.table = state.table();
   }
 
   /**
@@ -47,7 +51,8 @@ final class Offsets {
     for (var topic : request.topics()) {
       for (var partition : topic.partitions()) {
         Offset now =
-            committed(Key.offset(request.groupId(), topic.name(), partition.partitionIndex()));
+            committed(
+                GroupRecordKey.offset(request.groupId(), topic.name(), partition.partitionIndex()));
         if (now != null && now.via() != via && now.offset() > partition.committedOffset()) {
           return true;
         }
@@ -75,36 +80,36 @@ final class Offsets {
 
   private Errors commit(
       String group, String topic, OffsetCommitRequestPartition partition, int via) {
-    long stream = streamOf(topic, partition.partitionIndex());
-    if (stream < 0) {
+    long partitionId = partitionOf(topic, partition.partitionIndex());
+    if (partitionId < 0) {
       return unknownPartition();
     }
     String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
-    if (metadata.length() > Limits.OFFSET_METADATA_CHARS) {
+    if (metadata.length() > GroupLimits.OFFSET_METADATA_CHARS) {
       return Errors.OFFSET_METADATA_TOO_LARGE;
     }
-    Key key = Key.offset(group, topic, partition.partitionIndex());
+    GroupRecordKey key = GroupRecordKey.offset(group, topic, partition.partitionIndex());
     var offset =
         new Offset(
-            stream,
+            partitionId,
             partition.committedOffset(),
             partition.committedLeaderEpoch(),
             metadata,
-            ledger.nowMillis(),
+            state.nowMillis(),
             via);
     if (!table.hasRoom(group, table.growthBytes(key, offset))) {
       return Errors.INVALID_COMMIT_OFFSET_SIZE;
     }
     if (!table.summaries().containsKey(group)) {
-      ledger.put(Key.summary(group), Summary.ofNewGroup(ledger.nowMillis()));
+      state.put(GroupRecordKey.summary(group), Summary.ofNewGroup(state.nowMillis()));
     }
-    ledger.put(key, offset);
+    state.put(key, offset);
     return Errors.NONE;
   }
 
   OffsetFetchResponseData fetch(OffsetFetchRequestData request) {
     Map<String, OffsetFetchResponseTopic> topics = new LinkedHashMap<>();
-    for (Key key : keysOf(request)) {
+    for (GroupRecordKey key : keysOf(request)) {
       var result = new OffsetFetchResponsePartition().setPartitionIndex(key.partition());
       Offset offset = committed(key);
       if (offset == null) {
@@ -122,21 +127,23 @@ final class Offsets {
   }
 
   /** Each once, or a small request could ask for an answer of any size. */
-  private Collection<Key> keysOf(OffsetFetchRequestData request) {
+  private Collection<GroupRecordKey> keysOf(OffsetFetchRequestData request) {
     String group = request.groupId();
     if (request.topics() == null) {
       return table.offsetKeys(group).stream().filter(key -> committed(key) != null).toList();
     }
-    Set<Key> keys = new LinkedHashSet<>();
+    Set<GroupRecordKey> keys = new LinkedHashSet<>();
     for (var topic : request.topics()) {
-      topic.partitionIndexes().forEach(index -> keys.add(Key.offset(group, topic.name(), index)));
+      topic
+          .partitionIndexes()
+          .forEach(index -> keys.add(GroupRecordKey.offset(group, topic.name(), index)));
     }
     return keys;
   }
 
-  private @Nullable Offset committed(Key key) {
+  private @Nullable Offset committed(GroupRecordKey key) {
     Offset offset = table.offset(key);
-    return offset == null || cluster.metadata().isDeleted(offset.stream()) ? null : offset;
+    return offset == null || cluster.metadata().isDeleted(offset.partitionId()) ? null : offset;
   }
 
   OffsetDeleteResponseData delete(OffsetDeleteRequestData request, Set<String> subscribedTopics) {
@@ -144,7 +151,8 @@ final class Offsets {
     for (var topic : request.topics()) {
       var results = new OffsetDeleteResponseTopic().setName(topic.name());
       for (var partition : topic.partitions()) {
-        Key key = Key.offset(request.groupId(), topic.name(), partition.partitionIndex());
+        GroupRecordKey key =
+            GroupRecordKey.offset(request.groupId(), topic.name(), partition.partitionIndex());
         Errors error =
             subscribedTopics.contains(topic.name())
                 ? Errors.GROUP_SUBSCRIBED_TO_TOPIC
@@ -161,11 +169,11 @@ final class Offsets {
     return response;
   }
 
-  private Errors delete(Key key) {
+  private Errors delete(GroupRecordKey key) {
     if (table.offset(key) != null) {
-      ledger.put(key, null);
+      state.put(key, null);
     }
-    return streamOf(key.name(), key.partition()) < 0 ? unknownPartition() : Errors.NONE;
+    return partitionOf(key.name(), key.partition()) < 0 ? unknownPartition() : Errors.NONE;
   }
 
   private Errors unknownPartition() {
@@ -174,8 +182,8 @@ final class Offsets {
         : Errors.COORDINATOR_LOAD_IN_PROGRESS;
   }
 
-  private long streamOf(String name, int partition) {
+  private long partitionOf(String name, int partition) {
     Topic topic = cluster.metadata().topic(name);
-    return topic == null ? -1 : topic.stream(partition);
+    return topic == null ? -1 : topic.partitionId(partition);
   }
 }

@@ -1,6 +1,6 @@
 /**
  * The HTTP port: devices, the admin API, health checks, metrics and the console. Sockets and routes
- * run on the loop. Parsing and rendering of any size go to {@link dev.keelson.http.Workers}, on
+ * run on the loop. Parsing and rendering of any size go to {@link dev.keelson.http.HttpWorkers}, on
  * copies.
  */
 @NullMarked

@@ -1,6 +1,7 @@
 package dev.keelson.node;
 
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.node.net.Memory;
 
 /**
  * Divides the heap between a node's state and its clients. State comes first, since it arrives

@@ -1,6 +1,7 @@
 package dev.keelson.node;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.node.net.EventLoop;
 import java.util.Arrays;
 
 /** The loop's longest cycle in the last minute, which no number of scrapes resets. */

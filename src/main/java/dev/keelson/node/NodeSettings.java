@@ -1,6 +1,8 @@
 package dev.keelson.node;
 
 import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.node.net.Memory;
+import dev.keelson.node.net.ServerSockets;
 import dev.keelson.peer.Address;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +36,7 @@ public record NodeSettings(
     }
 
     private static boolean isLoopback(Address address, String flag) {
-      return Listener.resolve(address, flag).getAddress().isLoopbackAddress();
+      return ServerSockets.resolve(address, flag).getAddress().isLoopbackAddress();
     }
   }
 

@@ -1,7 +1,8 @@
 package dev.keelson.node;
 
 import dev.keelson.boot.ResidentJvm;
-import dev.keelson.kafka.Codecs;
+import dev.keelson.node.net.CannotStartException;
+import dev.keelson.record.Codecs;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.epoll.Epoll;

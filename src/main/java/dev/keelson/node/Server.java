@@ -1,17 +1,23 @@
 package dev.keelson.node;
 
+import dev.keelson.core.Core;
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.DiskReport;
-import dev.keelson.peer.Links;
+import dev.keelson.node.net.ClientPorts;
+import dev.keelson.node.net.ConnectionBudget;
+import dev.keelson.node.net.EventLoop;
+import dev.keelson.node.net.TcpNetwork;
+import dev.keelson.node.net.Wire;
+import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.transport.Links;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.NodeSecrets;
-import dev.keelson.store.Disk;
-import dev.keelson.store.DiskStore;
-import dev.keelson.store.DiskThreads;
-import dev.keelson.store.FaultyDisk;
-import dev.keelson.store.FileDisk;
 import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.DiskThreads;
+import dev.keelson.store.disk.FaultyDisk;
+import dev.keelson.store.disk.FileDisk;
+import dev.keelson.store.engine.DiskStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,7 +40,7 @@ public final class Server {
   private final NodeSettings settings;
   private final EventLoop loop;
   private final Core core;
-  private final Departure departure;
+  private final ControlledShutdown departure;
   private long tickedAtNanos;
 
   private Server(NodeSettings settings) throws IOException {
@@ -81,11 +87,12 @@ public final class Server {
     core = new Core(loop, network, store, coreSettings);
     loop.every(Links.TICK_NANOS, this::tick);
     var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
-    var doors = new Doors(loop, store, core, settings.memory(), heap, accounts, faults);
+    var listeners = new Listeners(loop, store, core, settings.memory(), heap, accounts, faults);
     var ports = new ClientPorts(loop, wire, settings.memory(), heap.account());
-    doors.measureConnections(ports, callers);
-    doors.open(ports, settings.listen());
-    departure = new Departure(loop, core.hosting(), ports, doors, network, store);
+    listeners.measureConnections(ports, callers);
+    listeners.open(ports, settings.listen());
+    departure =
+        new ControlledShutdown(loop, core.replicaManager(), ports, listeners, network, store);
     if (secrets != null) {
       watchExpiry(secrets.expiry());
     }
@@ -116,7 +123,7 @@ public final class Server {
 
   private void tick() {
     // A slow node forwards its publishes. They wait for no disk here, so a gap would only add time.
-    DiskReport disk = core.hosting().disk();
+    DiskReport disk = core.replicaManager().disk();
     loop.paceFor(disk.fitness() == DiskReport.Fitness.SLOW ? 0 : disk.typicalSyncNanos());
     long lateNanos = loop.nanos() - Links.TICK_NANOS - tickedAtNanos;
     if (tickedAtNanos > 0 && lateNanos > NOTABLE_STALL_NANOS) {
@@ -160,7 +167,7 @@ public final class Server {
                   LOG.info("Node {} has stopped", settings.id());
                   halt(0);
                 }));
-    long deadlineNanos = System.nanoTime() + Departure.MAX_NANOS + Nanos.seconds(2);
+    long deadlineNanos = System.nanoTime() + ControlledShutdown.MAX_NANOS + Nanos.seconds(2);
     while (System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(deadlineNanos - System.nanoTime());
     }

@@ -1,6 +1,6 @@
 package dev.keelson.raft;
 
-import dev.keelson.raft.Message.Vote;
+import dev.keelson.raft.Message.VoteGranted;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -17,7 +17,7 @@ final class Candidate implements Role {
 
   @Override
   public void on(long from, Message message) {
-    if (message instanceof Vote) {
+    if (message instanceof VoteGranted) {
       count(from);
     }
   }
@@ -35,7 +35,7 @@ final class Candidate implements Role {
   @Override
   public void tick(long nowNanos) {
     if (nowNanos >= retryAtNanos) {
-      raft.election.canvass();
+      raft.election.preVote();
     }
   }
 }

@@ -2,10 +2,10 @@ package dev.keelson.raft;
 
 import static dev.keelson.raft.Raft.NOBODY;
 
-import dev.keelson.raft.Message.AskPreVote;
-import dev.keelson.raft.Message.AskVote;
-import dev.keelson.raft.Message.PreVote;
-import dev.keelson.raft.Message.Vote;
+import dev.keelson.raft.Message.PreVoteResponse;
+import dev.keelson.raft.Message.RequestPreVote;
+import dev.keelson.raft.Message.RequestVote;
+import dev.keelson.raft.Message.VoteGranted;
 import java.util.function.LongPredicate;
 
 /** A replica's part in elections: whom it votes for, and when it stands. None of it uses a disk. */
@@ -86,22 +86,22 @@ final class Election {
   }
 
   /** A replica whose state is ahead of its log is still being filled, and could not win. */
-  boolean canStand() {
+  boolean canCampaign() {
     return raft.host.nanos() >= abstainUntilNanos
         && couldWin(raft.self())
         && raft.log.lastIndex() >= raft.host.stateIndex();
   }
 
   /** Starts a pre-vote, if there is any point. */
-  void canvass() {
-    canvass(raft.isVoter());
+  void preVote() {
+    preVote(raft.isVoter());
   }
 
-  private void canvass(boolean eligible) {
-    if (eligible && canStand() && raft.host.admitElection()) {
+  private void preVote(boolean eligible) {
+    if (eligible && canCampaign() && raft.host.admitElection()) {
       var role = new PreCandidate(raft, nextTerm(), retryAtNanos());
       raft.become(role);
-      askVoters(new AskPreVote(nextTerm(), raft.log.lastIndex(), raft.lastTerm()));
+      askVoters(new RequestPreVote(nextTerm(), raft.log.lastIndex(), raft.lastTerm()));
       role.count(raft.self());
     } else if (!(raft.role() instanceof Follower)) {
       raft.stepDown();
@@ -109,28 +109,28 @@ final class Election {
   }
 
   /** Starts a real election, if there is any point. */
-  void stand() {
-    if (canStand()) {
+  void campaign() {
+    if (canCampaign()) {
       var role = new Candidate(raft, retryAtNanos() + PATIENCE_NANOS);
       raft.become(role);
       raft.enterTerm(nextTerm(), raft.self());
-      askVoters(new AskVote(raft.term(), raft.log.lastIndex(), raft.lastTerm()));
+      askVoters(new RequestVote(raft.term(), raft.log.lastIndex(), raft.lastTerm()));
       role.count(raft.self());
     }
   }
 
   /** The request is of the current term. */
-  void answer(long from, AskVote ask) {
+  void answer(long from, RequestVote ask) {
     if ((votedFor == NOBODY || votedFor == from)
         && raft.host.canVote(raft.self(), ask.term())
         && compareWithOwnLog(ask.lastTerm(), ask.lastIndex()) >= 0) {
       votedFor = from;
       loyalUntilNanos = raft.host.nanos() + PATIENCE_NANOS;
-      raft.host.send(from, new Vote(ask.term()));
+      raft.host.send(from, new VoteGranted(ask.term()));
     }
   }
 
-  void answer(long from, AskPreVote ask) {
+  void answer(long from, RequestPreVote ask) {
     if (raft.leader() == from) {
       raft.stepDown();
     }
@@ -143,7 +143,7 @@ final class Election {
             && !prefersItself
             && ask.term() > raft.term()
             && raft.host.canVote(raft.self(), ask.term());
-    raft.host.send(from, new PreVote(ask.term(), granted, raft.term()));
+    raft.host.send(from, new PreVoteResponse(ask.term(), granted, raft.term()));
     if (granted) {
       raft.stepDown();
     } else if (raft.role() instanceof Leader leader) {
@@ -153,7 +153,7 @@ final class Election {
       // for.
       // Even a learner stands: the asker takes it for a voter, and perhaps no other log can win
       // (thesis 4.2.2).
-      canvass(true);
+      preVote(true);
     }
   }
 

@@ -20,9 +20,9 @@ public record Entry(
     LEADER,
     /** A new {@code Membership}, in force as soon as it is in the log. */
     MEMBERSHIP,
-    /** Moves the stream's start offset forward. */
+    /** Moves the partition's start offset forward. */
     TRIM,
-    /** Has the stream forget all but so many of its most recent producers. */
+    /** Has the partition forget all but so many of its most recent producers. */
     FORGET
   }
 }

@@ -2,15 +2,15 @@ package dev.keelson.raft;
 
 import static dev.keelson.raft.Raft.NOBODY;
 
-import dev.keelson.raft.Message.Append;
-import dev.keelson.raft.Message.Appended;
-import dev.keelson.raft.Message.Confirm;
-import dev.keelson.raft.Message.Confirmed;
+import dev.keelson.raft.Message.AppendEntries;
+import dev.keelson.raft.Message.AppendRejected;
+import dev.keelson.raft.Message.AppendResponse;
 import dev.keelson.raft.Message.FromLeader;
-import dev.keelson.raft.Message.Install;
-import dev.keelson.raft.Message.Rejected;
+import dev.keelson.raft.Message.InstallSnapshot;
+import dev.keelson.raft.Message.ReadIndex;
+import dev.keelson.raft.Message.ReadIndexResponse;
 import dev.keelson.raft.Message.Resigned;
-import dev.keelson.raft.Message.TakeOver;
+import dev.keelson.raft.Message.TimeoutNow;
 import java.util.List;
 
 /** Copies one leader's log for one term, or waits for a leader. Learners are followers too. */
@@ -54,17 +54,18 @@ final class Follower implements Role {
   public void on(long from, Message message) {
     if (message instanceof FromLeader order) {
       switch (order) {
-        case Append append -> append(append);
-        case Install install -> install(install);
-        case TakeOver takeOver -> takeOver(takeOver);
-        case Confirm confirm -> raft.host.send(leader, new Confirmed(raft.term(), confirm.round()));
+        case AppendEntries append -> append(append);
+        case InstallSnapshot install -> install(install);
+        case TimeoutNow takeOver -> timeoutNow(takeOver);
+        case ReadIndex confirm ->
+            raft.host.send(leader, new ReadIndexResponse(raft.term(), confirm.round()));
       }
     } else if (message instanceof Resigned && from == leader) {
       raft.stepDown();
     }
   }
 
-  private void append(Append append) {
+  private void append(AppendEntries append) {
     leaderCommit = Math.max(leaderCommit, append.commit());
     long prevIndex = append.prevIndex();
     if (!holds(prevIndex, append.prevTerm())) {
@@ -93,10 +94,10 @@ final class Follower implements Role {
       return;
     }
     long hint = Math.max(log.baseIndex(), raft.lastIndexWithTermAtMost(prevTerm, prevIndex));
-    raft.host.send(leader, new Rejected(raft.term(), prevIndex, hint, log.termAt(hint)));
+    raft.host.send(leader, new AppendRejected(raft.term(), prevIndex, hint, log.termAt(hint)));
   }
 
-  private void install(Install install) {
+  private void install(InstallSnapshot install) {
     leaderCommit = Math.max(leaderCommit, install.stateIndex());
     if (install.baseIndex() > log.commitIndex()
         && !holds(install.baseIndex(), install.baseTerm())) {
@@ -104,13 +105,15 @@ final class Follower implements Role {
       raft.host.install(install);
       raft.host.changed();
     }
-    append(new Append(install.term(), install.baseIndex(), install.baseTerm(), 0, true, List.of()));
+    append(
+        new AppendEntries(
+            install.term(), install.baseIndex(), install.baseTerm(), 0, true, List.of()));
   }
 
-  private void takeOver(TakeOver order) {
+  private void timeoutNow(TimeoutNow order) {
     if (verified >= order.lastIndex()) {
       raft.election.sawTerm(order.aboveTerm());
-      raft.election.stand();
+      raft.election.campaign();
     }
   }
 
@@ -140,7 +143,7 @@ final class Follower implements Role {
     long durable = Math.min(log.durableIndex(), verified);
     if (durable > acknowledged || evenIfNothingNew) {
       acknowledged = durable;
-      raft.host.send(leader, new Appended(raft.term(), durable, verified));
+      raft.host.send(leader, new AppendResponse(raft.term(), durable, verified));
     }
   }
 
@@ -165,7 +168,7 @@ final class Follower implements Role {
   @Override
   public void tick(long nowNanos) {
     if (leader == NOBODY && nowNanos >= leaderlessFromNanos + raft.host.electionDelayNanos()) {
-      raft.election.canvass();
+      raft.election.preVote();
     }
   }
 }

@@ -36,7 +36,7 @@ public interface Host {
   void send(long to, Message message);
 
   /** The follower has entries to come. The host passes them to {@link Raft#send} when it can. */
-  void feed(Progress follower);
+  void replicateTo(Progress follower);
 
   /** The payload of the entry with which this replica opens its term. */
   ByteBuffer openingPayload();
@@ -48,7 +48,7 @@ public interface Host {
   ByteBuffer state();
 
   /** Replaces the log and the host's state with the leader's. */
-  void install(Message.Install install);
+  void install(Message.InstallSnapshot install);
 
   void appended(Entry entry);
 

@@ -1,13 +1,13 @@
 package dev.keelson.raft;
 
-import dev.keelson.raft.Message.Append;
-import dev.keelson.raft.Message.Appended;
-import dev.keelson.raft.Message.Confirm;
-import dev.keelson.raft.Message.Confirmed;
-import dev.keelson.raft.Message.Install;
-import dev.keelson.raft.Message.Outdated;
-import dev.keelson.raft.Message.Rejected;
+import dev.keelson.raft.Message.AppendEntries;
+import dev.keelson.raft.Message.AppendRejected;
+import dev.keelson.raft.Message.AppendResponse;
+import dev.keelson.raft.Message.InstallSnapshot;
+import dev.keelson.raft.Message.ReadIndex;
+import dev.keelson.raft.Message.ReadIndexResponse;
 import dev.keelson.raft.Message.Resigned;
+import dev.keelson.raft.Message.StaleTerm;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +72,7 @@ final class Leader implements Role {
     }
     for (Progress follower : followers) {
       if (follower.isStreaming()) {
-        host.feed(follower);
+        host.replicateTo(follower);
       }
     }
     return index;
@@ -98,7 +98,7 @@ final class Leader implements Role {
       follower.next = base + 1;
       host.send(
           follower.member,
-          new Install(
+          new InstallSnapshot(
               term,
               base,
               log.termAt(base),
@@ -117,7 +117,7 @@ final class Leader implements Role {
     long prev = follower.next - 1;
     host.send(
         follower.member,
-        new Append(term, prev, log.termAt(prev), log.commitIndex(), probe, entries));
+        new AppendEntries(term, prev, log.termAt(prev), log.commitIndex(), probe, entries));
   }
 
   @Override
@@ -127,30 +127,30 @@ final class Leader implements Role {
       return;
     }
     follower.heard(host.nanos());
-    if (message instanceof Appended appended) {
+    if (message instanceof AppendResponse appended) {
       onAppended(follower, appended);
-    } else if (message instanceof Rejected rejected) {
+    } else if (message instanceof AppendRejected rejected) {
       onRejected(follower, rejected);
-    } else if (message instanceof Confirmed confirmed) {
+    } else if (message instanceof ReadIndexResponse confirmed) {
       follower.confirmedRound = Math.max(follower.confirmedRound, confirmed.round());
       countConfirmations();
-    } else if (message instanceof Outdated outdated && outdated.term() > term) {
+    } else if (message instanceof StaleTerm outdated && outdated.term() > term) {
       onOutdated(follower, outdated);
     }
   }
 
-  private void onAppended(Progress follower, Appended appended) {
+  private void onAppended(Progress follower, AppendResponse appended) {
     Raft.check(appended.verified() <= log.lastIndex(), "a follower verifies only what was sent");
     follower.durable = Math.max(follower.durable, appended.durable());
     if (!follower.isStreaming()) {
       follower.startStreaming(appended.verified());
-      host.feed(follower);
+      host.replicateTo(follower);
       askForConfirmation(follower);
     }
     advanceCommit();
   }
 
-  private void onRejected(Progress follower, Rejected rejected) {
+  private void onRejected(Progress follower, AppendRejected rejected) {
     if (follower.isStreaming() || rejected.prevIndex() == follower.next - 1) {
       follower.next = raft.lastIndexWithTermAtMost(rejected.hintTerm(), rejected.hintIndex()) + 1;
       probe(follower);
@@ -162,7 +162,7 @@ final class Leader implements Role {
    * reason to stop serving: this leader carries on with the others, and re-elects itself once the
    * ceilings allow. The wait lets a real election, if that is what this is, finish first.
    */
-  private void onOutdated(Progress follower, Outdated outdated) {
+  private void onOutdated(Progress follower, StaleTerm outdated) {
     if (outdated.hasLeader()) {
       raft.stepDown();
     } else {
@@ -236,7 +236,7 @@ final class Leader implements Role {
 
   private void askForConfirmation(Progress follower) {
     if (follower.voter && follower.isStreaming() && follower.confirmedRound < raft.confirmRound()) {
-      host.send(follower.member, new Confirm(term, raft.confirmRound()));
+      host.send(follower.member, new ReadIndex(term, raft.confirmRound()));
     }
   }
 
@@ -284,9 +284,9 @@ final class Leader implements Role {
     }
     if (nowNanos >= renewAtNanos
         && transfer == null
-        && raft.election.canStand()
+        && raft.election.canCampaign()
         && host.admitElection()) {
-      raft.election.stand();
+      raft.election.campaign();
     } else if (nowNanos >= surveyAtNanos) {
       survey(nowNanos);
     }

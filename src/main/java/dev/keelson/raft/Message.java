@@ -19,7 +19,7 @@ public sealed interface Message {
    * Entries to follow {@code prevIndex}, or none. A follower answers once they are durable, and
    * answers a {@code probe} at once.
    */
-  record Append(
+  record AppendEntries(
       long term, long prevIndex, long prevTerm, long commit, boolean probe, List<Entry> entries)
       implements FromLeader {}
 
@@ -27,7 +27,7 @@ public sealed interface Message {
    * Restarts a follower that is behind the start of the leader's log. The state may be newer than
    * the base, so that the follower can still be sent every entry that the leader has kept.
    */
-  record Install(
+  record InstallSnapshot(
       long term,
       long baseIndex,
       long baseTerm,
@@ -39,37 +39,38 @@ public sealed interface Message {
   /**
    * Asks a follower that has the log up to {@code lastIndex} to campaign above {@code aboveTerm}.
    */
-  record TakeOver(long term, long lastIndex, long aboveTerm) implements FromLeader {}
+  record TimeoutNow(long term, long lastIndex, long aboveTerm) implements FromLeader {}
 
   /** Asks whether the sender still leads, on behalf of a read (thesis 6.4). */
-  record Confirm(long term, long round) implements FromLeader {}
+  record ReadIndex(long term, long round) implements FromLeader {}
 
-  record Confirmed(long term, long round) implements InTerm {}
+  record ReadIndexResponse(long term, long round) implements InTerm {}
 
   /**
    * The follower's log matches the leader's up to {@code verified}, and is fsynced up to {@code
    * durable}.
    */
-  record Appended(long term, long durable, long verified) implements InTerm {}
+  record AppendResponse(long term, long durable, long verified) implements InTerm {}
 
   /** The follower does not have {@code prevIndex}. The logs may agree at the hint. */
-  record Rejected(long term, long prevIndex, long hintIndex, long hintTerm) implements InTerm {}
+  record AppendRejected(long term, long prevIndex, long hintIndex, long hintTerm)
+      implements InTerm {}
 
   /** The sender no longer leads. Its node's heartbeats go on, so nothing else would say so. */
   record Resigned(long term) implements InTerm {}
 
-  record AskVote(long term, long lastIndex, long lastTerm) implements InTerm {}
+  record RequestVote(long term, long lastIndex, long lastTerm) implements InTerm {}
 
   /** A vote granted. A refusal is silence. */
-  record Vote(long term) implements InTerm {}
+  record VoteGranted(long term) implements InTerm {}
 
   /**
    * Asks whether a vote in {@code term} would be granted. It changes nobody's term (thesis 9.6).
    */
-  record AskPreVote(long term, long lastIndex, long lastTerm) implements Message {}
+  record RequestPreVote(long term, long lastIndex, long lastTerm) implements Message {}
 
-  record PreVote(long term, boolean granted, long voterTerm) implements Message {}
+  record PreVoteResponse(long term, boolean granted, long voterTerm) implements Message {}
 
   /** The sender is already in a later term: because it has a leader there, or after a restart. */
-  record Outdated(long term, boolean hasLeader) implements Message {}
+  record StaleTerm(long term, boolean hasLeader) implements Message {}
 }

@@ -1,6 +1,6 @@
 package dev.keelson.raft;
 
-import dev.keelson.raft.Message.PreVote;
+import dev.keelson.raft.Message.PreVoteResponse;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -20,13 +20,13 @@ final class PreCandidate implements Role {
 
   @Override
   public void on(long from, Message message) {
-    if (message instanceof PreVote) {
+    if (message instanceof PreVoteResponse) {
       answered.add(from);
     }
-    if (message instanceof PreVote vote && vote.granted() && vote.term() == proposedTerm) {
+    if (message instanceof PreVoteResponse vote && vote.granted() && vote.term() == proposedTerm) {
       count(from);
-    } else if (message instanceof PreVote refusal && refusal.voterTerm() >= proposedTerm) {
-      raft.election.canvass(); // The term was too low, and a higher one is now known.
+    } else if (message instanceof PreVoteResponse refusal && refusal.voterTerm() >= proposedTerm) {
+      raft.election.preVote(); // The term was too low, and a higher one is now known.
     }
   }
 
@@ -37,14 +37,14 @@ final class PreCandidate implements Role {
   void count(long voter) {
     granted.add(voter);
     if (raft.election.hasWonPreVote(granted::contains)) {
-      raft.election.stand();
+      raft.election.campaign();
     }
   }
 
   @Override
   public void tick(long nowNanos) {
     if (nowNanos >= retryAtNanos) {
-      raft.election.canvass();
+      raft.election.preVote();
     } else {
       count(raft.self());
     }

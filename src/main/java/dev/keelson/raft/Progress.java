@@ -19,7 +19,7 @@ public final class Progress {
   long commitSent;
   long confirmedRound;
   private boolean streaming;
-  private boolean level;
+  private boolean caughtUp;
   private long heardAtNanos;
   private long probeAgainAtNanos;
   private long retryNanos = FIRST_RETRY_NANOS;
@@ -51,17 +51,17 @@ public final class Progress {
   }
 
   /** Whether it has fsynced all that was committed a moment ago. */
-  public boolean isLevel() {
-    return streaming && level;
+  public boolean isCaughtUp() {
+    return streaming && caughtUp;
   }
 
   /** Whether it has fsynced the log up to {@code index}, and been told that this is committed. */
   boolean isUpToDateWith(long index) {
-    return isLevel() && durable >= index && commitSent >= index;
+    return isCaughtUp() && durable >= index && commitSent >= index;
   }
 
   void measureAgainst(long earlierCommitIndex) {
-    level = durable >= earlierCommitIndex;
+    caughtUp = durable >= earlierCommitIndex;
   }
 
   /** The follower's own word replaces what was believed: a crash can shorten its log (rule 7). */

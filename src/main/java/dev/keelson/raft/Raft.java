@@ -1,11 +1,11 @@
 package dev.keelson.raft;
 
-import dev.keelson.raft.Message.AskPreVote;
-import dev.keelson.raft.Message.AskVote;
 import dev.keelson.raft.Message.FromLeader;
 import dev.keelson.raft.Message.InTerm;
-import dev.keelson.raft.Message.Outdated;
-import dev.keelson.raft.Message.PreVote;
+import dev.keelson.raft.Message.PreVoteResponse;
+import dev.keelson.raft.Message.RequestPreVote;
+import dev.keelson.raft.Message.RequestVote;
+import dev.keelson.raft.Message.StaleTerm;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Predicate;
@@ -96,12 +96,12 @@ public final class Raft {
 
   public void receive(long from, Message message) {
     switch (message) {
-      case AskPreVote ask -> election.answer(from, ask);
-      case PreVote vote -> {
+      case RequestPreVote ask -> election.answer(from, ask);
+      case PreVoteResponse vote -> {
         election.sawTerm(vote.voterTerm());
         role.on(from, vote);
       }
-      case Outdated outdated -> {
+      case StaleTerm outdated -> {
         election.sawTerm(outdated.term());
         role.on(from, outdated);
       }
@@ -112,7 +112,7 @@ public final class Raft {
   private void receiveInTerm(long from, InTerm message) {
     if (message.term() < term) {
       if (message instanceof FromLeader) {
-        host.send(from, new Outdated(term, leader() != NOBODY));
+        host.send(from, new StaleTerm(term, leader() != NOBODY));
       }
       return;
     }
@@ -125,7 +125,7 @@ public final class Raft {
       election.succeeded();
       become(new Follower(this, from, 0));
     }
-    if (message instanceof AskVote ask) {
+    if (message instanceof RequestVote ask) {
       election.answer(from, ask);
     } else {
       role.on(from, message);
@@ -208,7 +208,7 @@ public final class Raft {
   public boolean canTransferTo(Progress follower) {
     return isAccepting()
         && follower.isVoter()
-        && follower.isLevel()
+        && follower.isCaughtUp()
         && election.couldWin(follower.member());
   }
 

@@ -1,6 +1,6 @@
 package dev.keelson.raft;
 
-import dev.keelson.raft.Message.TakeOver;
+import dev.keelson.raft.Message.TimeoutNow;
 
 /**
  * A handover of leadership (thesis 3.10). The successor needs the whole log, but only in memory, so
@@ -26,7 +26,7 @@ final class Transfer {
       ordered = true;
       raft.host.send(
           successor.member,
-          new TakeOver(raft.term(), raft.log.lastIndex(), raft.election.nextTerm() - 1));
+          new TimeoutNow(raft.term(), raft.log.lastIndex(), raft.election.nextTerm() - 1));
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.keelson.security;
 
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.Metadata;
+import dev.keelson.cluster.metadata.Metadata;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

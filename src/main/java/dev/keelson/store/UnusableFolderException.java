@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /** The data folder must not be used. The message is one line that says what to do. */
 public final class UnusableFolderException extends IOException {
-  UnusableFolderException(String message) {
+  public UnusableFolderException(String message) {
     super(message);
   }
 }

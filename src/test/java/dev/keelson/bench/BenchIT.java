@@ -8,8 +8,8 @@ import dev.keelson.bench.load.Clients.Readers;
 import dev.keelson.bench.load.EchoServer;
 import dev.keelson.bench.load.Job;
 import dev.keelson.bench.result.Findings.Violation;
-import dev.keelson.bench.result.Report;
 import dev.keelson.bench.result.Result;
+import dev.keelson.bench.result.ResultReport;
 import dev.keelson.bench.result.Workload;
 import dev.keelson.bench.result.Workload.Bursts;
 import dev.keelson.bench.result.Workload.Sizes;
@@ -68,7 +68,7 @@ class BenchIT {
         Result honest = second.run(start, _ -> {});
 
         assertThat(tampered.findings().violations()).isEqualTo(Map.of(Violation.CORRUPT, 1L));
-        assertThat(new Report(honest).passed()).isTrue();
+        assertThat(new ResultReport(honest).passed()).isTrue();
         assertThat(honest.plus(tampered).streams()).hasSize(SMALL.streams());
         honest.write(folder.resolve("honest"));
       }

@@ -155,8 +155,8 @@ final class Checker {
     }
   }
 
-  private <T> List<T> own(Collection<T> events, ToIntFunction<T> streamOf) {
-    return events.stream().filter(event -> streamOf.applyAsInt(event) == stream).toList();
+  private <T> List<T> own(Collection<T> events, ToIntFunction<T> partitionOf) {
+    return events.stream().filter(event -> partitionOf.applyAsInt(event) == stream).toList();
   }
 
   private void breach(Promise promise, String evidence) {

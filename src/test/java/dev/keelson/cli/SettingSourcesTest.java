@@ -3,6 +3,7 @@ package dev.keelson.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.cli.common.SettingSources;
 import dev.keelson.node.NodeSettings;
 import dev.keelson.peer.Address;
 import java.io.IOException;

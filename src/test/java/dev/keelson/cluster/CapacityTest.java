@@ -1,12 +1,15 @@
 package dev.keelson.cluster;
 
-import static dev.keelson.cluster.Verdict.DONE;
-import static dev.keelson.cluster.Verdict.NO_CAPACITY;
+import static dev.keelson.cluster.metadata.Verdict.DONE;
+import static dev.keelson.cluster.metadata.Verdict.NO_CAPACITY;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -26,7 +29,7 @@ class CapacityTest {
     assertThat(submit(cluster, new Command.CreateTopics(List.of(topic("labels", 6)), true)))
         .isEqualTo(NO_CAPACITY);
     assertThat(submit(cluster, new Command.AddPartitions(scans, 21))).isEqualTo(NO_CAPACITY);
-    assertThat(cluster.metadata().streamCount()).isEqualTo(15);
+    assertThat(cluster.metadata().partitionCount()).isEqualTo(15);
     assertThat(NO_CAPACITY.explanation()).contains("--memory");
 
     assertThat(submit(cluster, new Command.AddPartitions(scans, 20))).isEqualTo(DONE);
@@ -42,7 +45,7 @@ class CapacityTest {
     var topics = List.of(topic("a", 6), topic("b", 6), topic("c", 4), own);
 
     assertThat(cluster.submit(new Command.CreateTopics(topics)))
-        .isEqualTo(new Result.Decided(List.of(DONE, NO_CAPACITY, DONE, DONE)));
+        .isEqualTo(new CommandResult.Decided(List.of(DONE, NO_CAPACITY, DONE, DONE)));
   }
 
   @Test
@@ -53,7 +56,7 @@ class CapacityTest {
     assertThat(create(cluster, "scans", 40)).isEqualTo(DONE);
     assertThat(submit(cluster, new Command.DrainNode(5))).isEqualTo(DONE);
 
-    runWithinLimits(cluster, limits, () -> cluster.metadata().streamsOn(5) == 0);
+    runWithinLimits(cluster, limits, () -> cluster.metadata().partitionsOn(5) == 0);
     assertThat(submit(cluster, new Command.DrainNode(3))).isEqualTo(NO_CAPACITY);
   }
 
@@ -68,7 +71,7 @@ class CapacityTest {
     assertThat(submit(cluster, new Command.DrainNode(3))).isEqualTo(DONE);
     assertThat(create(cluster, "labels", 1)).isEqualTo(NO_CAPACITY);
 
-    runWithinLimits(cluster, limits, () -> cluster.metadata().streamsOn(3) == 0);
+    runWithinLimits(cluster, limits, () -> cluster.metadata().partitionsOn(3) == 0);
   }
 
   @Test
@@ -81,7 +84,7 @@ class CapacityTest {
     long endNanos = cluster.nanos() + seconds(40);
     runWithinLimits(cluster, limits, () -> cluster.nanos() >= endNanos);
 
-    assertThat(cluster.metadata().streamsOn(4)).isEqualTo(25 * 3 - 3 * 20);
+    assertThat(cluster.metadata().partitionsOn(4)).isEqualTo(25 * 3 - 3 * 20);
   }
 
   @Test
@@ -98,7 +101,7 @@ class CapacityTest {
         () -> {
           Metadata metadata = cluster.metadata();
           for (SimNode node : cluster.nodes()) {
-            if (metadata.streamsOn(node.id()) > limits.applyAsInt(node.id())) {
+            if (metadata.partitionsOn(node.id()) > limits.applyAsInt(node.id())) {
               throw new AssertionError(node + " has more replicas than it can run");
             }
           }
@@ -116,6 +119,6 @@ class CapacityTest {
   }
 
   private static Verdict submit(Simulation cluster, Command command) {
-    return ((Result.Decided) cluster.submit(command)).verdict();
+    return ((CommandResult.Decided) cluster.submit(command)).verdict();
   }
 }

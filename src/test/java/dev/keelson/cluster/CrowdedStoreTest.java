@@ -3,9 +3,10 @@ package dev.keelson.cluster;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.store.SimDisk;
+import dev.keelson.store.disk.SimDisk;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 

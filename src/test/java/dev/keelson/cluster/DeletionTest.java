@@ -7,15 +7,25 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.controller.ControllerReply;
+import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.controller.ControllerRig;
+import dev.keelson.cluster.metadata.MetadataUpdate;
+import dev.keelson.cluster.metadata.PendingDeletions;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.stream.Assignment.Seat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A name is not given to a new stream while the old one could still take a message for it. */
 class DeletionTest {
-  private static final Result REFUSED = new Result.Decided(List.of(Verdict.BEING_DELETED));
+  private static final CommandResult REFUSED =
+      new CommandResult.Decided(List.of(Verdict.BEING_DELETED));
 
   private final Simulation cluster = Simulation.ofNodes(9).withStreams("s", 27);
 
@@ -32,11 +42,11 @@ class DeletionTest {
     assertThat(submit(new Command.DeleteTopics(List.of(topic.id())))).isEqualTo(DONE);
   }
 
-  private Result createAgain() {
+  private CommandResult createAgain() {
     return submit(createTopic(topic.name()));
   }
 
-  private Result submit(Command command) {
+  private CommandResult submit(Command command) {
     return cluster.submit(cluster.node(1), command);
   }
 
@@ -125,59 +135,61 @@ class DeletionTest {
     controllers.forEach(SimNode::start);
     cluster.runFor(seconds(5));
 
-    assertThat(cluster.metadata().remnants().all()).isEmpty();
+    assertThat(cluster.metadata().pendingDeletions().all()).isEmpty();
   }
 
   @Test
   void replicaThatWasMovingAwayCountsTowardAMajority() {
-    List<Seat> seats = List.of(new Seat(1, 1), new Seat(2, 1), new Seat(3, 1));
-    var remnants = new Remnants();
-    remnants.deleted(
-        "scans", 3, new Placement(1, 1, seats, List.of(), List.of()).movedTo(List.of(1, 2, 4), 2));
+    List<ReplicaSlot> slots =
+        List.of(new ReplicaSlot(1, 1), new ReplicaSlot(2, 1), new ReplicaSlot(3, 1));
+    var pendingDeletions = new PendingDeletions();
+    pendingDeletions.deleted(
+        "scans", 3, new Placement(1, 1, slots, List.of(), List.of()).movedTo(List.of(1, 2, 4), 2));
 
-    remnants.saved(1, 3);
-    remnants.saved(4, 3);
-    assertThat(remnants.of("scans")).isNotEmpty();
+    pendingDeletions.saved(1, 3);
+    pendingDeletions.saved(4, 3);
+    assertThat(pendingDeletions.of("scans")).isNotEmpty();
 
-    remnants.saved(3, 3);
-    assertThat(remnants.of("scans")).isEmpty();
+    pendingDeletions.saved(3, 3);
+    assertThat(pendingDeletions.of("scans")).isEmpty();
   }
 
   /** A snapshot must fit in one batch, and a deletion is never refused for want of room. */
   @Test
   void deletionNeverMakesTheMetadataLarger() {
-    var desk = new Desk(20);
+    var desk = new ControllerRig(20);
     String name = "x".repeat(249);
     desk.submit(
         new Command.CreateTopics(
             List.of(new Command.NewTopic(name, 20, 1, TopicSettings.DEFAULT))));
     long beforeBytes = desk.metadata().sizeBytes();
-    int snapshotBytes = desk.copy.snapshot().remaining();
+    int snapshotBytes = desk.cache.snapshot().remaining();
 
     desk.submit(
         new Command.DeleteTopics(List.of(requireNonNull(desk.metadata().topic(name)).id())));
 
     assertThat(desk.metadata().sizeBytes()).isLessThan(beforeBytes);
-    assertThat(desk.copy.snapshot().remaining()).isLessThan(snapshotBytes);
+    assertThat(desk.cache.snapshot().remaining()).isLessThan(snapshotBytes);
   }
 
   @Test
   void onlyReplicaHoldsTheNameByItselfAndASnapshotSaysSo() {
-    var desk = new Desk(3);
+    var desk = new ControllerRig(3);
     desk.submit(
         new Command.CreateTopics(
             List.of(new Command.NewTopic("one", 1, 1, TopicSettings.DEFAULT))));
     Topic one = requireNonNull(desk.metadata().topic("one"));
-    int holder = requireNonNull(desk.metadata().placement(one.stream(0))).preferredLeader();
-    long before = desk.copy.version();
+    int holder = requireNonNull(desk.metadata().placement(one.partitionId(0))).preferredLeader();
+    long before = desk.cache.version();
     desk.submit(new Command.DeleteTopics(List.of(one.id())));
-    desk.copy.replace(((Update.Snapshot) Update.decode(desk.copy.snapshot())).toMetadata());
+    desk.cache.replace(
+        ((MetadataUpdate.Snapshot) MetadataUpdate.decode(desk.cache.snapshot())).toMetadata());
 
-    desk.decide(new Request.Saved(holder, before));
+    desk.decide(new ControllerRequest.Saved(holder, before));
     assertThat(desk.decide(desk.firstSending(createTopic("one"))))
-        .containsExactly(new Reply.NotNow());
+        .containsExactly(new ControllerReply.NotNow());
 
-    desk.decide(new Request.Saved(holder, desk.copy.version()));
+    desk.decide(new ControllerRequest.Saved(holder, desk.cache.version()));
     assertThat(desk.submit(createTopic("one"))).containsExactly(Verdict.DONE);
   }
 }

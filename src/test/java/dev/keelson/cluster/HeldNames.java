@@ -1,16 +1,17 @@
 package dev.keelson.cluster;
 
+import dev.keelson.cluster.metadata.Metadata;
 import java.util.Set;
 
-/** Shows the simulator a copy's {@link Remnants}. */
+/** Shows the simulator a copy's {@link PendingDeletions}. */
 public final class HeldNames {
   private HeldNames() {}
 
   public static boolean include(String name, Metadata metadata) {
-    return !metadata.remnants().of(name).isEmpty();
+    return !metadata.pendingDeletions().of(name).isEmpty();
   }
 
   public static Set<Record> all(Metadata metadata) {
-    return Set.copyOf(metadata.remnants().all());
+    return Set.copyOf(metadata.pendingDeletions().all());
   }
 }

@@ -1,16 +1,17 @@
 package dev.keelson.cluster;
 
 import static dev.keelson.cluster.Stories.awaitCoarsely;
+import static dev.keelson.cluster.Stories.partitionsOf;
 import static dev.keelson.cluster.Stories.running;
-import static dev.keelson.cluster.Stories.streamsOf;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.store.SimDisk;
+import dev.keelson.store.disk.SimDisk;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -56,7 +57,7 @@ class LargeClusterTest {
     var dead = new HashSet<>(List.of(Stories.controllerOf(cluster).id()));
     new SplittableRandom(1).ints(4, NODES + 1).distinct().limit(9).forEach(dead::add);
     List<Placement> streams =
-        streamsOf(cluster).stream()
+        partitionsOf(cluster).stream()
             .filter(p -> p.replicas().stream().filter(dead::contains).count() < 2)
             .toList();
     long startNanos = cluster.nanos();
@@ -86,7 +87,7 @@ class LargeClusterTest {
   }
 
   private static int epochOf(SimNode node, Placement placement) {
-    return requireNonNull(node.core().cluster().leaderOf(placement.stream())).epoch();
+    return requireNonNull(node.core().cluster().leaderOf(placement.partitionId())).epoch();
   }
 
   private long sentFrames() {

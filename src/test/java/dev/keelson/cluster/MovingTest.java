@@ -10,6 +10,8 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -43,7 +45,7 @@ class MovingTest {
     SimNode newcomer = cluster.addNode();
     awaitCalm(cluster);
 
-    assertThat(cluster.metadata().streamsOn(newcomer.id())).isEqualTo(30);
+    assertThat(cluster.metadata().partitionsOn(newcomer.id())).isEqualTo(30);
     assertThat(ledBy(cluster, newcomer)).isBetween(9L, 11L);
     stopAndExpectAllSaved(cluster, producers);
     assertThat(producers).allMatch(producer -> producer.errors() == 0);
@@ -94,7 +96,7 @@ class MovingTest {
     cluster.runFor(seconds(8));
     assertThat(cluster.metadata().placements()).noneMatch(Placement::isMoving);
     awaitCalm(cluster);
-    assertThat(cluster.metadata().streamsOn(absentee.id())).isZero();
+    assertThat(cluster.metadata().partitionsOn(absentee.id())).isZero();
 
     absentee.start();
     awaitCalm(cluster);
@@ -107,12 +109,12 @@ class MovingTest {
     var cluster = Simulation.setup(4).rebuildAfterNanos(seconds(5)).start().withStreams("s", 20);
     var producers = load(cluster, 5);
     SimNode newcomer = cluster.addNode();
-    cluster.await("a move", () -> cluster.metadata().streamsOn(newcomer.id()) > 0);
+    cluster.await("a move", () -> cluster.metadata().partitionsOn(newcomer.id()) > 0);
 
     newcomer.cutPower();
     awaitCalm(cluster);
 
-    assertThat(cluster.metadata().streamsOn(newcomer.id())).isZero();
+    assertThat(cluster.metadata().partitionsOn(newcomer.id())).isZero();
     stopAndExpectAllSaved(cluster, producers);
   }
 
@@ -122,7 +124,7 @@ class MovingTest {
     var producers = load(cluster, 5);
     cluster.node(4).disk().freeze();
     cluster.submit(new Command.DrainNode(4));
-    cluster.await("some to move", () -> cluster.metadata().streamsOn(4) < 12);
+    cluster.await("some to move", () -> cluster.metadata().partitionsOn(4) < 12);
 
     cluster.submit(new Command.ResumeNode(4));
     cluster.runFor(seconds(8));
@@ -139,7 +141,7 @@ class MovingTest {
   void aClusterFoundedByOneNodeGrowsAControllerThatSurvivesIt() {
     var cluster = Simulation.setup(4).seedNodes(1).start();
     awaitCalm(cluster);
-    assertThat(requireNonNull(cluster.metadata().placement(0)).seats()).hasSize(3);
+    assertThat(requireNonNull(cluster.metadata().placement(0)).slots()).hasSize(3);
 
     cluster.node(1).cutPower();
 
@@ -170,14 +172,14 @@ class MovingTest {
     var cluster = Simulation.ofNodes(4).withStreams("s", 40);
     var producers = load(cluster, 5);
     SimNode newcomer = cluster.addNode();
-    cluster.await("a move", () -> cluster.metadata().streamsOn(newcomer.id()) > 0);
+    cluster.await("a move", () -> cluster.metadata().partitionsOn(newcomer.id()) > 0);
     newcomer.disk().freeze();
     cluster.runFor(seconds(10));
 
     assertThat(cluster.submit(new Command.DrainNode(newcomer.id()))).isEqualTo(DONE);
     awaitCalm(cluster);
 
-    assertThat(cluster.metadata().streamsOn(newcomer.id())).isZero();
+    assertThat(cluster.metadata().partitionsOn(newcomer.id())).isZero();
     stopAndExpectAllSaved(cluster, producers);
   }
 }

@@ -5,18 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Recoveries.Outcome;
 import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.raft.Raft;
 import dev.keelson.sim.Publish;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.stream.Assignment.Seat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
 /** Someone who recovers a simulated cluster, and sees whether that has worked. */
-record Operator(Simulation cluster) {
-  Outcome tryToPlan(SimNode via, Scope scope) {
+public record Operator(Simulation cluster) {
+  public Outcome tryToPlan(SimNode via, Scope scope) {
     var outcomes = new ArrayList<Outcome>();
     via.<Outcome>request(
         (core, reply) -> core.cluster().recoveries().plan(scope, reply),
@@ -30,12 +32,12 @@ record Operator(Simulation cluster) {
     return ((Recoveries.Done) tryToPlan(via, scope)).plan();
   }
 
-  RecoveryPlan plan(SimNode via) {
+  public RecoveryPlan plan(SimNode via) {
     return plan(via, Scope.ALL);
   }
 
   /** No time passes. The list gets the outcome. */
-  List<Outcome> begin(SimNode via, Scope scope, RecoveryPlan plan) {
+  public List<Outcome> begin(SimNode via, Scope scope, RecoveryPlan plan) {
     var outcomes = new ArrayList<Outcome>();
     via.<Outcome>request(
         (core, reply) -> core.cluster().recoveries().carryOut(scope, plan.id(), reply),
@@ -44,31 +46,31 @@ record Operator(Simulation cluster) {
     return outcomes;
   }
 
-  Outcome confirm(SimNode via, Scope scope, RecoveryPlan plan) {
+  public Outcome confirm(SimNode via, Scope scope, RecoveryPlan plan) {
     List<Outcome> outcomes = begin(via, scope, plan);
     cluster.await("the recovery to end", () -> !outcomes.isEmpty());
     return outcomes.getFirst();
   }
 
-  RecoveryPlan recover(SimNode via, Scope scope) {
+  public RecoveryPlan recover(SimNode via, Scope scope) {
     RecoveryPlan plan = plan(via, scope);
     assertThat(confirm(via, scope, plan)).isInstanceOf(Recoveries.Done.class);
     return plan;
   }
 
-  RecoveryPlan recover(SimNode via) {
+  public RecoveryPlan recover(SimNode via) {
     return recover(via, Scope.ALL);
   }
 
   /** Publishes at the leader, and runs until the message is saved. */
-  void save(String stream, String text) {
+  public void save(String stream, String text) {
     Publish publish = cluster.publish(cluster.leaderOf(stream), stream, text);
     cluster.await("an answer to " + text, publish::isAnswered);
     assertThat(publish.isSaved()).as("%s got %s", text, publish.outcome()).isTrue();
   }
 
-  /** Runs until all nodes, which must be running, agree on the metadata, and every seat votes. */
-  void awaitWhole() {
+  /** Runs until all nodes, which must be running, agree on the metadata, and every slot votes. */
+  public void awaitWhole() {
     cluster.awaitReady();
     cluster.await("every replica to vote", () -> cluster.nodes().stream().allMatch(this::isWhole));
     cluster.runFor(seconds(1));
@@ -80,21 +82,21 @@ record Operator(Simulation cluster) {
       return false;
     }
     for (Placement placement : metadata.placements()) {
-      Seat seat = placement.seatOf(node.id());
-      Raft raft = node.core().raftOf(placement.stream());
-      if (seat != null
+      ReplicaSlot slot = placement.slotOf(node.id());
+      Raft raft = node.core().raftOf(placement.partitionId());
+      if (slot != null
           && (raft == null
               || placement.isMoving()
               || raft.leader() == Raft.NOBODY
               || !raft.isVoter()
-              || raft.self() != seat.member(node.store().incarnation()))) {
+              || raft.self() != slot.member(node.store().incarnation()))) {
         return false;
       }
     }
     return true;
   }
 
-  static RecoveryPlan.Partition partOf(RecoveryPlan plan, String stream) {
+  public static RecoveryPlan.Partition partOf(RecoveryPlan plan, String stream) {
     return plan.partitions().stream()
         .filter(each -> Objects.equals(each.stream(), stream))
         .findFirst()

@@ -8,9 +8,10 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.store.SimDisk;
+import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,7 +76,7 @@ class RackTest {
     cluster.node(3).crash();
     cluster.runFor(seconds(8));
     cluster.withStreams("s", 18);
-    assertThat(cluster.metadata().streamsOn(3)).as("only the controller").isOne();
+    assertThat(cluster.metadata().partitionsOn(3)).as("only the controller").isOne();
 
     cluster.node(3).start();
     awaitCalm(cluster);
@@ -91,7 +92,7 @@ class RackTest {
     cluster.node(3).cutPower();
     cluster.runFor(seconds(10));
     awaitCalm(cluster);
-    assertThat(cluster.metadata().streamsOn(3)).isZero();
+    assertThat(cluster.metadata().partitionsOn(3)).isZero();
 
     cluster.node(3).start();
     awaitCalm(cluster);
@@ -111,12 +112,12 @@ class RackTest {
     for (int poll = 0; poll < 1_000; poll++) {
       cluster.runFor(millis(20));
       for (Placement placement : cluster.metadata().placements()) {
-        assertThat(cluster.votersOf(placement.stream()))
+        assertThat(cluster.votersOf(placement.partitionId()))
             .allSatisfy(voters -> assertThat(racksOf(voters)).doesNotHaveDuplicates());
       }
     }
 
-    assertThat(IntStream.rangeClosed(4, 9).map(cluster.metadata()::streamsOn)).containsOnly(12);
+    assertThat(IntStream.rangeClosed(4, 9).map(cluster.metadata()::partitionsOn)).containsOnly(12);
   }
 
   @Test
@@ -129,7 +130,7 @@ class RackTest {
     assertThat(cluster.submit(new Command.DrainNode(4))).isEqualTo(DONE);
     awaitCalm(cluster);
 
-    assertThat(cluster.metadata().streamsOn(4)).isZero();
+    assertThat(cluster.metadata().partitionsOn(4)).isZero();
     expectOneReplicaInEachRack(cluster);
   }
 

@@ -1,8 +1,16 @@
 package dev.keelson.cluster;
 
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.peer.Address;
-import dev.keelson.stream.Assignment.Seat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,7 +33,7 @@ public final class ScriptedCluster implements Cluster {
 
   private final Loop loop;
   private final Metadata metadata = new Metadata(7, 1, 0);
-  private final Map<Long, Leader> leaders = new HashMap<>();
+  private final Map<Long, LeaderAndEpoch> leaders = new HashMap<>();
   private final List<Runnable> changeListeners = new ArrayList<>();
   private final List<LongConsumer> leaderListeners = new ArrayList<>();
 
@@ -42,15 +50,15 @@ public final class ScriptedCluster implements Cluster {
 
   /** Adds a topic with replicas on all three nodes, and no leader yet. */
   public Topic addTopic(String name, int partitions, TopicSettings settings) {
-    var seats = List.of(new Seat(1, 0), new Seat(2, 0), new Seat(3, 0));
-    var streams = new ArrayList<Long>();
+    var slots = List.of(new ReplicaSlot(1, 0), new ReplicaSlot(2, 0), new ReplicaSlot(3, 0));
+    var partitionIds = new ArrayList<Long>();
     for (int partition = 0; partition < partitions; partition++) {
-      long stream = metadata.nextStream();
-      streams.add(stream);
-      leaders.put(stream, new Leader(1, 0));
-      apply(new Change.Placed(new Placement(stream, 0, seats, List.of(), List.of())));
+      long partitionId = metadata.nextPartition();
+      partitionIds.add(partitionId);
+      leaders.put(partitionId, new LeaderAndEpoch(1, 0));
+      apply(new Change.Placed(new Placement(partitionId, 0, slots, List.of(), List.of())));
     }
-    var topic = new Topic(name, new UUID(7, streams.getFirst()), streams, settings);
+    var topic = new Topic(name, new UUID(7, partitionIds.getFirst()), partitionIds, settings);
     apply(new Change.TopicPut(topic));
     return topic;
   }
@@ -59,9 +67,9 @@ public final class ScriptedCluster implements Cluster {
     apply(new Change.TopicDeleted(Objects.requireNonNull(metadata.topic(name)).id()));
   }
 
-  public void announce(long stream, Leader leader) {
-    leaders.put(stream, leader);
-    leaderListeners.forEach(listener -> listener.accept(stream));
+  public void announce(long partitionId, LeaderAndEpoch leader) {
+    leaders.put(partitionId, leader);
+    leaderListeners.forEach(listener -> listener.accept(partitionId));
   }
 
   private void apply(Change change) {
@@ -90,8 +98,8 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
-  public @Nullable Leader leaderOf(long stream) {
-    return leaders.get(stream);
+  public @Nullable LeaderAndEpoch leaderOf(long partitionId) {
+    return leaders.get(partitionId);
   }
 
   @Override
@@ -115,11 +123,13 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
-  public void submit(Command command, Consumer<Result> done) {
+  public void submit(Command command, Consumer<CommandResult> done) {
     commands.add(command);
     loop.schedule(
         0,
-        () -> done.accept(new Result.Decided(Collections.nCopies(command.items(), Verdict.DONE))));
+        () ->
+            done.accept(
+                new CommandResult.Decided(Collections.nCopies(command.items(), Verdict.DONE))));
   }
 
   @Override

@@ -5,6 +5,8 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.sim.Producer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -13,47 +15,52 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** What the simulator stories of this package have in common. */
-final class Stories {
-  static final Result DONE = new Result.Decided(List.of(Verdict.DONE));
+public final class Stories {
+  public static final CommandResult DONE = new CommandResult.Decided(List.of(Verdict.DONE));
 
   private Stories() {}
 
-  static Command createTopic(String name) {
+  public static Command createTopic(String name) {
     return new Command.CreateTopics(List.of(NewTopic.named(name)));
   }
 
   /** The list gets the answer when there is one. */
-  static List<Result> submitAndCarryOn(SimNode via, Command command) {
-    var results = new ArrayList<Result>();
-    via.<Result>request(
-        (core, reply) -> core.cluster().submit(command, reply), new Result.Unknown(), results::add);
+  public static List<CommandResult> submitAndCarryOn(SimNode via, Command command) {
+    var results = new ArrayList<CommandResult>();
+    via.<CommandResult>request(
+        (core, reply) -> core.cluster().submit(command, reply),
+        new CommandResult.Unknown(),
+        results::add);
     return results;
   }
 
-  static SimNode controllerOf(Simulation cluster) {
-    return cluster.leaderOf(Cluster.CONTROLLER_STREAM);
+  public static SimNode controllerOf(Simulation cluster) {
+    return cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
   }
 
-  static List<SimNode> running(Simulation cluster) {
+  public static List<SimNode> running(Simulation cluster) {
     return cluster.nodes().stream().filter(SimNode::isRunning).toList();
   }
 
-  static List<Placement> streamsOf(Simulation cluster) {
+  static List<Placement> partitionsOf(Simulation cluster) {
     List<Placement> all = cluster.metadata().placements();
     return all.subList(1, all.size());
   }
 
-  static long ledBy(Simulation cluster, SimNode node) {
-    return streamsOf(cluster).stream().filter(p -> node.tenure(p.stream()) != null).count();
+  public static long ledBy(Simulation cluster, SimNode node) {
+    return partitionsOf(cluster).stream()
+        .filter(p -> node.leadership(p.partitionId()) != null)
+        .count();
   }
 
-  static List<Producer> load(Simulation cluster, double perSecondEach) {
-    return streamsOf(cluster).stream()
-        .map(placement -> cluster.producer(placement.stream()).sendSteadily(perSecondEach, 100))
+  public static List<Producer> load(Simulation cluster, double perSecondEach) {
+    return partitionsOf(cluster).stream()
+        .map(
+            placement -> cluster.producer(placement.partitionId()).sendSteadily(perSecondEach, 100))
         .toList();
   }
 
-  static void stopAndExpectAllSaved(Simulation cluster, List<Producer> producers) {
+  public static void stopAndExpectAllSaved(Simulation cluster, List<Producer> producers) {
     producers.forEach(Producer::stop);
     cluster.runFor(seconds(1));
     assertThat(producers).allMatch(p -> p.unsaved() == 0 && !p.timings().isEmpty());

@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.AddPartitions;
+import dev.keelson.partition.LeaderHandle;
 import dev.keelson.sim.SimNode;
-import dev.keelson.stream.Tenure;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -67,9 +67,9 @@ class CompactionTest {
       }
     }
 
-    Tenure tenure = requireNonNull(depot.coordinator().tenure(depot.stream));
-    assertThat(tenure.endOffset()).isGreaterThan(1500);
-    assertThat(tenure.endOffset() - tenure.startOffset()).isLessThan(500);
+    LeaderHandle leadership = requireNonNull(depot.coordinator().leadership(depot.partitionId));
+    assertThat(leadership.endOffset()).isGreaterThan(1500);
+    assertThat(leadership.endOffset() - leadership.startOffset()).isLessThan(500);
   }
 
   private void commit(Reader reader, int partition) {

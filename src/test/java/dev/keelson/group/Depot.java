@@ -1,7 +1,8 @@
 package dev.keelson.group;
 
 import dev.keelson.cluster.Command.NewTopic;
-import dev.keelson.cluster.TopicSettings;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.group.state.Caller;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -28,7 +29,7 @@ final class Depot {
   static final long STATE_BYTES = (256 << 20) / 10;
 
   final Simulation cluster;
-  final long stream;
+  final long partitionId;
   private final Map<Integer, Groups> groupsByNode = new HashMap<>();
   private long skippedNanos;
 
@@ -51,14 +52,14 @@ final class Depot {
               new Groups(
                   loop,
                   core.peers(),
-                  core.streams(),
+                  core.partitions(),
                   core.cluster(),
                   HeapAccount.unlimited(),
                   STATE_BYTES));
         });
     createTopic();
     findCoordinator();
-    stream = groupsOn(cluster.node(1)).streamOf(GROUP);
+    partitionId = groupsOn(cluster.node(1)).partitionOf(GROUP);
   }
 
   /** Does at each node what a client does first on a new connection. */
@@ -80,7 +81,7 @@ final class Depot {
   }
 
   SimNode coordinator() {
-    return cluster.leaderOf(stream);
+    return cluster.leaderOf(partitionId);
   }
 
   List<SimNode> otherNodes() {
@@ -110,7 +111,7 @@ final class Depot {
     var answer = new CompletableFuture<R>();
     Groups groups = groupsOn(via);
     var caller = new Caller("reader", "/10.0.0.1");
-    Reply<R> reply = Reply.to(answer::complete, failure);
+    GroupReply<R> reply = GroupReply.to(answer::complete, failure);
     via.loop().execute(() -> groups.call(GROUP, caller, request, (short) version, reply));
     return answer;
   }

@@ -5,10 +5,10 @@ import static dev.keelson.group.Depot.TOPIC;
 import static dev.keelson.loop.Nanos.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.kafka.Client;
-import dev.keelson.kafka.Guard;
-import dev.keelson.kafka.KafkaDoor;
+import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.groups.GroupApis;
+import dev.keelson.kafka.network.Client;
+import dev.keelson.kafka.network.Guard;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import io.netty.buffer.ByteBuf;
@@ -78,18 +78,18 @@ class GroupApisTest {
 
   GroupApisTest() {
     var core = node.core();
-    var door =
-        new KafkaDoor(
+    var listener =
+        new KafkaListener(
             node.loop(),
-            core.streams(),
+            core.partitions(),
             core.cluster(),
             48 << 20,
             HeapAccount.unlimited(),
             Runnable::run,
             Runnable::run,
             node.loop());
-    GroupApis.register(door, depot.groupsOn(node));
-    door.guard(
+    GroupApis.register(listener, depot.groupsOn(node));
+    listener.guard(
         new Guard() {
           @Override
           public boolean admits(Client client, ApiKeys api, int frameBytes) {
@@ -102,7 +102,7 @@ class GroupApisTest {
             return type != ResourceType.CLUSTER && !forbidden.contains(name);
           }
         });
-    door.serve(channel);
+    listener.serve(channel);
     ApiVersionsResponseData apis = ask(new ApiVersionsRequestData());
     apis.apiKeys().forEach(api -> advertised.put(ApiKeys.forId(api.apiKey()), api));
   }

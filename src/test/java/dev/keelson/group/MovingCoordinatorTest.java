@@ -38,7 +38,7 @@ class MovingCoordinatorTest {
 
     first.disk().thaw();
     first.disk().setSyncNanos(millis(2));
-    workUntil(() -> first.equals(depot.cluster.currentLeaderOf(depot.stream)));
+    workUntil(() -> first.equals(depot.cluster.currentLeaderOf(depot.partitionId)));
     workFor(seconds(1));
 
     assertUndisturbed();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.DeleteTopics;
+import dev.keelson.group.state.GroupLimits;
 import dev.keelson.sim.SimNode;
 import java.time.Duration;
 import java.util.List;
@@ -105,7 +106,7 @@ class OffsetsTest {
 
   @Test
   void oversizedMetadataIsRefused() {
-    var committed = reader.commit(0, 7, "x".repeat(Limits.OFFSET_METADATA_CHARS + 1));
+    var committed = reader.commit(0, 7, "x".repeat(GroupLimits.OFFSET_METADATA_CHARS + 1));
 
     assertThat(depot.await(committed)).isEqualTo(Errors.OFFSET_METADATA_TOO_LARGE);
     assertThat(depot.await(reader.fetch(0))).isEqualTo(-1);

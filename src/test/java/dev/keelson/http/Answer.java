@@ -1,6 +1,7 @@
 package dev.keelson.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keelson.http.network.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

@@ -5,9 +5,12 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.http.network.HttpBudget;
+import dev.keelson.http.network.HttpConnection;
+import dev.keelson.partition.Partitions;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.stream.Streams;
 import org.junit.jupiter.api.Test;
 
 /** Clients that are hasty, slow or rude cost a bounded amount, and disturb nobody else. */
@@ -77,7 +80,7 @@ class ConnectionTest {
 
   @Test
   void aBodyThatIsTooLargeIsRefusedBeforeItIsSent() {
-    client.send(head(Streams.MAX_BATCH_BYTES + 1, "Expect: 100-continue\r\n"));
+    client.send(head(Partitions.MAX_BATCH_BYTES + 1, "Expect: 100-continue\r\n"));
 
     Answer refusal = client.answer();
 
@@ -95,7 +98,8 @@ class ConnectionTest {
 
   @Test
   void aStrangersBodyIsNeverTakenForARequest() {
-    SimClient stranger = doors.connect(node, (_, _, done) -> done.accept(new Gate.Unidentified()));
+    SimClient stranger =
+        doors.connect(node, (_, _, done) -> done.accept(new HttpAuthorizer.Unidentified()));
 
     Answer refusal = stranger.call(PUBLISH, request("GET /healthz", ""));
     cluster.runFor(seconds(3));
@@ -117,7 +121,7 @@ class ConnectionTest {
     long beganNanos = cluster.nanos();
     assertThat(doors.connect(node).call(PUBLISH, large).status()).isEqualTo(200);
 
-    assertThat(cluster.nanos() - beganNanos).isLessThan(Budget.GRACE_NANOS + millis(200));
+    assertThat(cluster.nanos() - beganNanos).isLessThan(HttpBudget.GRACE_NANOS + millis(200));
     assertThat(client.isOpen()).isFalse();
     assertThat(doors.metric(node, BODIES)).isZero();
   }
@@ -135,13 +139,13 @@ class ConnectionTest {
     long beganNanos = cluster.nanos();
 
     assertThat(client.get("/v1/streams/scans/messages").values()).hasSize(1);
-    assertThat(cluster.nanos() - beganNanos).isLessThan(2 * Budget.GRACE_NANOS);
+    assertThat(cluster.nanos() - beganNanos).isLessThan(2 * HttpBudget.GRACE_NANOS);
   }
 
   @Test
   void whileTheNodeIsCongestedPublishesWaitUnreadAndOtherRequestsDoNot() {
     cluster.withStreams("stuck", 8).nodes().forEach(each -> each.disk().freeze());
-    for (int i = 0; !node.core().streams().isCongested(); i++) {
+    for (int i = 0; !node.core().partitions().isCongested(); i++) {
       cluster.publish(node, "stuck" + i % 8, "x".repeat(8000));
       cluster.runFor(millis(1));
     }

@@ -11,6 +11,7 @@ import com.microsoft.playwright.Route.FulfillOptions;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import com.microsoft.playwright.options.ColorScheme;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.network.Json;
 import dev.keelson.local.LocalCluster;
 import java.io.File;
 import java.io.IOException;

@@ -16,10 +16,10 @@ class CoreFailureTest {
   void storeThatThrowsDuringAPublishStopsTheNode() {
     SimNode leader = cluster.leaderOf("scans");
     SimClient client = doors.connect(leader);
-    long stream = cluster.streamOf("scans");
+    long partitionId = cluster.partitionOf("scans");
     // The replica does not know that its log is gone, so its next append throws.
     leader.store().logs().stream()
-        .filter(log -> log.id() == stream)
+        .filter(log -> log.id() == partitionId)
         .findFirst()
         .orElseThrow()
         .delete();

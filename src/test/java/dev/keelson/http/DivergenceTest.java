@@ -48,13 +48,13 @@ class DivergenceTest {
   @Test
   void leaderThatMayOnlyBeDeposedIsCountedAndIsTakenForDivergenceIfItPersists() {
     follower.allowDivergence();
-    long stream = cluster.streamOf("scans");
-    long from = requireNonNull(leader.core().raftOf(stream)).self();
+    long partitionId = cluster.partitionOf("scans");
+    long from = requireNonNull(leader.core().raftOf(partitionId)).self();
     follower.host().isolate();
     follower.restart();
     cluster.runFor(seconds(1));
-    Raft raft = requireNonNull(follower.core().raftOf(stream));
-    var probe = new Message.Append(raft.term(), 1, raft.term(), 0, true, List.of());
+    Raft raft = requireNonNull(follower.core().raftOf(partitionId));
+    var probe = new Message.AppendEntries(raft.term(), 1, raft.term(), 0, true, List.of());
 
     for (int second = 0; second <= 31; second++) {
       if (second == 29) {
@@ -77,7 +77,7 @@ class DivergenceTest {
    * The follower forgets what it had verified, as with a new leader, and hears of a rival entry.
    */
   private void forgeConflict() {
-    Raft raft = requireNonNull(follower.core().raftOf(cluster.streamOf("scans")));
+    Raft raft = requireNonNull(follower.core().raftOf(cluster.partitionOf("scans")));
     long from = raft.leader();
     follower
         .loop()
@@ -85,7 +85,8 @@ class DivergenceTest {
             () -> {
               raft.stepDown();
               raft.receive(
-                  from, new Message.Append(raft.term(), 2, raft.term() + 1, 2, true, List.of()));
+                  from,
+                  new Message.AppendEntries(raft.term(), 2, raft.term() + 1, 2, true, List.of()));
             });
     cluster.runFor(millis(300));
   }

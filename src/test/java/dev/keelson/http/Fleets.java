@@ -1,12 +1,12 @@
 package dev.keelson.http;
 
-import dev.keelson.cluster.Node;
-import dev.keelson.http.status.ClusterStatus;
-import dev.keelson.http.status.ClusterStatus.NodeView;
-import dev.keelson.http.status.Event;
-import dev.keelson.http.status.NodeStatus.Disk;
-import dev.keelson.http.status.Traffic;
-import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.status.ClusterStatus;
+import dev.keelson.status.ClusterStatus.NodeView;
+import dev.keelson.status.Event;
+import dev.keelson.status.NodeStatus.Disk;
+import dev.keelson.status.Traffic;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;

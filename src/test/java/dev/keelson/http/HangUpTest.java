@@ -4,6 +4,8 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.http.network.Route;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -46,7 +48,8 @@ class HangUpTest {
     for (SimNode node : entrances) {
       for (String request : requests(node, wait)) {
         for (long nanos = 0; nanos < LATEST_NANOS; nanos = 2 * nanos + 20_000) {
-          SimClient client = doors.connect(node, wait == Wait.SIGN_IN ? slowGate() : Gate.OPEN);
+          SimClient client =
+              doors.connect(node, wait == Wait.SIGN_IN ? slowGate() : HttpAuthorizer.OPEN);
           if (wait == Wait.UNREAD_ANSWERS) {
             client.stopReading();
           }
@@ -90,8 +93,9 @@ class HangUpTest {
     };
   }
 
-  private Gate slowGate() {
-    return (_, _, done) -> cluster.after(millis(50), () -> done.accept(new Gate.Admitted("slow")));
+  private HttpAuthorizer slowGate() {
+    return (_, _, done) ->
+        cluster.after(millis(50), () -> done.accept(new HttpAuthorizer.Admitted("slow")));
   }
 
   private List<String> requests(SimNode node, Wait wait) {

@@ -5,6 +5,8 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.network.HttpBudget;
+import dev.keelson.http.routes.ReadRoutes;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
@@ -132,7 +134,7 @@ class MemoryTest {
     assertThat(cluster.nanos() - beganNanos).isLessThan(millis(100));
 
     assertThat(client.call(READ, "").values()).isNotEmpty();
-    assertThat(cluster.nanos() - beganNanos).isLessThan(Budget.GRACE_NANOS + millis(200));
+    assertThat(cluster.nanos() - beganNanos).isLessThan(HttpBudget.GRACE_NANOS + millis(200));
 
     stalled.forEach(SimClient::hangUp);
     cluster.runFor(millis(100));

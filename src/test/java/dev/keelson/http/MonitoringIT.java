@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cli.Ran;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.network.Json;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,6 +2,9 @@ package dev.keelson.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.network.Permission;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Route;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.stream.ReadResult;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.routes.Page;
+import dev.keelson.partition.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;

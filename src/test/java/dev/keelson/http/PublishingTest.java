@@ -4,6 +4,8 @@ import static dev.keelson.loop.Nanos.seconds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.http.routes.HttpProducer;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -120,7 +122,8 @@ class PublishingTest {
 
   @Test
   void oneUserCannotTakeOverAnothersProducerId() {
-    Gate byHeader = (name, _, done) -> done.accept(new Gate.Admitted(String.valueOf(name)));
+    HttpAuthorizer byHeader =
+        (name, _, done) -> done.accept(new HttpAuthorizer.Admitted(String.valueOf(name)));
     SimClient shared = doors.connect(cluster.node(1), byHeader);
 
     shared.call(ONE, "ours", "Authorization: ab", "Producer-Id: c", "Sequence: 0");
@@ -133,7 +136,7 @@ class PublishingTest {
   /** From {@code printf 'http 5 depotscanner-7' | sha256sum}. */
   @Test
   void aProducersKeyIsTheSameInEveryVersion() {
-    assertThat(Producer.keyOf("depot", "scanner-7")).isEqualTo(0x2b4ae8da270eca3cL);
+    assertThat(HttpProducer.keyOf("depot", "scanner-7")).isEqualTo(0x2b4ae8da270eca3cL);
   }
 
   @Test

@@ -5,7 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.cluster.Placement;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +50,7 @@ class RackStatusTest {
       cluster.runFor(millis(20));
     }
     for (Placement placement : cluster.metadata().placements()) {
-      assertThat(cluster.votersOf(placement.stream())).allMatch(voters -> voters.contains(5));
+      assertThat(cluster.votersOf(placement.partitionId())).allMatch(voters -> voters.contains(5));
     }
     assertThat(verdict()).isEqualTo("healthy: 5 nodes, 40 streams, all is well");
     assertThat(metric("streams_misplaced")).isZero();
@@ -67,7 +67,7 @@ class RackStatusTest {
   }
 
   private double metric(String name) {
-    return doors.metric(cluster.leaderOf(Cluster.CONTROLLER_STREAM), name);
+    return doors.metric(cluster.leaderOf(Cluster.CONTROLLER_PARTITION), name);
   }
 
   private Answer status() {

@@ -4,9 +4,10 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.partition.ReadResult;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.stream.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,7 +40,7 @@ class ReadingTest {
   @Test
   void anOffsetThatIsGoneIsRefusedRatherThanSkipped() {
     save("a", "b", "c");
-    cluster.trimBefore(cluster.streamOf("scans"), 2);
+    cluster.trimBefore(cluster.partitionOf("scans"), 2);
     cluster.runFor(millis(100));
 
     Answer gone = reader.get(MESSAGES + "?from=1");
@@ -112,10 +113,13 @@ class ReadingTest {
   @Test
   void eventsEndWhenThePermissionIsTakenAway() {
     var allowed = new AtomicBoolean(true);
-    Gate gate =
+    HttpAuthorizer authorizer =
         (_, _, done) ->
-            done.accept(allowed.get() ? new Gate.Admitted("ada") : new Gate.Forbidden("ada"));
-    SimClient ada = doors.connect(follower, gate);
+            done.accept(
+                allowed.get()
+                    ? new HttpAuthorizer.Admitted("ada")
+                    : new HttpAuthorizer.Forbidden("ada"));
+    SimClient ada = doors.connect(follower, authorizer);
     ada.send(SimClient.request("GET " + MESSAGES, "", EVENTS)).awaitText("id: -1");
 
     allowed.set(false);
@@ -154,7 +158,7 @@ class ReadingTest {
     var answers = new ArrayList<ReadResult>();
 
     for (int i = 0; i < 1000; i++) {
-      cluster.read(follower, cluster.streamOf("scans"), 0, 1 << 20, 0, answers::add);
+      cluster.read(follower, cluster.partitionOf("scans"), 0, 1 << 20, 0, answers::add);
     }
     cluster.await("every answer", () -> answers.size() == 1000);
 

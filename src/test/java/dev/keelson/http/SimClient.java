@@ -2,6 +2,7 @@ package dev.keelson.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.ByteBuf;
@@ -27,10 +28,10 @@ final class SimClient {
   private boolean reading = true;
   private long heldBytes;
 
-  SimClient(Simulation cluster, SimLoop loop, HttpDoor door, Gate gate) {
+  SimClient(Simulation cluster, SimLoop loop, HttpListener listener, HttpAuthorizer authorizer) {
     this.cluster = cluster;
     this.loop = loop;
-    loop.execute(() -> door.serve(channel, gate, bytes -> heldBytes = bytes));
+    loop.execute(() -> listener.serve(channel, authorizer, bytes -> heldBytes = bytes));
     channel.closeFuture().addListener(_ -> failUnread());
   }
 

@@ -1,7 +1,8 @@
 package dev.keelson.http;
 
+import dev.keelson.core.Core;
+import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.node.Core;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.HashMap;
@@ -16,23 +17,23 @@ final class SimDoors {
   final HeapAccount heap = HeapAccount.unlimited();
 
   private final Simulation cluster;
-  private final Map<Integer, HttpDoor> doors = new HashMap<>();
+  private final Map<Integer, HttpListener> doors = new HashMap<>();
 
   SimDoors(Simulation cluster) {
     this.cluster = cluster;
     cluster.onEachProcess(this::open);
   }
 
-  HttpDoor doorOf(SimNode node) {
+  HttpListener doorOf(SimNode node) {
     return Objects.requireNonNull(doors.get(node.id()));
   }
 
   SimClient connect(SimNode node) {
-    return connect(node, Gate.OPEN);
+    return connect(node, HttpAuthorizer.OPEN);
   }
 
-  SimClient connect(SimNode node, Gate gate) {
-    return new SimClient(cluster, node.loop(), doorOf(node), gate);
+  SimClient connect(SimNode node, HttpAuthorizer authorizer) {
+    return new SimClient(cluster, node.loop(), doorOf(node), authorizer);
   }
 
   /** The value of the series that begins so, on a node's /metrics. */
@@ -50,13 +51,14 @@ final class SimDoors {
   private void open(SimNode node) {
     Core core = node.core();
     var parts =
-        new HttpDoor.Parts(
+        new HttpListener.Parts(
             node.loop(),
             node.store(),
             core.peers(),
-            core.streams(),
-            core.hosting(),
+            core.partitions(),
+            core.replicaManager(),
             core.cluster());
-    doors.put(node.id(), new HttpDoor(parts, BUFFER_BYTES, heap, null, node.loop(), node.loop()));
+    doors.put(
+        node.id(), new HttpListener(parts, BUFFER_BYTES, heap, null, node.loop(), node.loop()));
   }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.store.SimDisk.Kind;
+import dev.keelson.store.disk.SimDisk.Kind;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,7 +51,7 @@ class StatusTest {
     cluster.producer("s0").sendSteadily(20, 100);
     cluster.runFor(seconds(10));
 
-    cluster.node(2).core().hosting().leave(() -> {});
+    cluster.node(2).core().replicaManager().leave(() -> {});
     cluster.runFor(seconds(2));
 
     assertThat(doors.connect(cluster.node(2)).get("/v1/node").json().findValuesAsText("kind"))
@@ -81,7 +81,7 @@ class StatusTest {
     node.crash();
     String lost =
         node.disk().files(Kind.SEGMENT).stream()
-            .filter(name -> name.startsWith("stream" + cluster.streamOf("s0") + "-"))
+            .filter(name -> name.startsWith("stream" + cluster.partitionOf("s0") + "-"))
             .min(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
             .orElseThrow();
     node.rot(disk -> disk.remove(lost));

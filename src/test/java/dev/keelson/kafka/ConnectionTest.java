@@ -9,7 +9,8 @@ import static dev.keelson.kafka.Requests.produce;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.stream.Outcome;
+import dev.keelson.kafka.network.KafkaConnection;
+import dev.keelson.partition.Outcome;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -41,8 +42,8 @@ class ConnectionTest {
 
   @AfterEach
   void nothingIsLeftOnceClientsHaveGone() {
-    node.door.dismissClients();
-    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
+    node.listener.dismissClients();
+    assertThat(node.listener.stats()).isEqualTo(new KafkaStats(0, 0, 0, 0, 0, 0));
   }
 
   @Test
@@ -68,14 +69,14 @@ class ConnectionTest {
     }
 
     assertThat(errorOf(client.answer(ProduceResponseData.class))).isEqualTo(Errors.NONE);
-    assertThat(node.door.stats().requestBytes()).isZero();
+    assertThat(node.listener.stats().requestBytes()).isZero();
   }
 
   @Test
   void stopsReadingWhileTooManyRequestsAreUnanswered() {
     node.streams.savesAtOnce = false;
     client.send(12, publishes("scans", 300));
-    assertThat(node.streams.publishes).hasSize(Connection.MAX_CALLS);
+    assertThat(node.streams.publishes).hasSize(KafkaConnection.MAX_CALLS);
     assertThat(client.channel.config().isAutoRead()).isFalse();
 
     List.copyOf(node.streams.publishes).forEach(p -> p.done().accept(new Outcome.Saved(0)));
@@ -113,13 +114,13 @@ class ConnectionTest {
     for (int at = 0; at < frame.length; at += packetBytes) {
       byte[] packet = Arrays.copyOfRange(frame, at, Math.min(at + packetBytes, frame.length));
       senders.forEach(sender -> sender.sendBytes(packet));
-      peakBytes = Math.max(peakBytes, node.door.stats().requestBytes());
+      peakBytes = Math.max(peakBytes, node.listener.stats().requestBytes());
     }
     for (int millis = 0; millis < 400; millis++) {
       node.streams.congestedAt = millis / 10;
       node.runMillis(1);
       senders.forEach(TestDoor.Wire::pump);
-      peakBytes = Math.max(peakBytes, node.door.stats().requestBytes());
+      peakBytes = Math.max(peakBytes, node.listener.stats().requestBytes());
     }
 
     assertThat(scans.endOffset()).isEqualTo(30);
@@ -139,7 +140,7 @@ class ConnectionTest {
 
     node.runMillis(4_000);
     assertThat(idlers.getFirst().isOpen()).isFalse();
-    assertThat(node.door.stats().requestBytes()).isLessThan(LIMIT_BYTES);
+    assertThat(node.listener.stats().requestBytes()).isLessThan(LIMIT_BYTES);
   }
 
   @Test
@@ -149,7 +150,7 @@ class ConnectionTest {
       TestDoor.Wire consumer = node.connect();
       consumer.stopReading();
       consumer.send(12, fetch("scans", 0), fetch("scans", 0), fetch("scans", 0));
-      assertThat(node.door.stats().responseBytes()).isLessThan(LIMIT_BYTES);
+      assertThat(node.listener.stats().responseBytes()).isLessThan(LIMIT_BYTES);
     }
 
     var fetched = client.ask(12, fetch("scans", 0), FetchResponseData.class);

@@ -2,8 +2,10 @@ package dev.keelson.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.cluster.Leader;
-import dev.keelson.cluster.Topic;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.network.Client;
+import dev.keelson.kafka.network.Guard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -69,7 +71,7 @@ class EveryVersionTest {
   @Test
   void pointsElsewhereOnAFollower() {
     scans.end();
-    node.cluster.announce(scans.stream(), new Leader(2, 2));
+    node.cluster.announce(scans.partitionId(), new LeaderAndEpoch(2, 2));
 
     forEachAnswer(
         (api, errors) ->
@@ -78,7 +80,7 @@ class EveryVersionTest {
 
   @Test
   void doesNothingToATopicWithoutPermission() {
-    node.door.guard(
+    node.listener.guard(
         new Guard() {
           @Override
           public boolean admits(Client client, ApiKeys api, int frameBytes) {

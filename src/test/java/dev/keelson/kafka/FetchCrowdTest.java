@@ -12,7 +12,7 @@ class FetchCrowdTest {
 
   @AfterEach
   void sendEveryoneHome() {
-    node.door.dismissClients();
+    node.listener.dismissClients();
   }
 
   @Test

@@ -5,7 +5,8 @@ import static dev.keelson.kafka.Requests.batch;
 import static dev.keelson.kafka.Requests.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.cluster.Leader;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.kafka.routing.Routing;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -60,8 +61,8 @@ class FetchTest {
   @AfterEach
   void nothingIsLeftOnceTheConsumerHasGone() {
     consumer.hangUp();
-    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
-    assertThat(scans).allMatch(tenure -> tenure.watchers.isEmpty());
+    assertThat(node.listener.stats()).isEqualTo(new KafkaStats(0, 0, 0, 0, 0, 0));
+    assertThat(scans).allMatch(leadership -> leadership.watchers.isEmpty());
   }
 
   @Test
@@ -124,13 +125,13 @@ class FetchTest {
   @Test
   void sessionDoesNoWorkForIdlePartitions() {
     openSession();
-    scans.forEach(tenure -> tenure.looks = 0);
+    scans.forEach(leadership -> leadership.looks = 0);
 
     consumer.send(12, next());
     scans.get(7).save(batch("a"));
 
     assertThat(answer()).extracting(PartitionData::partitionIndex).containsExactly(7);
-    assertThat(scans).filteredOn(tenure -> tenure.looks > 0).containsExactly(scans.get(7));
+    assertThat(scans).filteredOn(leadership -> leadership.looks > 0).containsExactly(scans.get(7));
   }
 
   @Test
@@ -237,7 +238,7 @@ class FetchTest {
 
     node.runMillis(3_000);
 
-    assertThat(node.door.stats().responseBytes()).isZero();
+    assertThat(node.listener.stats().responseBytes()).isZero();
   }
 
   /** Such a client's connection outlives it, for as long as it has requests to start. */
@@ -247,11 +248,12 @@ class FetchTest {
 
     consumer.hangUp();
 
-    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
+    assertThat(node.listener.stats()).isEqualTo(new KafkaStats(0, 0, 0, 0, 0, 0));
   }
 
   /**
-   * A deleted stream's tenure lasts until the node has saved the news, which a slow disk delays.
+   * A deleted stream's leadership lasts until the node has saved the news, which a slow disk
+   * delays.
    */
   @Test
   void sessionFollowsANameToItsNewTopicWhileTheDeletedOneIsStillLed() {
@@ -298,7 +300,7 @@ class FetchTest {
     node.runMillis(5);
     assertThat(consumer.hasAnswer()).isFalse();
 
-    node.cluster.announce(first.stream(), new Leader(3, 2));
+    node.cluster.announce(first.partitionId(), new LeaderAndEpoch(3, 2));
     node.runMillis(1);
 
     FetchResponseData response = consumer.answer(FetchResponseData.class);
@@ -309,12 +311,12 @@ class FetchTest {
   }
 
   @Test
-  void consumerThatHeardOfThisLeaderFirstWaitsForItsTenure() {
+  void consumerThatHeardOfThisLeaderFirstWaitsForItsLeadership() {
     first.end();
     consumer.send(12, atEpoch(2));
     node.runMillis(5);
 
-    node.streams.lead(first.stream(), 2).save(batch("a"));
+    node.streams.lead(first.partitionId(), 2).save(batch("a"));
     node.runMillis(1);
 
     assertThat(answeredValues()).containsExactly("a");

@@ -4,11 +4,11 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.cluster.Topic;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.core.Core;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.node.Core;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import io.netty.buffer.Unpooled;
@@ -53,7 +53,7 @@ class HangUpTest {
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
   private final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true, true);
-  private final Map<SimNode, KafkaDoor> doors = new LinkedHashMap<>();
+  private final Map<SimNode, KafkaListener> doors = new LinkedHashMap<>();
 
   @ParameterizedTest
   @EnumSource
@@ -89,8 +89,8 @@ class HangUpTest {
 
     assertThat(cluster.nodes()).allMatch(SimNode::isRunning);
     assertThat(doors.values())
-        .extracting(KafkaDoor::stats)
-        .containsOnly(new DoorStats(0, 0, 0, 0, 0, 0));
+        .extracting(KafkaListener::stats)
+        .containsOnly(new KafkaStats(0, 0, 0, 0, 0, 0));
     assertThat(buffers.metric().usedDirectMemory()).isZero();
   }
 
@@ -98,12 +98,13 @@ class HangUpTest {
     Core core = node.core();
     var loop = node.loop();
     var heap = HeapAccount.unlimited();
-    var door =
-        new KafkaDoor(
-            loop, core.streams(), core.cluster(), 48 << 20, heap, loop, Runnable::run, loop);
+    var listener =
+        new KafkaListener(
+            loop, core.partitions(), core.cluster(), 48 << 20, heap, loop, Runnable::run, loop);
     GroupApis.register(
-        door, new Groups(loop, core.peers(), core.streams(), core.cluster(), heap, 64 << 20));
-    doors.put(node, door);
+        listener,
+        new Groups(loop, core.peers(), core.partitions(), core.cluster(), heap, 64 << 20));
+    doors.put(node, listener);
   }
 
   private void hangUpAfter(SimNode node, byte[] frame, long nanos) {

@@ -8,6 +8,7 @@ import static dev.keelson.kafka.Requests.metadata;
 import static dev.keelson.kafka.Requests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.kafka.network.KafkaConnection;
 import dev.keelson.loop.HeapAccount;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -39,10 +40,10 @@ class HostileClientsTest {
 
   @AfterEach
   void nothingIsLeftOnceClientsHaveGone() {
-    node.door.dismissClients();
+    node.listener.dismissClients();
     films.finishDiskReads();
     node.runMillis(1_000);
-    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
+    assertThat(node.listener.stats()).isEqualTo(new KafkaStats(0, 0, 0, 0, 0, 0));
   }
 
   @Test
@@ -55,7 +56,7 @@ class HostileClientsTest {
 
     for (int millis = 0; millis < 200; millis++) {
       films.finishDiskReads();
-      peakBytes = Math.max(peakBytes, node.door.stats().responseBytes());
+      peakBytes = Math.max(peakBytes, node.listener.stats().responseBytes());
       node.runMillis(1);
       readers.removeIf(reader -> reader.hasAnswer() && fetchedBytes(reader) > 2_000_000);
     }
@@ -67,7 +68,7 @@ class HostileClientsTest {
   @Test
   void floodOfPublishesThatAreRefusedTakesTurnsAndOthersDoNot() {
     scans.end();
-    var flood = new ProduceRequestData[Connection.MAX_CALLS];
+    var flood = new ProduceRequestData[KafkaConnection.MAX_CALLS];
     Arrays.setAll(flood, _ -> Requests.produce("scans", batch("x")));
     List<TestDoor.Wire> flooders = crowd(20);
     TestDoor.Wire honest = node.connect();
@@ -79,7 +80,7 @@ class HostileClientsTest {
 
     assertThat(node.streams.publishes)
         .hasSizeLessThan(5 * flood.length)
-        .filteredOn(publish -> publish.stream() == films.stream())
+        .filteredOn(publish -> publish.partitionId() == films.partitionId())
         .hasSize(2);
     node.runMillis(100);
     assertThat(node.streams.publishes).hasSize(20 * flood.length + 2);
@@ -96,7 +97,7 @@ class HostileClientsTest {
     for (TestDoor.Wire client : crowd(20)) {
       for (int i = 0; i < 20 && client.isOpen(); i++) {
         client.channel.writeInbound(Unpooled.wrappedBuffer(request));
-        peakBytes = Math.max(peakBytes, node.door.stats().requestBytes());
+        peakBytes = Math.max(peakBytes, node.listener.stats().requestBytes());
       }
     }
 
@@ -130,7 +131,7 @@ class HostileClientsTest {
     }
 
     assertOthersAreServed();
-    assertThat(node.door.stats().responseBytes()).isLessThan(LIMIT_BYTES);
+    assertThat(node.listener.stats().responseBytes()).isLessThan(LIMIT_BYTES);
   }
 
   @Test
@@ -180,7 +181,7 @@ class HostileClientsTest {
 
     askers.forEach(asker -> asker.send(1, wide));
 
-    assertThat(node.door.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
+    assertThat(node.listener.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
     assertOthersAreServed();
     node.runMillis(5_000);
     assertThat(askers).allMatch(TestDoor.Wire::hasAnswer);
@@ -229,7 +230,7 @@ class HostileClientsTest {
     crowd(50).forEach(publisher -> publisher.send(12, wide, wide));
     node.streams.savesAtOnce = true;
 
-    assertThat(node.door.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
+    assertThat(node.listener.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
     assertOthersAreServed();
 
     TestDoor.Wire honest = node.connect();
@@ -246,7 +247,7 @@ class HostileClientsTest {
     crowd(4_000).forEach(idler -> idler.sendBytes(unfinished));
     node.runMillis(50);
 
-    assertThat(node.door.stats().requestBytes()).isLessThan(2 * LIMIT_BYTES);
+    assertThat(node.listener.stats().requestBytes()).isLessThan(2 * LIMIT_BYTES);
     assertOthersAreServed();
   }
 
@@ -291,7 +292,7 @@ class HostileClientsTest {
         () -> {
           for (int read = 0; read < 200; read++) {
             leaver.channel.writeInbound(node.buffers.ioBuffer(2_000).writeZero(2_000));
-            sizes.add(node.door.stats().requestBytes());
+            sizes.add(node.listener.stats().requestBytes());
           }
         });
     node.runMillis(0);

@@ -1,9 +1,10 @@
 package dev.keelson.kafka;
 
-import dev.keelson.stream.Outcome;
-import dev.keelson.stream.ReadResult;
-import dev.keelson.stream.Streams;
-import dev.keelson.stream.Tenure;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,43 +14,45 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Streams in a list, which save at once unless the test takes over. */
-final class MemoryStreams implements Streams {
+final class MemoryStreams implements Partitions {
   /** A publish whose outcome the test decides. */
-  record Publish(long stream, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {}
+  record Publish(long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {}
 
   final List<Publish> publishes = new ArrayList<>();
   boolean savesAtOnce = true;
   boolean cutOff;
   int congestedAt = Integer.MAX_VALUE;
 
-  private final Map<Long, Led> tenures = new HashMap<>();
-  private final List<Consumer<Tenure>> listeners = new ArrayList<>();
+  private final Map<Long, Led> leaderships = new HashMap<>();
+  private final List<Consumer<LeaderHandle>> listeners = new ArrayList<>();
 
-  Led lead(long stream, int epoch) {
-    var tenure = new Led(stream, epoch);
-    tenures.put(stream, tenure);
-    listeners.forEach(listener -> listener.accept(tenure));
-    return tenure;
+  Led lead(long partitionId, int epoch) {
+    var leadership = new Led(partitionId, epoch);
+    leaderships.put(partitionId, leadership);
+    listeners.forEach(listener -> listener.accept(leadership));
+    return leadership;
   }
 
   @Override
-  public void publish(long stream, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
-    publishes.add(new Publish(stream, producerKey, Batches.copy(batch), done));
-    Tenure tenure = tenure(stream);
-    if (savesAtOnce && tenure != null) {
-      tenure.append(batch, done);
+  public void publish(
+      long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
+    publishes.add(new Publish(partitionId, producerKey, RecordBatches.copy(batch), done));
+    LeaderHandle leadership = leadership(partitionId);
+    if (savesAtOnce && leadership != null) {
+      leadership.append(batch, done);
     } else if (savesAtOnce) {
       done.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));
     }
   }
 
   @Override
-  public @Nullable Tenure tenure(long stream) {
-    return tenures.get(stream);
+  public @Nullable LeaderHandle leadership(long partitionId) {
+    return leaderships.get(partitionId);
   }
 
   @Override
-  public void read(long stream, long offset, int max, long waitNanos, Consumer<ReadResult> done) {
+  public void read(
+      long partitionId, long offset, int max, long waitNanos, Consumer<ReadResult> done) {
     throw new UnsupportedOperationException("the Kafka door reads only where it leads");
   }
 
@@ -64,26 +67,26 @@ final class MemoryStreams implements Streams {
   }
 
   @Override
-  public void onTenure(Consumer<Tenure> listener) {
+  public void onLeadership(Consumer<LeaderHandle> listener) {
     listeners.add(listener);
   }
 
   /** One stream that this node leads. */
-  final class Led implements Tenure {
+  final class Led implements LeaderHandle {
     final List<Runnable> watchers = new ArrayList<>();
     final List<Runnable> diskReads = new ArrayList<>();
     boolean onDisk;
     boolean deposed;
     int looks;
 
-    private final long stream;
+    private final long partitionId;
     private final int epoch;
     private final List<ByteBuffer> batches = new ArrayList<>();
     private long startOffset;
     private long endOffset;
 
-    private Led(long stream, int epoch) {
-      this.stream = stream;
+    private Led(long partitionId, int epoch) {
+      this.partitionId = partitionId;
       this.epoch = epoch;
     }
 
@@ -92,7 +95,7 @@ final class MemoryStreams implements Streams {
     }
 
     void end() {
-      tenures.remove(stream);
+      leaderships.remove(partitionId);
       List.copyOf(watchers).forEach(Runnable::run);
     }
 
@@ -103,8 +106,8 @@ final class MemoryStreams implements Streams {
     }
 
     @Override
-    public long stream() {
-      return stream;
+    public long partitionId() {
+      return partitionId;
     }
 
     @Override
@@ -115,7 +118,7 @@ final class MemoryStreams implements Streams {
     @Override
     public boolean isOver() {
       looks++;
-      return !equals(tenures.get(stream));
+      return !equals(leaderships.get(partitionId));
     }
 
     @Override
@@ -137,7 +140,7 @@ final class MemoryStreams implements Streams {
       var found = new ArrayList<ByteBuffer>();
       long bytes = 0;
       for (ByteBuffer batch : batches) {
-        if (Batches.offsetAfter(batch) > offset) {
+        if (RecordBatches.offsetAfter(batch) > offset) {
           bytes += batch.remaining();
           if (found.isEmpty() || bytes <= maxBytes) {
             found.add(batch);
@@ -156,8 +159,8 @@ final class MemoryStreams implements Streams {
     public void findByTime(long timeMillis, Consumer<ReadResult> done) {
       List<ByteBuffer> found =
           batches.stream()
-              .filter(batch -> Batches.offsetAfter(batch) > startOffset)
-              .filter(batch -> Batches.view(batch).maxTimestamp() >= timeMillis)
+              .filter(batch -> RecordBatches.offsetAfter(batch) > startOffset)
+              .filter(batch -> RecordBatches.view(batch).maxTimestamp() >= timeMillis)
               .limit(1)
               .toList();
       done.accept(new ReadResult.Batches(found, startOffset, endOffset));
@@ -176,10 +179,10 @@ final class MemoryStreams implements Streams {
     @Override
     public void append(ByteBuffer batch, Consumer<Outcome> done) {
       long offset = endOffset;
-      ByteBuffer stamped = Batches.copy(batch).putLong(0, offset);
-      Batches.view(stamped).setPartitionLeaderEpoch(epoch);
+      ByteBuffer stamped = RecordBatches.copy(batch).putLong(0, offset);
+      RecordBatches.view(stamped).setPartitionLeaderEpoch(epoch);
       batches.add(stamped);
-      endOffset = Batches.offsetAfter(stamped);
+      endOffset = RecordBatches.offsetAfter(stamped);
       done.accept(new Outcome.Saved(offset));
       List.copyOf(watchers).forEach(Runnable::run);
     }

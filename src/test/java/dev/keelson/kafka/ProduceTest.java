@@ -7,8 +7,11 @@ import static dev.keelson.kafka.Requests.produce;
 import static dev.keelson.kafka.Requests.resealed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.cluster.Leader;
-import dev.keelson.stream.Outcome;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.kafka.network.Client;
+import dev.keelson.kafka.produce.ProducerSession;
+import dev.keelson.partition.Outcome;
+import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -46,7 +49,9 @@ class ProduceTest {
   }
 
   private List<Integer> publishedCounts() {
-    return node.streams.publishes.stream().map(p -> Batches.view(p.batch()).countOrNull()).toList();
+    return node.streams.publishes.stream()
+        .map(p -> RecordBatches.view(p.batch()).countOrNull())
+        .toList();
   }
 
   @ParameterizedTest
@@ -65,7 +70,7 @@ class ProduceTest {
     node.streams.savesAtOnce = false;
     client.send(12, produce("scans", batch("a")));
 
-    node.door.refusePublishes();
+    node.listener.refusePublishes();
     client.send(12, produce("scans", batch("b")));
     node.streams.publishes.getFirst().done().accept(new Outcome.Saved(0));
 
@@ -147,7 +152,7 @@ class ProduceTest {
   void correctsAnUnsetMaximumTimestamp() {
     publish(resealed(batch("a").putLong(35, -1)));
 
-    var stored = Batches.view(node.streams.publishes.getFirst().batch());
+    var stored = RecordBatches.view(node.streams.publishes.getFirst().batch());
     assertThat(stored.maxTimestamp()).isEqualTo(1_000);
     assertThat(stored.isValid()).isTrue();
   }
@@ -179,7 +184,7 @@ class ProduceTest {
   @Test
   void refusalNamesTheLeaderAndItsAddress() {
     scans.end();
-    node.cluster.announce(scans.stream(), new Leader(2, 5));
+    node.cluster.announce(scans.partitionId(), new LeaderAndEpoch(2, 5));
 
     ProduceResponseData response = publish(batch("a"));
 
@@ -223,7 +228,7 @@ class ProduceTest {
     node.runMillis(2);
 
     assertThat(scans.endOffset()).isEqualTo(3);
-    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
+    assertThat(node.listener.stats()).isEqualTo(new KafkaStats(0, 0, 0, 0, 0, 0));
   }
 
   @Test
@@ -237,14 +242,14 @@ class ProduceTest {
   void usersWithOneProducerIdHaveDifferentSequences() throws Exception {
     var sha256 = MessageDigest.getInstance("SHA-256");
     var user = new Client(client.channel);
-    var producer = new Producer(user);
+    var producer = new ProducerSession(user);
     user.signIn("scanner");
     long scanners = producer.keyOf(7, sha256);
 
     user.signIn("intruder");
     assertThat(producer.keyOf(7, sha256)).isNotEqualTo(scanners);
     user.signIn("scanner");
-    assertThat(new Producer(user).keyOf(7, sha256)).isEqualTo(scanners);
+    assertThat(new ProducerSession(user).keyOf(7, sha256)).isEqualTo(scanners);
   }
 
   @Test

@@ -3,7 +3,8 @@ package dev.keelson.kafka;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.cluster.TopicSettings;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.kafka.routing.Routing;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -74,9 +75,9 @@ class RepeatedKeysTest {
     var request = Requests.produce("scans", Requests.batch("a"));
     node.lead("scans");
     for (int i = 0; i < 2_500; i++) {
-      long stream = node.lead("s" + i).stream();
+      long partitionId = node.lead("s" + i).partitionId();
       var topic = Requests.produce("s" + i, Requests.batch("a")).topicData().iterator().next();
-      request.topicData().add(topic.duplicate().setTopicId(new Uuid(7, stream)));
+      request.topicData().add(topic.duplicate().setTopicId(new Uuid(7, partitionId)));
     }
 
     client.send(12, request);

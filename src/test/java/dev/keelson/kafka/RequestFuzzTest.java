@@ -2,6 +2,8 @@ package dev.keelson.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.record.Codecs;
+import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.PortFuzzing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -43,17 +45,17 @@ public class RequestFuzzTest extends PortFuzzing {
       node.runMillis(300);
       client.pump();
     }
-    node.door.dismissClients();
+    node.listener.dismissClients();
     // A request is charged for until its work ends, even after its client has gone.
     node.runBackground();
     node.runMillis(600);
     client.channel.finishAndReleaseAll();
 
     long allocatedBytes = allocatedBytes() - allocatedBefore;
-    assertThat(node.door.stats()).isEqualTo(new DoorStats(0, 0, 0, 0, 0, 0));
+    assertThat(node.listener.stats()).isEqualTo(new KafkaStats(0, 0, 0, 0, 0, 0));
     assertThat(node.buffers.metric().usedDirectMemory()).isZero();
     for (MemoryStreams.Publish publish : node.streams.publishes) {
-      DefaultRecordBatch batch = Batches.view(publish.batch());
+      DefaultRecordBatch batch = RecordBatches.view(publish.batch());
       batch.ensureValid();
       assertThat(batch).hasSize(batch.countOrNull());
     }

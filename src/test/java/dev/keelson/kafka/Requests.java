@@ -2,6 +2,7 @@ package dev.keelson.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,7 +41,7 @@ final class Requests {
         Arrays.stream(values)
             .map(value -> new SimpleRecord(1_000, value.getBytes(UTF_8)))
             .toArray(SimpleRecord[]::new);
-    return Batches.copy(MemoryRecords.withRecords(compression, records).buffer());
+    return RecordBatches.copy(MemoryRecords.withRecords(compression, records).buffer());
   }
 
   /** Makes the checksum match again, after a batch has been tampered with. */

@@ -2,7 +2,8 @@ package dev.keelson.kafka;
 
 import static dev.keelson.kafka.Requests.batch;
 
-import dev.keelson.cluster.Topic;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.routing.Routing;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;

@@ -7,8 +7,9 @@ import static org.apache.kafka.common.protocol.Errors.NOT_ENOUGH_REPLICAS;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.kafka.produce.Resends;
 import dev.keelson.loop.Nanos;
-import dev.keelson.stream.Outcome;
+import dev.keelson.partition.Outcome;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
@@ -78,7 +79,8 @@ class SequenceErrorsTest {
     List<Long> waiting = LongStream.range(0, 10 * Resends.MAX_PARTITIONS).boxed().toList();
 
     for (int round = 0; round < 20; round++) {
-      waiting = waiting.stream().filter(stream -> !isRecognized(resends, stream)).toList();
+      waiting =
+          waiting.stream().filter(partitionId -> !isRecognized(resends, partitionId)).toList();
     }
 
     assertThat(waiting).isEmpty();
@@ -94,12 +96,12 @@ class SequenceErrorsTest {
     assertThat(resends.arrived(0, 4)).isTrue();
   }
 
-  private static boolean isRecognized(Resends resends, long stream) {
-    boolean isResent = resends.arrived(stream, 4);
+  private static boolean isRecognized(Resends resends, long partitionId) {
+    boolean isResent = resends.arrived(partitionId, 4);
     if (isResent) {
-      resends.saved(stream);
+      resends.saved(partitionId);
     } else {
-      resends.foundGap(stream, 4, 0);
+      resends.foundGap(partitionId, 4, 0);
     }
     return isResent;
   }

@@ -1,8 +1,8 @@
 package dev.keelson.kafka;
 
-import dev.keelson.cluster.Leader;
 import dev.keelson.cluster.ScriptedCluster;
-import dev.keelson.cluster.TopicSettings;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.Scheduler;
@@ -36,26 +36,27 @@ final class TestDoor {
   final Queue<Runnable> background = new ArrayDeque<>();
   final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true, true);
   final HeapAccount heap = HeapAccount.unlimited();
-  final KafkaDoor door;
+  final KafkaListener listener;
 
   TestDoor() {
     this(48 << 20);
   }
 
   TestDoor(long limitBytes) {
-    door =
-        new KafkaDoor(
+    listener =
+        new KafkaListener(
             loop, streams, cluster, limitBytes, heap, background::add, Runnable::run, loop);
   }
 
   /** Adds a topic whose partitions this node leads at epoch 1. */
   List<MemoryStreams.Led> lead(String topic, int partitions) {
-    var tenures = new ArrayList<MemoryStreams.Led>();
-    for (long stream : cluster.addTopic(topic, partitions, TopicSettings.DEFAULT).streams()) {
-      tenures.add(streams.lead(stream, 1));
-      cluster.announce(stream, new Leader(1, 1));
+    var leaderships = new ArrayList<MemoryStreams.Led>();
+    for (long partitionId :
+        cluster.addTopic(topic, partitions, TopicSettings.DEFAULT).partitionIds()) {
+      leaderships.add(streams.lead(partitionId, 1));
+      cluster.announce(partitionId, new LeaderAndEpoch(1, 1));
     }
-    return tenures;
+    return leaderships;
   }
 
   MemoryStreams.Led lead(String topic) {
@@ -99,7 +100,7 @@ final class TestDoor {
 
     private Wire() {
       channel.config().setAllocator(buffers);
-      door.serve(channel);
+      listener.serve(channel);
     }
 
     /** Sends the requests in one packet. */

@@ -4,8 +4,8 @@ import static dev.keelson.kafka.Requests.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.Leader;
-import dev.keelson.cluster.TopicSettings;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.TopicSettings;
 import java.util.List;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
@@ -35,7 +35,7 @@ class TopicsTest {
   void metadataNamesALiveReplicaInPlaceOfADeadLeader() {
     MemoryStreams.Led scans = node.lead("scans");
     scans.end();
-    node.cluster.announce(scans.stream(), new Leader(2, 4));
+    node.cluster.announce(scans.partitionId(), new LeaderAndEpoch(2, 4));
     node.cluster.down.add(2);
 
     var response = client.ask(12, metadata("scans"), MetadataResponseData.class);

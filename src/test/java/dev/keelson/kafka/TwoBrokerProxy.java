@@ -1,6 +1,7 @@
 package dev.keelson.kafka;
 
 import dev.keelson.peer.Address;
+import dev.keelson.record.RecordBatches;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -152,7 +153,7 @@ final class TwoBrokerProxy implements AutoCloseable {
           .topicData().stream()
               .flatMap(topic -> topic.partitionData().stream())
               .map(partition -> ((MemoryRecords) partition.records()).buffer())
-              .forEach(batch -> epochs.add(Batches.view(batch).producerEpoch()));
+              .forEach(batch -> epochs.add(RecordBatches.view(batch).producerEpoch()));
     }
     return header;
   }

@@ -3,8 +3,9 @@ package dev.keelson.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.peer.Peers;
-import dev.keelson.stream.Streams;
+import dev.keelson.node.net.Memory;
+import dev.keelson.partition.Partitions;
+import dev.keelson.peer.transport.Peers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,7 +75,7 @@ class MemoryTest {
     assertThat(Files.readString(Path.of("bin/keelson")))
         .contains("direct_mib=$((half_mib * 9 / 8 + 256))");
     var memory = new Memory(mib << 20);
-    long largestBytes = Streams.MAX_BATCH_BYTES;
+    long largestBytes = Partitions.MAX_BATCH_BYTES;
     // The ceiling for requests, and finishers of three sizes, the largest of which may be 16 MiB.
     long kafkaRequestBytes = memory.kafkaDoorBytes() * 9 / 4 + (18 << 20);
     long kafkaAnswerBytes = memory.kafkaDoorBytes() * 3 / 2 + largestBytes;

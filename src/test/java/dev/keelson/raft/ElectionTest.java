@@ -177,8 +177,8 @@ class ElectionTest {
     group.runMillis(500);
     first.raft.changeMembership(first.raft.membership().withSwap(3, 4), 1);
     group.cut(1, 2, 3, 4);
-    second.raft.election.stand();
-    group.deliverExcept((to, message) -> to == 3 && message instanceof Message.Append);
+    second.raft.election.campaign();
+    group.deliverExcept((to, message) -> to == 3 && message instanceof Message.AppendEntries);
     assertThat(learner.raft.lastTerm()).isGreaterThan(first.raft.lastTerm());
 
     group.cut(2, 3, 4);

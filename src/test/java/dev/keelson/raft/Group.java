@@ -116,10 +116,10 @@ final class Group {
   private static String line(Letter letter) {
     String what =
         switch (letter.message) {
-          case Message.Append append when append.probe() -> "Probe at " + append.prevIndex();
-          case Message.Append append ->
+          case Message.AppendEntries append when append.probe() -> "Probe at " + append.prevIndex();
+          case Message.AppendEntries append ->
               "Append " + append.entries().stream().map(Entry::index).toList();
-          case Message.PreVote vote -> vote.granted() ? "PreVote yes" : "PreVote no";
+          case Message.PreVoteResponse vote -> vote.granted() ? "PreVote yes" : "PreVote no";
           case Message other -> other.getClass().getSimpleName();
         };
     return "%d>%d %s\n".formatted(letter.from, letter.to, what);

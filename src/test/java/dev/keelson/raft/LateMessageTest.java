@@ -2,10 +2,10 @@ package dev.keelson.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.raft.Message.Append;
-import dev.keelson.raft.Message.Install;
-import dev.keelson.raft.Message.Outdated;
-import dev.keelson.raft.Message.Rejected;
+import dev.keelson.raft.Message.AppendEntries;
+import dev.keelson.raft.Message.AppendRejected;
+import dev.keelson.raft.Message.InstallSnapshot;
+import dev.keelson.raft.Message.StaleTerm;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,21 +21,23 @@ class LateMessageTest {
   /** It followed a leader of term 4, but remembers only its ceiling and its log. */
   @Test
   void restartedFollowerIgnoresALeaderThatContradictsWhatIsCommitted() {
-    second.hears(1, new Append(4, 1, 1, 2, false, List.of(entry(2, 2))));
+    second.hears(1, new AppendEntries(4, 1, 1, 2, false, List.of(entry(2, 2))));
     second.restart(0);
 
-    assertThat(second.hears(3, new Append(3, 2, 3, 1, true, List.of()))).isEmpty();
-    assertThat(second.hears(3, new Append(3, 1, 1, 1, true, List.of(entry(2, 3))))).isEmpty();
+    assertThat(second.hears(3, new AppendEntries(3, 2, 3, 1, true, List.of()))).isEmpty();
+    assertThat(second.hears(3, new AppendEntries(3, 1, 1, 1, true, List.of(entry(2, 3)))))
+        .isEmpty();
     assertThat(second.terms()).containsExactly(1L, 2L);
     assertThat(second.conflicts).containsOnly(new Member.Conflict(3, 2, false));
   }
 
   @Test
   void leaderThatHasCommittedAnotherEntryProvesDivergence() {
-    second.hears(1, new Append(4, 1, 1, 2, false, List.of(entry(2, 2))));
+    second.hears(1, new AppendEntries(4, 1, 1, 2, false, List.of(entry(2, 2))));
     second.restart(0);
 
-    assertThat(second.hears(3, new Append(3, 1, 1, 2, true, List.of(entry(2, 3))))).isEmpty();
+    assertThat(second.hears(3, new AppendEntries(3, 1, 1, 2, true, List.of(entry(2, 3)))))
+        .isEmpty();
 
     assertThat(second.terms()).containsExactly(1L, 2L);
     assertThat(second.conflicts).containsExactly(new Member.Conflict(3, 2, true));
@@ -43,9 +45,10 @@ class LateMessageTest {
 
   @Test
   void leaderElectedAfterACommitThatItLacksProvesDivergence() {
-    second.hears(1, new Append(2, 1, 1, 2, false, List.of(entry(2, 2))));
+    second.hears(1, new AppendEntries(2, 1, 1, 2, false, List.of(entry(2, 2))));
 
-    assertThat(second.hears(3, new Append(3, 1, 1, 1, true, List.of(entry(2, 3))))).isEmpty();
+    assertThat(second.hears(3, new AppendEntries(3, 1, 1, 1, true, List.of(entry(2, 3)))))
+        .isEmpty();
 
     assertThat(second.terms()).containsExactly(1L, 2L);
     assertThat(second.conflicts).containsExactly(new Member.Conflict(3, 2, true));
@@ -53,21 +56,21 @@ class LateMessageTest {
 
   @Test
   void restartedFollowerRefusesALeaderThatIsOlderThanItsLog() {
-    second.hears(3, new Append(2, 1, 1, 1, false, List.of(entry(2, 2))));
+    second.hears(3, new AppendEntries(2, 1, 1, 1, false, List.of(entry(2, 2))));
     second.restart(0);
 
-    assertThat(second.hears(1, new Append(1, 1, 1, 1, false, List.of(entry(2, 1)))))
-        .containsExactly(new Outdated(2, false));
+    assertThat(second.hears(1, new AppendEntries(1, 1, 1, 1, false, List.of(entry(2, 1)))))
+        .containsExactly(new StaleTerm(2, false));
   }
 
   @Test
   void installTakesAwayNothingThatAFollowerHasAcknowledged() {
-    second.hears(1, new Append(1, 1, 1, 1, false, List.of(entry(2, 1), entry(3, 1))));
+    second.hears(1, new AppendEntries(1, 1, 1, 1, false, List.of(entry(2, 1), entry(3, 1))));
 
     second.hears(1, installAt(2));
     assertThat(second.lastIndex()).as("it has the base").isEqualTo(3);
 
-    second.hears(1, new Append(1, 3, 1, 3, false, List.of()));
+    second.hears(1, new AppendEntries(1, 3, 1, 3, false, List.of()));
     second.dropUpTo(3);
     second.hears(1, installAt(2));
     assertThat(second.lastIndex()).as("it is beyond the base").isEqualTo(3);
@@ -78,11 +81,11 @@ class LateMessageTest {
     Membership older = first.raft.membership().withLearner(4).at(6, 1);
     Membership newer = older.without(4).at(7, 2);
     ByteBuffer change = older.encode(ByteBuffer.allocate(older.encodedBytes())).flip();
-    second.hears(1, new Install(1, 5, 1, 7, newer, EMPTY));
+    second.hears(1, new InstallSnapshot(1, 5, 1, 7, newer, EMPTY));
 
     second.hears(
         1,
-        new Append(
+        new AppendEntries(
             1, 5, 1, 7, false, List.of(new Entry(6, 1, Entry.Kind.MEMBERSHIP, 0, 0, change))));
 
     assertThat(second.raft.membership()).isEqualTo(newer);
@@ -93,17 +96,17 @@ class LateMessageTest {
     Membership founders = first.raft.membership();
     first.raft.changeMembership(founders.without(3), 1);
 
-    first.hears(2, new Install(2, 5, 2, 5, founders, EMPTY));
+    first.hears(2, new InstallSnapshot(2, 5, 2, 5, founders, EMPTY));
 
     assertThat(first.raft.membership()).isEqualTo(founders);
   }
 
   @Test
   void leaderStepsDownOnlyOnNewsOfALaterLeader() {
-    first.hears(2, new Outdated(1, true));
+    first.hears(2, new StaleTerm(1, true));
     assertThat(first.raft.isLeader()).isTrue();
 
-    first.hears(2, new Outdated(2, true));
+    first.hears(2, new StaleTerm(2, true));
     assertThat(first.raft.isLeader()).isFalse();
   }
 
@@ -111,14 +114,14 @@ class LateMessageTest {
   void rejectionOfAnEarlierProbeIsNotAnsweredAgain() {
     first.propose();
     first.raft.onLinkChanged(2);
-    var rejection = new Rejected(1, 2, 1, 1);
+    var rejection = new AppendRejected(1, 2, 1, 1);
 
     assertThat(first.hears(2, rejection)).hasSize(1);
     assertThat(first.hears(2, rejection)).isEmpty();
   }
 
-  private Install installAt(long baseIndex) {
-    return new Install(1, baseIndex, 1, baseIndex, first.raft.membership(), EMPTY);
+  private InstallSnapshot installAt(long baseIndex) {
+    return new InstallSnapshot(1, baseIndex, 1, baseIndex, first.raft.membership(), EMPTY);
   }
 
   private static Entry entry(long index, long term) {

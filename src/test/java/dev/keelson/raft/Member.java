@@ -42,8 +42,8 @@ final class Member implements Host, Log {
 
   /** Wins the next term with a vote of member 3, which knows nothing of it. */
   void getElected() {
-    raft.election.stand();
-    raft.receive(3, new Message.Vote(raft.term()));
+    raft.election.campaign();
+    raft.receive(3, new Message.VoteGranted(raft.term()));
   }
 
   long propose() {
@@ -164,7 +164,7 @@ final class Member implements Host, Log {
   }
 
   @Override
-  public void feed(Progress follower) {}
+  public void replicateTo(Progress follower) {}
 
   @Override
   public ByteBuffer openingPayload() {
@@ -182,7 +182,7 @@ final class Member implements Host, Log {
   }
 
   @Override
-  public void install(Message.Install install) {
+  public void install(Message.InstallSnapshot install) {
     entries.clear();
     baseIndex = install.baseIndex();
     baseTerm = install.baseTerm();

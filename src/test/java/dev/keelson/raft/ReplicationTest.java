@@ -126,7 +126,7 @@ class ReplicationTest {
     long index = first.propose();
     first.raft.changeMembership(first.raft.membership().without(3), 1);
 
-    first.hears(2, new Message.Appended(1, index, index));
+    first.hears(2, new Message.AppendResponse(1, index, index));
 
     assertThat(first.commitIndex()).isEqualTo(index);
     assertThat(first.raft.committedMembership().voters()).containsExactly(1L, 2L, 3L);
@@ -136,7 +136,7 @@ class ReplicationTest {
   void deposedLeaderSharesWithItsSuccessorOnlyWhatThatHasVerified() {
     long index = first.propose();
 
-    first.hears(2, new Message.Append(2, 1, 1, 1, true, List.of()));
+    first.hears(2, new Message.AppendEntries(2, 1, 1, 1, true, List.of()));
 
     assertThat(first.raft.sharesWithLeader(index - 1)).isTrue();
     assertThat(first.raft.sharesWithLeader(index)).isFalse();

@@ -2,10 +2,10 @@ package dev.keelson.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.raft.Message.Append;
-import dev.keelson.raft.Message.Appended;
-import dev.keelson.raft.Message.AskVote;
-import dev.keelson.raft.Message.Vote;
+import dev.keelson.raft.Message.AppendEntries;
+import dev.keelson.raft.Message.AppendResponse;
+import dev.keelson.raft.Message.RequestVote;
+import dev.keelson.raft.Message.VoteGranted;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -19,16 +19,16 @@ class SafetyRulesTest {
     Member replica = new Group().member(1);
     replica.getElected();
     replica.propose();
-    var delayed = new Appended(1, 2, 2);
+    var delayed = new AppendResponse(1, 2, 2);
     var rivalsFirst = new Entry(1, 2, Entry.Kind.LEADER, 0, 0, ByteBuffer.allocate(0));
-    replica.raft.receive(3, new Append(2, 0, 0, 0, false, List.of(rivalsFirst)));
+    replica.raft.receive(3, new AppendEntries(2, 0, 0, 0, false, List.of(rivalsFirst)));
     replica.getElected();
     assertThat(replica.termAt(2)).isEqualTo(3);
 
     replica.raft.receive(2, delayed);
     assertThat(replica.commitIndex()).isZero();
 
-    replica.raft.receive(2, new Appended(3, 2, 2));
+    replica.raft.receive(2, new AppendResponse(3, 2, 2));
     assertThat(replica.commitIndex()).isEqualTo(2);
   }
 
@@ -37,10 +37,10 @@ class SafetyRulesTest {
     Member replica = new Group().member(1);
     replica.getElected();
     replica.propose();
-    replica.raft.receive(2, new Appended(1, 1, 2));
+    replica.raft.receive(2, new AppendResponse(1, 1, 2));
 
     replica.raft.onLinkChanged(2);
-    replica.raft.receive(2, new Appended(1, 1, 1));
+    replica.raft.receive(2, new AppendResponse(1, 1, 1));
 
     assertThat(replica.raft.followers().getFirst().nextIndex()).isEqualTo(2);
   }
@@ -65,8 +65,9 @@ class SafetyRulesTest {
     Member replica = new Group().member(1);
     replica.restart(1_000);
 
-    assertThat(replica.hears(2, new AskVote(1_000, 0, 0))).isEmpty();
+    assertThat(replica.hears(2, new RequestVote(1_000, 0, 0))).isEmpty();
 
-    assertThat(replica.hears(2, new AskVote(1_001, 0, 0))).containsExactly(new Vote(1_001));
+    assertThat(replica.hears(2, new RequestVote(1_001, 0, 0)))
+        .containsExactly(new VoteGranted(1_001));
   }
 }

@@ -2,14 +2,14 @@ package dev.keelson.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.raft.Message.Append;
-import dev.keelson.raft.Message.AskPreVote;
-import dev.keelson.raft.Message.AskVote;
-import dev.keelson.raft.Message.Install;
-import dev.keelson.raft.Message.Outdated;
-import dev.keelson.raft.Message.PreVote;
-import dev.keelson.raft.Message.TakeOver;
-import dev.keelson.raft.Message.Vote;
+import dev.keelson.raft.Message.AppendEntries;
+import dev.keelson.raft.Message.InstallSnapshot;
+import dev.keelson.raft.Message.PreVoteResponse;
+import dev.keelson.raft.Message.RequestPreVote;
+import dev.keelson.raft.Message.RequestVote;
+import dev.keelson.raft.Message.StaleTerm;
+import dev.keelson.raft.Message.TimeoutNow;
+import dev.keelson.raft.Message.VoteGranted;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,50 +26,51 @@ class VotingTest {
     second.ceiling = 5;
     second.raft.stepDown();
 
-    assertThat(second.hears(3, new AskPreVote(6, 1, 1))).containsExactly(new PreVote(6, false, 1));
-    assertThat(second.hears(3, new AskVote(6, 1, 1))).isEmpty();
+    assertThat(second.hears(3, new RequestPreVote(6, 1, 1)))
+        .containsExactly(new PreVoteResponse(6, false, 1));
+    assertThat(second.hears(3, new RequestVote(6, 1, 1))).isEmpty();
   }
 
   @Test
   void memberVotesOnceInATermAndOnlyForALogAsNewAsItsOwn() {
-    assertThat(second.hears(1, new AskVote(2, 0, 0))).isEmpty();
-    assertThat(second.hears(3, new AskVote(2, 1, 1))).containsExactly(new Vote(2));
-    assertThat(second.hears(1, new AskVote(2, 1, 1))).isEmpty();
+    assertThat(second.hears(1, new RequestVote(2, 0, 0))).isEmpty();
+    assertThat(second.hears(3, new RequestVote(2, 1, 1))).containsExactly(new VoteGranted(2));
+    assertThat(second.hears(1, new RequestVote(2, 1, 1))).isEmpty();
   }
 
   @Test
   void neitherCandidateNorVoterHelpsToStartAnotherElectionAtOnce() {
-    third.raft.election.stand();
-    second.hears(3, new AskVote(2, 1, 1));
+    third.raft.election.campaign();
+    second.hears(3, new RequestVote(2, 1, 1));
 
     assertThat(List.of(second, third))
-        .flatMap(member -> member.hears(1, new AskPreVote(3, 1, 1)))
-        .containsExactly(new PreVote(3, false, 2), new PreVote(3, false, 2));
+        .flatMap(member -> member.hears(1, new RequestPreVote(3, 1, 1)))
+        .containsExactly(new PreVoteResponse(3, false, 2), new PreVoteResponse(3, false, 2));
   }
 
   @Test
   void memberOffersNoVoteInATermThatItHasReached() {
     second.restart(1_000);
 
-    assertThat(second.hears(3, new AskPreVote(1_000, 1, 1)))
-        .containsExactly(new PreVote(1_000, false, 1_000));
+    assertThat(second.hears(3, new RequestPreVote(1_000, 1, 1)))
+        .containsExactly(new PreVoteResponse(1_000, false, 1_000));
   }
 
   @Test
   void preVoteForAnotherTermDoesNotCount() {
-    second.raft.election.canvass();
+    second.raft.election.preVote();
 
-    assertThat(second.hears(3, new PreVote(1, true, 0))).isEmpty();
-    assertThat(second.hears(3, new PreVote(2, true, 1))).contains(new AskVote(2, 1, 1));
+    assertThat(second.hears(3, new PreVoteResponse(1, true, 0))).isEmpty();
+    assertThat(second.hears(3, new PreVoteResponse(2, true, 1))).contains(new RequestVote(2, 1, 1));
   }
 
   @Test
   void memberThatOffersItsVoteStopsCanvassing() {
-    second.raft.election.canvass();
+    second.raft.election.preVote();
 
-    second.hears(3, new AskPreVote(2, 2, 1));
+    second.hears(3, new RequestPreVote(2, 2, 1));
 
-    assertThat(second.hears(1, new PreVote(2, true, 1))).isEmpty();
+    assertThat(second.hears(1, new PreVoteResponse(2, true, 1))).isEmpty();
   }
 
   @Test
@@ -83,11 +84,11 @@ class VotingTest {
 
   @Test
   void eachElectionAfterAJumpInTheTermWaitsAfreshForEveryVoter() {
-    second.hears(3, new Outdated(1_000, false));
+    second.hears(3, new StaleTerm(1_000, false));
 
     for (int elections = 0; elections < 2; elections++) {
-      second.raft.election.canvass();
-      assertThat(second.hears(3, new PreVote(1_001, true, 1))).isEmpty();
+      second.raft.election.preVote();
+      assertThat(second.hears(3, new PreVoteResponse(1_001, true, 1))).isEmpty();
       group.runMillis(1_000);
     }
   }
@@ -103,7 +104,8 @@ class VotingTest {
 
   @Test
   void replicaThatIsStillBeingFilledDoesNotStand() {
-    second.hears(1, new Install(1, 5, 1, 7, second.raft.membership(), ByteBuffer.allocate(0)));
+    second.hears(
+        1, new InstallSnapshot(1, 5, 1, 7, second.raft.membership(), ByteBuffer.allocate(0)));
     group.cut(1, 2, 3);
 
     assertThat(group.runMillis(500)).doesNotContain("2>3 AskPreVote");
@@ -113,17 +115,17 @@ class VotingTest {
   void replicaThatItsOwnLogDoesNotNameDoesNotStand() {
     Member stranger = group.add(first.raft.membership());
     var entry = new Entry(1, 1, Entry.Kind.LEADER, 0, 0, ByteBuffer.allocate(0));
-    stranger.hears(1, new Append(1, 0, 0, 0, false, List.of(entry)));
+    stranger.hears(1, new AppendEntries(1, 0, 0, 0, false, List.of(entry)));
     stranger.raft.stepDown();
 
-    assertThat(stranger.hears(2, new AskPreVote(2, 0, 0)))
-        .containsExactly(new PreVote(2, false, 1));
+    assertThat(stranger.hears(2, new RequestPreVote(2, 0, 0)))
+        .containsExactly(new PreVoteResponse(2, false, 1));
   }
 
   @Test
   void successorStandsOnlyWithTheWholeLogAndAboveEveryTermThatItsLeaderHasSeen() {
-    assertThat(second.hears(1, new TakeOver(1, 2, 1_000))).isEmpty();
-    assertThat(second.hears(1, new TakeOver(1, 1, 1_000))).contains(new AskVote(1_001, 1, 1));
+    assertThat(second.hears(1, new TimeoutNow(1, 2, 1_000))).isEmpty();
+    assertThat(second.hears(1, new TimeoutNow(1, 1, 1_000))).contains(new RequestVote(1_001, 1, 1));
   }
 
   @Test
@@ -140,7 +142,7 @@ class VotingTest {
 
   @Test
   void leaderThatIsHandingOverDoesNotStandAgainstItsSuccessor() {
-    first.hears(3, new Outdated(1_000, false));
+    first.hears(3, new StaleTerm(1_000, false));
     group.runMillis(125);
     first.raft.transferTo(first.progressOf(2));
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import dev.keelson.http.HttpDoor;
+import dev.keelson.http.HttpListener;
 import dev.keelson.peer.Address;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
@@ -166,7 +166,7 @@ class EveryCallIsGuardedIT {
   /** Another test holds this file to the door's routes. */
   private static List<String> documentedRoutes() throws IOException {
     var routes = new ArrayList<String>();
-    try (var file = requireNonNull(HttpDoor.class.getResourceAsStream("openapi.yaml"))) {
+    try (var file = requireNonNull(HttpListener.class.getResourceAsStream("openapi.yaml"))) {
       String path = "";
       for (String line : new String(file.readAllBytes(), UTF_8).lines().toList()) {
         if (line.startsWith("  /")) {

@@ -3,7 +3,7 @@ package dev.keelson.security;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.keelson.peer.Address;
-import dev.keelson.peer.Greetings;
+import dev.keelson.peer.transport.Handshakes;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -21,7 +21,7 @@ record Impostor(Address peerPort, Path authorityFile) {
     var keys =
         identity == null ? null : Tls.keyManagers(List.of(identity.certificate()), identity.key());
     var sockets = Tls.context(keys, Tls.trustIn(authorityFile)).getSocketFactory();
-    ByteBuffer hello = Greetings.whoIsThere();
+    ByteBuffer hello = Handshakes.whoIsThere();
     var frame = ByteBuffer.allocate(Integer.BYTES + hello.remaining());
     try (Socket socket = sockets.createSocket(peerPort.host(), peerPort.port())) {
       socket.getOutputStream().write(frame.putInt(hello.remaining()).put(hello).array());

@@ -5,14 +5,14 @@ import static dev.keelson.sim.Invariant.METADATA_AGREES;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.HeldNames;
-import dev.keelson.cluster.Metadata;
-import dev.keelson.cluster.Node;
-import dev.keelson.cluster.Result;
-import dev.keelson.cluster.Topic;
-import dev.keelson.cluster.TopicSettings;
-import dev.keelson.cluster.Verdict;
-import dev.keelson.stream.Assignment.Seat;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -72,9 +72,10 @@ final class Administrator {
   }
 
   /** Whether the metadata lacks a stream that it is new enough to have had. */
-  boolean isDeleted(long stream, Metadata metadata) {
-    return metadata.placement(stream) == null
-        && metadata.version() >= createdBy.getOrDefault(topicByStream.get(stream), Long.MAX_VALUE);
+  boolean isDeleted(long partitionId, Metadata metadata) {
+    return metadata.placement(partitionId) == null
+        && metadata.version()
+            >= createdBy.getOrDefault(topicByStream.get(partitionId), Long.MAX_VALUE);
   }
 
   /** Whether the node may have been removed, or may yet be. */
@@ -153,25 +154,25 @@ final class Administrator {
     }
   }
 
-  private void submit(SimNode via, Command command, Consumer<Result> done) {
+  private void submit(SimNode via, Command command, Consumer<CommandResult> done) {
     via.trace(() -> "is asked for " + command);
-    via.<Result>request(
+    via.<CommandResult>request(
         (core, reply) -> core.cluster().submit(command, reply),
-        new Result.Unknown(),
+        new CommandResult.Unknown(),
         result -> {
           via.trace(() -> "answers " + command + " with " + result);
           done.accept(result);
         });
   }
 
-  private void checkCreation(SimNode via, String name, Result result) {
+  private void checkCreation(SimNode via, String name, CommandResult result) {
     boolean truthful =
         switch (result) {
-          case Result.Decided decided when decided.verdict() == Verdict.DONE ->
+          case CommandResult.Decided decided when decided.verdict() == Verdict.DONE ->
               via.metadata().topic(name) != null || condemned.contains(name);
-          case Result.Decided _, Result.Unavailable _ ->
+          case CommandResult.Decided _, CommandResult.Unavailable _ ->
               neverCreated.add(name) && !createdBy.containsKey(name);
-          case Result.Unknown _ -> true;
+          case CommandResult.Unknown _ -> true;
         };
     if (!truthful) {
       throw METADATA_AGREES.broken("%s answered %s for %s".formatted(via, result, name));
@@ -197,8 +198,8 @@ final class Administrator {
         throw METADATA_AGREES.broken(topic.name() + " was refused, but exists");
       }
       if (createdBy.putIfAbsent(topic.name(), metadata.version()) == null) {
-        topic.streams().forEach(stream -> topicByStream.put(stream, topic.name()));
-        simulation.after(0, () -> topic.streams().forEach(onNewStream::accept));
+        topic.partitionIds().forEach(partitionId -> topicByStream.put(partitionId, topic.name()));
+        simulation.after(0, () -> topic.partitionIds().forEach(onNewStream::accept));
       }
     }
     createdBy.forEach(
@@ -208,9 +209,9 @@ final class Administrator {
           }
         });
     topicByStream.forEach(
-        (stream, name) -> {
-          if (isDeleted(stream, metadata) && !HeldNames.include(name, metadata)) {
-            StreamHistory history = simulation.history.of(stream);
+        (partitionId, name) -> {
+          if (isDeleted(partitionId, metadata) && !HeldNames.include(name, metadata)) {
+            StreamHistory history = simulation.history.of(partitionId);
             history.nameIsFree |= !hasRemovedVoter(history, metadata);
           }
         });
@@ -220,7 +221,7 @@ final class Administrator {
   private boolean hasRemovedVoter(StreamHistory history, Metadata metadata) {
     return history.votersInPlay().stream()
         .flatMap(List::stream)
-        .map(Seat::nodeOf)
+        .map(ReplicaSlot::nodeOf)
         .anyMatch(id -> dismissed.contains(id) && metadata.node(id) == null);
   }
 
@@ -228,7 +229,7 @@ final class Administrator {
     var text = new StringBuilder();
     metadata.nodes().forEach(node -> text.append("n%d %s, ".formatted(node.id(), node.state())));
     for (var placement : metadata.placements()) {
-      text.append("s%d on %s".formatted(placement.stream(), placement.replicas()));
+      text.append("s%d on %s".formatted(placement.partitionId(), placement.replicas()));
       text.append(placement.isMoving() ? " moving, " : ", ");
     }
     return text.toString();

@@ -10,11 +10,11 @@ import static dev.keelson.sim.Invariant.REFUSED_MEANS_NOT_STORED;
 import static dev.keelson.sim.Invariant.SAVED_MEANS_COMMITTED;
 import static dev.keelson.sim.Invariant.SEQUENCE_ADVICE_IS_TRUE;
 
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.ReadResult;
 import dev.keelson.raft.Entry;
 import dev.keelson.sim.Publish.Sequence;
-import dev.keelson.stream.Outcome;
-import dev.keelson.stream.ReadResult;
-import dev.keelson.stream.Tenure;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -268,28 +268,28 @@ final class Answers {
     }
   }
 
-  /** A tenure begins inside the commit of its leader's first entry. */
-  void tenureBegan(SimNode node, Tenure tenure, long term) {
-    Integer leader = leaderByEpoch.putIfAbsent(tenure.epoch(), node.id());
+  /** A leadership begins inside the commit of its leader's first entry. */
+  void leadershipBegan(SimNode node, LeaderHandle leadership, long term) {
+    Integer leader = leaderByEpoch.putIfAbsent(leadership.epoch(), node.id());
     if (leader != null && leader != node.id()) {
       throw EPOCHS_NEVER_FALL.broken(
-          "n%d and %s both led epoch %d of %s".formatted(leader, node, tenure.epoch(), stream));
+          "n%d and %s both led epoch %d of %s".formatted(leader, node, leadership.epoch(), stream));
     }
-    checkEpoch(term, tenure.epoch());
+    checkEpoch(term, leadership.epoch());
   }
 
   /** A consumer that has read up to some offset must be told exactly where that epoch ended. */
-  void checkEndOfEpoch(Tenure tenure, long offset) {
+  void checkEndOfEpoch(LeaderHandle leadership, long offset) {
     Integer epoch =
-        offset < tenure.endOffset() ? epochByTerm.get(stream.holding(offset).term) : null;
+        offset < leadership.endOffset() ? epochByTerm.get(stream.holding(offset).term) : null;
     if (epoch == null) {
       return;
     }
-    Tenure.EpochEnd end = tenure.endOfEpoch(epoch);
+    LeaderHandle.EpochEnd end = leadership.endOfEpoch(epoch);
     long endOffset = end.endOffset();
     int last = epochByTerm.getOrDefault(stream.holding(endOffset - 1).term, epoch);
     int following =
-        endOffset < tenure.endOffset()
+        endOffset < leadership.endOffset()
             ? epochByTerm.getOrDefault(stream.holding(endOffset).term, Integer.MAX_VALUE)
             : Integer.MAX_VALUE;
     if (end.epoch() != epoch || endOffset <= offset || last != epoch || following <= epoch) {

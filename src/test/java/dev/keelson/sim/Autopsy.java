@@ -24,11 +24,11 @@ final class Autopsy {
     lines.add(
         "STATE %s, linked to %s, metadata %d, room %d, unanswered %d"
             .formatted(
-                node.core().hosting().disk().fitness(),
+                node.core().replicaManager().disk().fitness(),
                 node.core().peers().up(),
                 node.metadata().version(),
                 node.store().roomBytes(),
-                node.core().hosting().unansweredBytes()));
+                node.core().replicaManager().unansweredBytes()));
     node.store().logs().forEach(log -> lines.add(describe(node, log)));
     return lines;
   }

@@ -6,11 +6,11 @@ import static dev.keelson.sim.Invariant.CONVERGENCE;
 import static dev.keelson.sim.Invariant.QUIET;
 
 import dev.keelson.cluster.HeldNames;
-import dev.keelson.cluster.Metadata;
-import dev.keelson.cluster.Node;
-import dev.keelson.cluster.Placement;
-import dev.keelson.cluster.Racks;
-import dev.keelson.peer.DiskReport.Fitness;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.placement.Racks;
+import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.store.StoredLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,16 +107,18 @@ final class Ending {
     workload.clients().forEach(clients -> clients.readers().forEach(Reader::stop));
     demand(CONVERGENCE, CONVERGE_WITHIN_NANOS, this::unfinished);
     for (Placement placement : simulation.metadata().placements()) {
-      Reader reader = new Reader(simulation, placement.stream(), _ -> {}).start();
+      Reader reader = new Reader(simulation, placement.partitionId(), _ -> {}).start();
       demand(
           CONVERGENCE,
           CONVERGE_WITHIN_NANOS,
           () ->
-              reader.isAtEnd() || simulation.metadata().placement(placement.stream()) == null
+              reader.isAtEnd() || simulation.metadata().placement(placement.partitionId()) == null
                   ? null
-                  : "s%d cannot be read at %d".formatted(placement.stream(), reader.offset()));
+                  : "s%d cannot be read at %d".formatted(placement.partitionId(), reader.offset()));
       reader.stop();
-      placement.replicas().forEach(id -> readEveryEntry(simulation.node(id), placement.stream()));
+      placement
+          .replicas()
+          .forEach(id -> readEveryEntry(simulation.node(id), placement.partitionId()));
     }
   }
 
@@ -141,10 +143,10 @@ final class Ending {
     }
     Metadata metadata = simulation.metadata();
     for (Workload.Clients clients : workload.clients()) {
-      if (administrator.isDeleted(clients.stream(), metadata)) {
+      if (administrator.isDeleted(clients.partitionId(), metadata)) {
         clients.producers().forEach(Producer::abandon);
       } else if (clients.producers().stream().anyMatch(producer -> producer.unsaved() > 0)) {
-        return "a producer cannot finish on s" + clients.stream();
+        return "a producer cannot finish on s" + clients.partitionId();
       }
     }
     for (SimNode node : simulation.nodes()) {
@@ -156,7 +158,7 @@ final class Ending {
     for (Placement placement : metadata.placements()) {
       String problem = unfinished(placement);
       if (problem != null) {
-        return "s" + placement.stream() + " " + problem;
+        return "s" + placement.partitionId() + " " + problem;
       }
     }
     Set<Record> held = HeldNames.all(metadata);
@@ -167,23 +169,23 @@ final class Ending {
     Node known = metadata.node(node.id());
     if (nemesis.isDoomed(node)) {
       return "neither stops nor serves";
-    } else if (node.hasRequests() || node.core().hosting().unansweredBytes() != 0) {
+    } else if (node.hasRequests() || node.core().replicaManager().unansweredBytes() != 0) {
       return "owes answers";
     } else if (known == null) {
       return administrator.isDismissed(node) ? null : "has not joined";
     } else if (!node.core().cluster().isReady()
         || node.metadata().version() != metadata.version()) {
       return "is not up to date";
-    } else if (known.state() == Node.State.DRAINING && metadata.streamsOn(node.id()) > 0) {
+    } else if (known.state() == Node.State.DRAINING && metadata.partitionsOn(node.id()) > 0) {
       return "is not drained";
     }
-    return node.store().logs().size() == metadata.streamsOn(node.id()) ? null : "has stray logs";
+    return node.store().logs().size() == metadata.partitionsOn(node.id()) ? null : "has stray logs";
   }
 
   private @Nullable String unfinished(Placement placement) {
-    StreamHistory history = simulation.history.of(placement.stream());
+    StreamHistory history = simulation.history.of(placement.partitionId());
     Written end = history.lastCommitted();
-    SimNode leader = simulation.currentLeaderOf(placement.stream());
+    SimNode leader = simulation.currentLeaderOf(placement.partitionId());
     if (leader == null || placement.isMoving()) {
       return leader == null ? "has no leader" : "is still moving";
     }
@@ -192,7 +194,7 @@ final class Ending {
     }
     var members = new ArrayList<Long>();
     for (int id : placement.replicas()) {
-      WatchedLog log = simulation.node(id).log(placement.stream());
+      WatchedLog log = simulation.node(id).log(placement.partitionId());
       if (log == null || !log.durable().equals(end) || log.commitIndex() != end.index) {
         return "is not level on n" + id;
       }
@@ -203,7 +205,7 @@ final class Ending {
       return "has members " + Members.describe(end.membership);
     }
     for (Node node : simulation.metadata().nodes()) {
-      var believed = simulation.node(node.id()).core().cluster().leaderOf(placement.stream());
+      var believed = simulation.node(node.id()).core().cluster().leaderOf(placement.partitionId());
       if (believed == null || believed.node() != leader.id()) {
         return "is led by %s, but n%d believes %s".formatted(leader, node.id(), believed);
       }
@@ -214,17 +216,17 @@ final class Ending {
   private @Nullable String misplacedLeader() {
     for (Placement placement : simulation.metadata().placements()) {
       SimNode preferred = simulation.node(placement.preferredLeader());
-      if (preferred.tenure(placement.stream()) == null) {
-        Fitness fitness = preferred.core().hosting().disk().fitness();
+      if (preferred.leadership(placement.partitionId()) == null) {
+        Fitness fitness = preferred.core().replicaManager().disk().fitness();
         return "s%d has not gone back to %s, which is %s"
-            .formatted(placement.stream(), preferred, fitness);
+            .formatted(placement.partitionId(), preferred, fitness);
       }
     }
     return null;
   }
 
   /** The log checks what it reads, and the node must mend what it finds damaged. */
-  private void readEveryEntry(SimNode node, long stream) {
+  private void readEveryEntry(SimNode node, long partitionId) {
     var scan =
         new Object() {
           long next;
@@ -234,7 +236,7 @@ final class Ending {
         CONVERGENCE,
         CONVERGE_WITHIN_NANOS,
         () -> {
-          WatchedLog log = node.log(stream);
+          WatchedLog log = node.log(partitionId);
           scan.next = Math.max(scan.next, log == null ? 0 : log.baseIndex() + 1);
           if (log == null || scan.next > log.commitIndex()) {
             return null;
@@ -252,7 +254,7 @@ final class Ending {
                   }
                 });
           }
-          return "%s cannot read entry %d of s%d".formatted(node, scan.next, stream);
+          return "%s cannot read entry %d of s%d".formatted(node, scan.next, partitionId);
         },
         millis(2));
   }

@@ -1,6 +1,6 @@
 package dev.keelson.sim;
 
-import dev.keelson.cluster.Placement;
+import dev.keelson.cluster.metadata.Placement;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,11 +26,11 @@ final class History {
     this.nodes = nodes;
   }
 
-  StreamHistory of(long stream) {
-    StreamHistory known = streams.get(stream);
+  StreamHistory of(long partitionId) {
+    StreamHistory known = streams.get(partitionId);
     if (known == null) {
-      known = new StreamHistory(stream, this);
-      streams.put(stream, known);
+      known = new StreamHistory(partitionId, this);
+      streams.put(partitionId, known);
     }
     return known;
   }
@@ -52,9 +52,9 @@ final class History {
   }
 
   /** Empty if no running node knows of the stream. */
-  List<Long> foundersOf(long stream) {
+  List<Long> foundersOf(long partitionId) {
     for (SimNode node : nodes) {
-      Placement placement = node.isRunning() ? node.metadata().placement(stream) : null;
+      Placement placement = node.isRunning() ? node.metadata().placement(partitionId) : null;
       if (placement != null) {
         return placement.founders();
       }
@@ -75,9 +75,9 @@ final class History {
     listeners.add(listener);
   }
 
-  void reached(Moment moment, SimNode node, long stream) {
+  void reached(Moment moment, SimNode node, long partitionId) {
     for (Moment.Listener listener : listeners) {
-      listener.reached(moment, node, stream);
+      listener.reached(moment, node, partitionId);
     }
   }
 }

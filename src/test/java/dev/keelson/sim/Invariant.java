@@ -41,7 +41,7 @@ public enum Invariant {
   PRODUCER_ORDER,
   /** Publishes through one node keep their order, unless it has given one up as unknown. */
   CALLS_KEEP_THEIR_ORDER,
-  /** An append within a tenure is saved only after every earlier one that was not refused. */
+  /** An append within a leadership is saved only after every earlier one that was not refused. */
   TENURE_LEAVES_NO_GAP,
   ANSWERED_ONCE_IN_TIME,
   /** Readers get consecutive committed batches, exactly as they were published. */

@@ -1,6 +1,6 @@
 package dev.keelson.sim;
 
-import dev.keelson.peer.Peers;
+import dev.keelson.peer.transport.Peers;
 import java.util.HashMap;
 import java.util.Map;
 

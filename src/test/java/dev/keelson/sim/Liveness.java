@@ -4,9 +4,9 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.Invariant.PROGRESS;
 
-import dev.keelson.cluster.Placement;
-import dev.keelson.cluster.Topic;
-import dev.keelson.stream.Assignment.Seat;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -57,7 +57,7 @@ final class Liveness {
   /** A publish that is owed. Any client's will do that is as new, as large and at the same node. */
   private final class Probe {
     final String topic;
-    final long stream;
+    final long partitionId;
     final SimNode entrance;
     final boolean large = dice.chance(0.5);
     final long sentNanos = simulation.nanos();
@@ -68,14 +68,15 @@ final class Liveness {
 
     Probe(Topic topic, SimNode entrance) {
       this.topic = topic.name();
-      this.stream = topic.stream(0);
+      this.partitionId = topic.partitionId(0);
       this.entrance = entrance;
-      producer = simulation.producer(stream).via(() -> entrance).patience(seconds(1), millis(50));
+      producer =
+          simulation.producer(partitionId).via(() -> entrance).patience(seconds(1), millis(50));
       producer.send(List.of(new byte[large ? SimNetwork.MTU_BYTES : 1]));
     }
 
     boolean isSaved() {
-      return simulation.history.of(stream).answers.hasSavedThrough(entrance, sentNanos, large);
+      return simulation.history.of(partitionId).answers.hasSavedThrough(entrance, sentNanos, large);
     }
   }
 
@@ -126,7 +127,7 @@ final class Liveness {
     nemesis.keepFaults(probes.stream().anyMatch(this::isWorthWaitingFor));
     for (Topic topic : simulation.metadata().topics()) {
       if (dice.chance(PROBE_CHANCE_PER_POLL)
-          && probes.stream().noneMatch(probe -> probe.stream == topic.stream(0))) {
+          && probes.stream().noneMatch(probe -> probe.partitionId == topic.partitionId(0))) {
         probe(topic, dice.pick(simulation.nodes()));
       }
     }
@@ -139,7 +140,7 @@ final class Liveness {
   }
 
   private void probe(Topic topic, SimNode entrance) {
-    if (!majoritiesFor(topic.name(), topic.stream(0), entrance).isEmpty()) {
+    if (!majoritiesFor(topic.name(), topic.partitionId(0), entrance).isEmpty()) {
       probes.add(new Probe(topic, entrance));
     }
   }
@@ -170,7 +171,7 @@ final class Liveness {
       tally = tally.plus(new Tally(1, duringFault, late ? duringFault : 0));
       return true;
     }
-    List<Majority> majorities = majoritiesFor(probe.topic, probe.stream, probe.entrance);
+    List<Majority> majorities = majoritiesFor(probe.topic, probe.partitionId, probe.entrance);
     if (majorities.isEmpty()) {
       return true;
     }
@@ -180,7 +181,7 @@ final class Liveness {
       throw PROGRESS.broken(
           "s%d has saved nothing%s through %s for %.2f s, though %s is a healthy majority; faults: %s"
               .formatted(
-                  probe.stream,
+                  probe.partitionId,
                   probe.large ? " large" : "",
                   probe.entrance,
                   (nowNanos - probe.clockStartedNanos) / 1e9,
@@ -211,13 +212,13 @@ final class Liveness {
   }
 
   /** The majorities that oblige the partition to save what comes through the entrance, if any. */
-  private List<Majority> majoritiesFor(String topic, long stream, SimNode entrance) {
-    Placement placement = simulation.metadata().placement(stream);
+  private List<Majority> majoritiesFor(String topic, long partitionId, SimNode entrance) {
+    Placement placement = simulation.metadata().placement(partitionId);
     if (placement == null
         || administrator.isCondemned(topic)
         || !faults.isHealthy(entrance)
-        || entrance.metadata().placement(stream) == null
-        || !possibleLeaders(stream).stream().allMatch(leader -> canReach(entrance, leader))) {
+        || entrance.metadata().placement(partitionId) == null
+        || !possibleLeaders(partitionId).stream().allMatch(leader -> canReach(entrance, leader))) {
       return List.of();
     }
     Predicate<SimNode> counts =
@@ -229,9 +230,9 @@ final class Liveness {
    * The voters that are connected to a majority, whatever the state of their disks. One that leads
    * need not give way just because some node that it has no use for cannot reach it.
    */
-  private List<SimNode> possibleLeaders(long stream) {
+  private List<SimNode> possibleLeaders(long partitionId) {
     var leaders = new ArrayList<SimNode>();
-    for (List<Long> voters : simulation.history.of(stream).votersInPlay()) {
+    for (List<Long> voters : simulation.history.of(partitionId).votersInPlay()) {
       for (long voter : voters) {
         SimNode node = nodeOf(voter);
         if (isAwake(node)
@@ -264,6 +265,6 @@ final class Liveness {
   }
 
   private SimNode nodeOf(long member) {
-    return simulation.node(Seat.nodeOf(member));
+    return simulation.node(ReplicaSlot.nodeOf(member));
   }
 }

@@ -3,12 +3,12 @@ package dev.keelson.sim;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.sim.Invariant.ROLLBACK_IS_NOTICED;
 
-import dev.keelson.cluster.Metadata;
-import dev.keelson.cluster.Node;
-import dev.keelson.cluster.Placement;
-import dev.keelson.store.SimDisk;
-import dev.keelson.store.SimDisk.Kind;
-import dev.keelson.stream.Assignment.Seat;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.disk.SimDisk.Kind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -206,11 +206,11 @@ final class LyingDisks {
   }
 
   private boolean survives(Placement placement, SimNode lost) {
-    for (List<Long> voters : simulation.history.of(placement.stream()).votersInPlay()) {
-      long nodes = voters.stream().map(Seat::nodeOf).distinct().count();
+    for (List<Long> voters : simulation.history.of(placement.partitionId()).votersInPlay()) {
+      long nodes = voters.stream().map(ReplicaSlot::nodeOf).distinct().count();
       long whole =
           voters.stream()
-              .filter(voter -> Seat.nodeOf(voter) != lost.id())
+              .filter(voter -> ReplicaSlot.nodeOf(voter) != lost.id())
               .filter(voter -> Members.exists(voter, placement, simulation))
               .count();
       if (whole <= nodes / 2) {

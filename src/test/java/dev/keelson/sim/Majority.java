@@ -1,7 +1,7 @@
 package dev.keelson.sim;
 
-import dev.keelson.cluster.Placement;
-import dev.keelson.stream.Assignment.Seat;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,19 +21,20 @@ record Majority(Simulation simulation, Placement placement, List<SimNode> nodes)
    */
   static List<Majority> allOf(
       Simulation simulation, Placement placement, Predicate<SimNode> counts) {
-    List<List<Long>> electorates = simulation.history.of(placement.stream()).votersInPlay();
+    List<List<Long>> electorates = simulation.history.of(placement.partitionId()).votersInPlay();
     List<Long> sound =
         electorates.stream()
             .flatMap(List::stream)
             .distinct()
-            .filter(voter -> counts.test(simulation.node(Seat.nodeOf(voter))))
+            .filter(voter -> counts.test(simulation.node(ReplicaSlot.nodeOf(voter))))
             .filter(voter -> Members.exists(voter, placement, simulation))
             .toList();
     var found = new ArrayList<Majority>();
     for (int chosen = 1; chosen < 1 << sound.size(); chosen++) {
       List<Long> voters = subset(sound, chosen);
       if (electorates.stream().allMatch(all -> Members.isMajority(all, voters::contains))) {
-        List<SimNode> nodes = voters.stream().map(Seat::nodeOf).map(simulation::node).toList();
+        List<SimNode> nodes =
+            voters.stream().map(ReplicaSlot::nodeOf).map(simulation::node).toList();
         var majority = new Majority(simulation, placement, nodes);
         if (majority.isConnected() && majority.hasBeenTold()) {
           found.add(majority);
@@ -60,7 +61,8 @@ record Majority(Simulation simulation, Placement placement, List<SimNode> nodes)
 
   /** The news of a new partition may not have got through to any of its replicas. */
   private boolean hasBeenTold() {
-    return nodes.stream().anyMatch(node -> node.metadata().placement(placement.stream()) != null);
+    return nodes.stream()
+        .anyMatch(node -> node.metadata().placement(placement.partitionId()) != null);
   }
 
   /** Whether one of them was remounted, and so may wait for a replica that it cannot hear. */
@@ -75,16 +77,17 @@ record Majority(Simulation simulation, Placement placement, List<SimNode> nodes)
    * replica counts too: a disk that was rolled back would not know of its promotion.
    */
   private Stream<SimNode> replicasKnownTo(SimNode node) {
-    StreamHistory history = simulation.history.of(placement.stream());
-    WatchedLog log = node.log(placement.stream());
+    StreamHistory history = simulation.history.of(placement.partitionId());
+    WatchedLog log = node.log(placement.partitionId());
     var electorates = new ArrayList<>(history.votersInPlay());
     electorates.add(log == null ? placement.founders() : history.votersAt(log.last()));
-    Stream<Seat> assigned =
-        Stream.of(placement, node.metadata().placement(placement.stream()))
+    Stream<ReplicaSlot> assigned =
+        Stream.of(placement, node.metadata().placement(placement.partitionId()))
             .filter(Objects::nonNull)
             .flatMap(known -> known.holders().stream());
     return Stream.concat(
-            electorates.stream().flatMap(List::stream).map(Seat::nodeOf), assigned.map(Seat::node))
+            electorates.stream().flatMap(List::stream).map(ReplicaSlot::nodeOf),
+            assigned.map(ReplicaSlot::node))
         .map(simulation::node);
   }
 
@@ -96,7 +99,7 @@ record Majority(Simulation simulation, Placement placement, List<SimNode> nodes)
   private long bytesBehind(SimNode node) {
     long bytes = 0;
     for (StreamHistory history : simulation.history.streams()) {
-      WatchedLog log = node.log(history.stream);
+      WatchedLog log = node.log(history.partitionId);
       if (log != null) {
         Written agreed = log.last();
         while (!agreed.isCommitted()) {

@@ -1,8 +1,8 @@
 package dev.keelson.sim;
 
-import dev.keelson.cluster.Placement;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.raft.Membership;
-import dev.keelson.stream.Assignment.Seat;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -20,17 +20,17 @@ final class Members {
     return count > voters.size() / 2;
   }
 
-  /** Whether the member's node still has its seat, and the memory that it had then. */
+  /** Whether the member's node still has its slot, and the memory that it had then. */
   static boolean exists(long member, Placement placement, Simulation simulation) {
-    Integer incarnation = simulation.node(Seat.nodeOf(member)).promises.incarnation();
+    Integer incarnation = simulation.node(ReplicaSlot.nodeOf(member)).promises.incarnation();
     return incarnation != null
-        && Stream.concat(placement.seats().stream(), placement.leaving().stream())
-            .anyMatch(seat -> seat.member(incarnation) == member);
+        && Stream.concat(placement.slots().stream(), placement.leaving().stream())
+            .anyMatch(slot -> slot.member(incarnation) == member);
   }
 
   static String describe(List<Long> members) {
     return members.stream()
-        .map(member -> "n%d.%03x".formatted(Seat.nodeOf(member), member & 0xfff))
+        .map(member -> "n%d.%03x".formatted(ReplicaSlot.nodeOf(member), member & 0xfff))
         .toList()
         .toString();
   }

@@ -19,7 +19,7 @@ public enum Moment {
 
   /** Is told inside the node's cycle, so it must act by scheduling. */
   public interface Listener {
-    /** {@code stream} is -1 if the moment concerns the whole node. */
-    void reached(Moment moment, SimNode node, long stream);
+    /** {@code partitionId} is -1 if the moment concerns the whole node. */
+    void reached(Moment moment, SimNode node, long partitionId);
   }
 }

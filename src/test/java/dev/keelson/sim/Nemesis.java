@@ -152,7 +152,7 @@ final class Nemesis {
         });
   }
 
-  private void ambush(Moment moment, SimNode node, long stream) {
+  private void ambush(Moment moment, SimNode node, long partitionId) {
     double chance = moment == Moment.COMMIT ? 0.005 : 0.3;
     if (mayStrike()
         && ambushes < MAX_AMBUSHES
@@ -162,7 +162,7 @@ final class Nemesis {
       long roundNanos = 4 * plan.latencyNanos() + 2 * plan.syncNanos();
       simulation.after(
           dice.chance(0.3) ? 0 : dice.scaled(roundNanos / 50, 2 * roundNanos),
-          () -> strike(dice.chance(0.6) ? node : someReplica(stream)));
+          () -> strike(dice.chance(0.6) ? node : someReplica(partitionId)));
     }
   }
 
@@ -414,13 +414,13 @@ final class Nemesis {
   private SimNode someLeader() {
     List<StreamHistory> streams = List.copyOf(simulation.history.streams());
     SimNode leader =
-        streams.isEmpty() ? null : simulation.currentLeaderOf(dice.pick(streams).stream);
+        streams.isEmpty() ? null : simulation.currentLeaderOf(dice.pick(streams).partitionId);
     return leader == null ? anyNode() : leader;
   }
 
-  private SimNode someReplica(long stream) {
+  private SimNode someReplica(long partitionId) {
     List<SimNode> holders =
-        simulation.nodes().stream().filter(node -> node.log(stream) != null).toList();
+        simulation.nodes().stream().filter(node -> node.log(partitionId) != null).toList();
     return holders.isEmpty() ? anyNode() : dice.pick(holders);
   }
 }

@@ -4,7 +4,7 @@ import static dev.keelson.loop.Nanos.micros;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 
-import dev.keelson.peer.RestartWait;
+import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.store.StoreSettings;
 import java.util.Arrays;
 import java.util.List;

@@ -4,8 +4,8 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.partition.Outcome;
 import dev.keelson.sim.Publish.Sequence;
-import dev.keelson.stream.Outcome;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,7 +24,7 @@ public final class Producer {
   private record Batch(Sequence sequence, List<byte[]> values, long dueNanos) {}
 
   private final Simulation simulation;
-  private final long stream;
+  private final long partitionId;
   private final SplittableRandom random;
   private final List<Batch> batches = new ArrayList<>();
   private final List<Timing> timings = new ArrayList<>();
@@ -47,12 +47,12 @@ public final class Producer {
   private int loads;
   private boolean waiting;
 
-  Producer(Simulation simulation, long stream, long id) {
+  Producer(Simulation simulation, long partitionId, long id) {
     this.simulation = simulation;
-    this.stream = stream;
+    this.partitionId = partitionId;
     this.random = simulation.scheduler.newRandom();
     this.next = new Sequence(id, 0, 0);
-    this.route = () -> simulation.entranceTo(stream);
+    this.route = () -> simulation.entranceTo(partitionId);
   }
 
   /** How it picks a node. By default it finds the leader. */
@@ -144,7 +144,7 @@ public final class Producer {
     while (!waiting && sent < batches.size() && sent - saved < window) {
       SimNode via = node == null ? route.get() : node;
       node = via;
-      if (via.isRunning() && via.core().streams().isCongested()) {
+      if (via.isRunning() && via.core().partitions().isCongested()) {
         // A door would not be reading.
         pause(millis(5), via.loop().isPaused() || random.nextInt(100) == 0 ? null : via);
         return;
@@ -162,7 +162,7 @@ public final class Producer {
   }
 
   private Publish attempt(Batch batch, SimNode via) {
-    var publish = new Publish(simulation, stream, batch.sequence, batch.values.size());
+    var publish = new Publish(simulation, partitionId, batch.sequence, batch.values.size());
     publish.send(via, batch.values);
     return publish;
   }

@@ -3,9 +3,9 @@ package dev.keelson.sim;
 import static dev.keelson.sim.Invariant.DURABLE_SURVIVES_POWER_CUT;
 import static dev.keelson.sim.Invariant.NO_FALSE_AMNESIA;
 
-import dev.keelson.store.DiskStore;
-import dev.keelson.store.SimDisk;
 import dev.keelson.store.Store;
+import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.engine.DiskStore;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

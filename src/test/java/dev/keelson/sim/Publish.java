@@ -1,9 +1,9 @@
 package dev.keelson.sim;
 
-import dev.keelson.node.Core;
-import dev.keelson.stream.Outcome;
-import dev.keelson.stream.Streams;
-import dev.keelson.stream.Tenure;
+import dev.keelson.core.Core;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Partitions;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -35,7 +35,7 @@ public final class Publish {
   /** The process that it was sent to. */
   long via;
 
-  /** The append before it in the same tenure, if it is one. */
+  /** The append before it in the same leadership, if it is one. */
   @Nullable Publish appendedAfter;
 
   final long id;
@@ -45,9 +45,9 @@ public final class Publish {
   private @Nullable Outcome outcome;
   private long answeredNanos;
 
-  Publish(Simulation simulation, long stream, @Nullable Sequence sequence, int records) {
+  Publish(Simulation simulation, long partitionId, @Nullable Sequence sequence, int records) {
     this.simulation = simulation;
-    this.stream = simulation.history.of(stream);
+    this.stream = simulation.history.of(partitionId);
     this.sequence = sequence;
     this.records = records;
     this.sentNanos = simulation.nanos();
@@ -87,15 +87,16 @@ public final class Publish {
 
   void send(SimNode node, List<byte[]> values) {
     ByteBuffer batch = prepare(node, values);
-    long producerKey = sequence == null ? Streams.NO_PRODUCER : sequence.producer();
+    long producerKey = sequence == null ? Partitions.NO_PRODUCER : sequence.producer();
     via = node.processId();
     request(
-        node, (core, reply) -> core.streams().publish(stream.stream, producerKey, batch, reply));
+        node,
+        (core, reply) -> core.partitions().publish(stream.partitionId, producerKey, batch, reply));
   }
 
-  void append(SimNode node, Tenure tenure, List<byte[]> values) {
+  void append(SimNode node, LeaderHandle leadership, List<byte[]> values) {
     ByteBuffer batch = prepare(node, values);
-    request(node, (_, reply) -> tenure.append(batch, reply));
+    request(node, (_, reply) -> leadership.append(batch, reply));
   }
 
   private ByteBuffer prepare(SimNode node, List<byte[]> values) {

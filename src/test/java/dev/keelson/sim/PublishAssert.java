@@ -1,6 +1,6 @@
 package dev.keelson.sim;
 
-import dev.keelson.stream.Outcome;
+import dev.keelson.partition.Outcome;
 import org.assertj.core.api.AbstractAssert;
 import org.assertj.core.api.Assertions;
 

@@ -2,7 +2,7 @@ package dev.keelson.sim;
 
 import static dev.keelson.loop.Nanos.millis;
 
-import dev.keelson.stream.ReadResult;
+import dev.keelson.partition.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -13,7 +13,7 @@ public final class Reader {
   private static final long BACK_OFF_NANOS = millis(30);
 
   private final Simulation simulation;
-  private final long stream;
+  private final long partitionId;
   private final Consumer<ByteBuffer> sink;
   private Supplier<SimNode> route;
   private int maxBytes = 64 << 10;
@@ -23,11 +23,11 @@ public final class Reader {
   private boolean stopped;
 
   /** {@code sink} is given each batch, which is valid until it returns. */
-  public Reader(Simulation simulation, long stream, Consumer<ByteBuffer> sink) {
+  public Reader(Simulation simulation, long partitionId, Consumer<ByteBuffer> sink) {
     this.simulation = simulation;
-    this.stream = stream;
+    this.partitionId = partitionId;
     this.sink = sink;
-    this.route = () -> simulation.entranceTo(stream);
+    this.route = () -> simulation.entranceTo(partitionId);
   }
 
   /** How it picks a node for each read. By default it finds the leader. */
@@ -63,7 +63,7 @@ public final class Reader {
 
   /** Whether it has read all that is committed. */
   public boolean isAtEnd() {
-    return offset >= simulation.history.of(stream).answers.endOffset();
+    return offset >= simulation.history.of(partitionId).answers.endOffset();
   }
 
   private void read() {
@@ -73,7 +73,7 @@ public final class Reader {
     int rewindsAtCall = rewinds;
     simulation.read(
         route.get(),
-        stream,
+        partitionId,
         offset,
         maxBytes,
         WAIT_AT_END_NANOS,
@@ -91,7 +91,7 @@ public final class Reader {
       case ReadResult.Batches read -> {
         for (ByteBuffer batch : read.batches()) {
           sink.accept(batch);
-          offset = simulation.history.of(stream).holding(offset).endOffset;
+          offset = simulation.history.of(partitionId).holding(offset).endOffset;
         }
       }
       case ReadResult.OutOfRange range -> offset = Math.max(offset, range.startOffset());

@@ -5,9 +5,9 @@ import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.FaultsInForce.ACQUAINTED_AFTER_NANOS;
 import static dev.keelson.sim.Invariant.ROLLBACK_IS_NOTICED;
 
-import dev.keelson.cluster.Placement;
-import dev.keelson.store.SimDisk;
-import dev.keelson.stream.Assignment.Seat;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -281,15 +281,15 @@ final class Rollbacks {
   private Set<List<Integer>> electoratesOf(SimNode node) {
     var electorates = new LinkedHashSet<List<Integer>>();
     for (Placement placement : simulation.metadata().placements()) {
-      StreamHistory history = simulation.history.of(placement.stream());
+      StreamHistory history = simulation.history.of(placement.partitionId());
       var all = new ArrayList<>(history.votersInPlay());
-      WatchedLog log = node.log(placement.stream());
+      WatchedLog log = node.log(placement.partitionId());
       all.add(placement.founders());
       if (log != null) {
         all.add(history.votersAt(log.durable()));
       }
       all.stream()
-          .map(voters -> voters.stream().map(Seat::nodeOf).toList())
+          .map(voters -> voters.stream().map(ReplicaSlot::nodeOf).toList())
           .filter(voters -> voters.contains(node.id()))
           .forEach(electorates::add);
     }

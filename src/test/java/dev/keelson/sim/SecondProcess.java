@@ -1,8 +1,8 @@
 package dev.keelson.sim;
 
-import dev.keelson.node.Core;
-import dev.keelson.store.DiskStore;
-import dev.keelson.store.SimDisk;
+import dev.keelson.core.Core;
+import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.engine.DiskStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;

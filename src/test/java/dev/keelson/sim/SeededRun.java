@@ -71,12 +71,12 @@ final class SeededRun {
     double chance =
         AUDITS_AT_COMMITS * (double) plan.messageGapNanos() / (double) plan.chaosNanos();
     simulation.onMoment(
-        (moment, _, stream) -> {
+        (moment, _, partitionId) -> {
           if (moment == Moment.FIRST_COMMIT
               ? dice.chance(0.1)
               : moment == Moment.COMMIT && dice.chance(chance)) {
             List<SimNode> nodes = simulation.nodes();
-            nodes.stream().filter(node -> node.log(stream) != null).forEach(SimNode::audit);
+            nodes.stream().filter(node -> node.log(partitionId) != null).forEach(SimNode::audit);
           }
         });
   }

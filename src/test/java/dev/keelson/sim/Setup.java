@@ -1,12 +1,12 @@
 package dev.keelson.sim;
 
 import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.core.Core;
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.node.Core;
 import dev.keelson.peer.Address;
-import dev.keelson.peer.RestartWait;
-import dev.keelson.store.SimDisk;
+import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.SimDisk;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;

@@ -3,13 +3,13 @@ package dev.keelson.sim;
 import static dev.keelson.sim.Invariant.MEMORY_IS_BOUNDED;
 import static dev.keelson.sim.Invariant.NO_UNEXPECTED_FAILURE;
 
-import dev.keelson.cluster.Metadata;
-import dev.keelson.node.Core;
-import dev.keelson.store.DiskStore;
-import dev.keelson.store.SimDisk;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.core.Core;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.PartitionEvent;
 import dev.keelson.store.Store;
-import dev.keelson.stream.StreamEvent;
-import dev.keelson.stream.Tenure;
+import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.engine.DiskStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +34,7 @@ public final class SimNode {
   private final SimDisk disk;
   private final SimNetwork.Host host;
   private final Requests requests = new Requests(this);
-  private final List<StreamEvent> events = new ArrayList<>();
+  private final List<PartitionEvent> events = new ArrayList<>();
   private boolean mayDiverge;
   private @Nullable Running process;
   private @Nullable SimLoop lastLoop;
@@ -93,7 +93,7 @@ public final class SimNode {
   }
 
   /** Every event from every process that has run here. */
-  public List<StreamEvent> events() {
+  public List<PartitionEvent> events() {
     return events;
   }
 
@@ -102,9 +102,9 @@ public final class SimNode {
     return exitReason;
   }
 
-  /** Its tenure as a stream's leader, or null. */
-  public @Nullable Tenure tenure(long stream) {
-    return process == null ? null : process.core.streams().tenure(stream);
+  /** Its leadership as a stream's leader, or null. */
+  public @Nullable LeaderHandle leadership(long partitionId) {
+    return process == null ? null : process.core.partitions().leadership(partitionId);
   }
 
   /** Starts a process, unless one is running. If the disk fails it, see {@link #exitReason}. */
@@ -157,7 +157,7 @@ public final class SimNode {
     trace(() -> "LEAVES");
     Running leaving = running();
     Runnable exit = () -> exitSoon(leaving.loop, null);
-    leaving.loop.execute(() -> leaving.core.hosting().leave(() -> leaving.disk.close(exit)));
+    leaving.loop.execute(() -> leaving.core.replicaManager().leave(() -> leaving.disk.close(exit)));
   }
 
   /** Nothing gets through between the two, in either direction. */
@@ -283,8 +283,8 @@ public final class SimNode {
     Core.Settings settings = setup.settingsOf(id, machine, why -> exitSoon(loop, why));
     var core = new Core(loop, host.start(loop), store, settings);
     process = new Running(loop, opened, store, core, new Linked(simulation, core.peers()));
-    core.streams().onTenure(this::tenureBegan);
-    core.hosting().onEvent(this::happened);
+    core.partitions().onLeadership(this::leadershipBegan);
+    core.replicaManager().onEvent(this::happened);
     loop.afterEachCycle(this::checkBounds);
     simulation.started(this);
     reached(Moment.START, -1);
@@ -320,27 +320,27 @@ public final class SimNode {
     requests.abandonAll();
   }
 
-  private void tenureBegan(Tenure tenure) {
-    trace(() -> "leads s" + tenure.stream() + " in epoch " + tenure.epoch());
-    WatchedLog log = Objects.requireNonNull(log(tenure.stream()));
-    log.history.answers.tenureBegan(this, tenure, log.last().term);
+  private void leadershipBegan(LeaderHandle leadership) {
+    trace(() -> "leads s" + leadership.partitionId() + " in epoch " + leadership.epoch());
+    WatchedLog log = Objects.requireNonNull(log(leadership.partitionId()));
+    log.history.answers.leadershipBegan(this, leadership, log.last().term);
   }
 
-  private void happened(StreamEvent event) {
+  private void happened(PartitionEvent event) {
     trace(event::toString);
     events.add(event);
-    if (event.kind() == StreamEvent.Kind.DIVERGED && !mayDiverge) {
+    if (event.kind() == PartitionEvent.Kind.DIVERGED && !mayDiverge) {
       throw Invariant.NO_DIVERGENCE_IS_REPORTED.broken(this + " reports " + event);
     }
     if (event.kind().name().startsWith("HANDED")) {
-      reached(Moment.HAND_OFF, event.stream());
+      reached(Moment.HAND_OFF, event.partitionId());
     }
   }
 
   private void checkBounds() {
     Store store = store();
     long unsyncedBytes = store.appendedPosition() - store.durablePosition();
-    long unansweredBytes = core().hosting().unansweredBytes();
+    long unansweredBytes = core().replicaManager().unansweredBytes();
     if (unsyncedBytes > store.capacityBytes() + OVERSHOOT_BYTES
         || unansweredBytes > 2 * simulation.setup.unansweredBytes + OVERSHOOT_BYTES
         || unansweredBytes < 0) {
@@ -356,8 +356,8 @@ public final class SimNode {
   }
 
   /** Null if the node is down, or has no replica of the stream. */
-  @Nullable WatchedLog log(long stream) {
-    return process == null ? null : process.store.log(stream);
+  @Nullable WatchedLog log(long partitionId) {
+    return process == null ? null : process.store.log(partitionId);
   }
 
   long processId() {
@@ -385,8 +385,8 @@ public final class SimNode {
     simulation.trace.add(this, what);
   }
 
-  void reached(Moment moment, long stream) {
-    simulation.history.reached(moment, this, stream);
+  void reached(Moment moment, long partitionId) {
+    simulation.history.reached(moment, this, partitionId);
   }
 
   private Running running() {

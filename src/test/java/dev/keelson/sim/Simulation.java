@@ -6,16 +6,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
-import dev.keelson.cluster.Metadata;
-import dev.keelson.cluster.Result;
-import dev.keelson.cluster.Topic;
-import dev.keelson.cluster.TopicSettings;
-import dev.keelson.cluster.Verdict;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.logging.LogDiversion;
-import dev.keelson.store.SimDisk;
-import dev.keelson.stream.Assignment.Seat;
-import dev.keelson.stream.ReadResult;
-import dev.keelson.stream.Tenure;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -93,17 +93,19 @@ public final class Simulation {
   /** Creates topics, and runs until every node that is running knows who leads each partition. */
   public Simulation withTopics(List<NewTopic> topics) {
     SimNode via = anyNode();
-    Result result = submit(via, new Command.CreateTopics(topics));
-    if (!result.equals(new Result.Decided(Collections.nCopies(topics.size(), Verdict.DONE)))) {
+    CommandResult result = submit(via, new Command.CreateTopics(topics));
+    if (!result.equals(
+        new CommandResult.Decided(Collections.nCopies(topics.size(), Verdict.DONE)))) {
       throw new AssertionError("the topics were not created: " + result);
     }
     for (NewTopic wanted : topics) {
       Topic topic = Objects.requireNonNull(via.metadata().topic(wanted.name()));
-      streams.put(topic.name(), topic.stream(0));
-      for (long stream : topic.streams()) {
+      streams.put(topic.name(), topic.partitionId(0));
+      for (long partitionId : topic.partitionIds()) {
         for (SimNode node : nodes) {
-          if (!knowsLeader(node, stream)) {
-            await(node + " to hear who leads s" + stream, () -> knowsLeader(node, stream));
+          if (!knowsLeader(node, partitionId)) {
+            await(
+                node + " to hear who leads s" + partitionId, () -> knowsLeader(node, partitionId));
           }
         }
       }
@@ -111,11 +113,11 @@ public final class Simulation {
     return this;
   }
 
-  private static boolean knowsLeader(SimNode node, long stream) {
+  private static boolean knowsLeader(SimNode node, long partitionId) {
     if (!node.isRunning()) {
       return true;
     }
-    var leader = node.core().cluster().leaderOf(stream);
+    var leader = node.core().cluster().leaderOf(partitionId);
     return leader != null && leader.epoch() > 0;
   }
 
@@ -177,9 +179,9 @@ public final class Simulation {
   }
 
   /** The id of a topic's first partition. */
-  public long streamOf(String name) {
+  public long partitionOf(String name) {
     return streams.computeIfAbsent(
-        name, _ -> Objects.requireNonNull(metadata().topic(name), "no such topic").stream(0));
+        name, _ -> Objects.requireNonNull(metadata().topic(name), "no such topic").partitionId(0));
   }
 
   /** The newest metadata that any node has been seen to have. */
@@ -194,38 +196,38 @@ public final class Simulation {
 
   /** The node that leads the stream. If none does, runs until one does. */
   public SimNode leaderOf(String name) {
-    return leaderOf(streamOf(name));
+    return leaderOf(partitionOf(name));
   }
 
-  public SimNode leaderOf(long stream) {
-    await("s" + stream + " to have a leader", () -> currentLeaderOf(stream) != null);
-    return Objects.requireNonNull(currentLeaderOf(stream));
+  public SimNode leaderOf(long partitionId) {
+    await("s" + partitionId + " to have a leader", () -> currentLeaderOf(partitionId) != null);
+    return Objects.requireNonNull(currentLeaderOf(partitionId));
   }
 
-  /** The running node with the newest tenure, or null. No time passes. */
-  public @Nullable SimNode currentLeaderOf(long stream) {
+  /** The running node with the newest leadership, or null. No time passes. */
+  public @Nullable SimNode currentLeaderOf(long partitionId) {
     SimNode leader = null;
     int epoch = 0;
     for (SimNode node : nodes) {
-      Tenure tenure = node.tenure(stream);
-      if (tenure != null && tenure.epoch() > epoch) {
+      LeaderHandle leadership = node.leadership(partitionId);
+      if (leadership != null && leadership.epoch() > epoch) {
         leader = node;
-        epoch = tenure.epoch();
+        epoch = leadership.epoch();
       }
     }
     return leader;
   }
 
-  /** The nodes that have a seat, the preferred leader first. */
+  /** The nodes that have a slot, the preferred leader first. */
   public List<SimNode> replicasOf(String name) {
-    var placement = Objects.requireNonNull(metadata().placement(streamOf(name)));
+    var placement = Objects.requireNonNull(metadata().placement(partitionOf(name)));
     return placement.replicas().stream().map(this::node).toList();
   }
 
   /** The nodes of each set of voters that decides for the stream now, or is about to. */
-  public List<List<Integer>> votersOf(long stream) {
-    return history.of(stream).votersInPlay().stream()
-        .map(voters -> voters.stream().map(Seat::nodeOf).toList())
+  public List<List<Integer>> votersOf(long partitionId) {
+    return history.of(partitionId).votersInPlay().stream()
+        .map(voters -> voters.stream().map(ReplicaSlot::nodeOf).toList())
         .toList();
   }
 
@@ -236,12 +238,12 @@ public final class Simulation {
 
   /** How many terms have had a leader, counting the first, and a leader that re-elects itself. */
   public int electionsOf(String name) {
-    return history.of(streamOf(name)).elections();
+    return history.of(partitionOf(name)).elections();
   }
 
   /** Publishes with no producer ID, at the leader or, if there is none, at any node. */
   public Publish publish(String name, String text) {
-    return publish(entranceTo(streamOf(name)), name, null, text);
+    return publish(entranceTo(partitionOf(name)), name, null, text);
   }
 
   public Publish publish(SimNode via, String name, String text) {
@@ -250,24 +252,24 @@ public final class Simulation {
 
   public Publish publish(
       SimNode via, String name, Publish.@Nullable Sequence sequence, String text) {
-    var publish = new Publish(this, streamOf(name), sequence, 1);
+    var publish = new Publish(this, partitionOf(name), sequence, 1);
     publish.send(via, List.of(text.getBytes(UTF_8)));
     return publish;
   }
 
   /** An idempotent producer that retries until its messages are saved. */
   public Producer producer(String name) {
-    return producer(streamOf(name));
+    return producer(partitionOf(name));
   }
 
-  public Producer producer(long stream) {
-    return new Producer(this, stream, ++producers);
+  public Producer producer(long partitionId) {
+    return new Producer(this, partitionId, ++producers);
   }
 
   /** Reads at the leader all that is saved and still kept. It takes a little simulated time. */
   public List<String> readAll(String name) {
     var texts = new ArrayList<String>();
-    var reader = new Reader(this, streamOf(name), batch -> texts.addAll(Batches.texts(batch)));
+    var reader = new Reader(this, partitionOf(name), batch -> texts.addAll(Batches.texts(batch)));
     reader.start();
     await("a reader to reach the end of " + name, reader::isAtEnd);
     reader.stop();
@@ -277,15 +279,15 @@ public final class Simulation {
   /** Reads once through a node, and checks the answer before {@code done} gets it. */
   public void read(
       SimNode via,
-      long stream,
+      long partitionId,
       long offset,
       int maxBytes,
       long waitNanos,
       Consumer<ReadResult> done) {
-    Answers answers = history.of(stream).answers;
+    Answers answers = history.of(partitionId).answers;
     long endAtCall = answers.endOffset();
     via.<ReadResult>request(
-        (core, reply) -> core.streams().read(stream, offset, maxBytes, waitNanos, reply),
+        (core, reply) -> core.partitions().read(partitionId, offset, maxBytes, waitNanos, reply),
         new ReadResult.Unavailable(),
         result -> {
           answers.checkRead(offset, endAtCall, result);
@@ -294,23 +296,25 @@ public final class Simulation {
   }
 
   /** Asks the stream's leader to move its start forward. */
-  public void trimBefore(long stream, long offset) {
-    SimNode leader = currentLeaderOf(stream);
-    Tenure tenure = leader == null ? null : leader.tenure(stream);
-    if (leader != null && tenure != null) {
-      leader.loop().execute(() -> tenure.trimBefore(offset, _ -> {}));
+  public void trimBefore(long partitionId, long offset) {
+    SimNode leader = currentLeaderOf(partitionId);
+    LeaderHandle leadership = leader == null ? null : leader.leadership(partitionId);
+    if (leader != null && leadership != null) {
+      leader.loop().execute(() -> leadership.trimBefore(offset, _ -> {}));
     }
   }
 
   /** Has the controller carry out a command, and runs until there is an answer. */
-  public Result submit(Command command) {
+  public CommandResult submit(Command command) {
     return submit(anyNode(), command);
   }
 
-  public Result submit(SimNode via, Command command) {
-    var results = new ArrayList<Result>();
-    via.<Result>request(
-        (core, reply) -> core.cluster().submit(command, reply), new Result.Unknown(), results::add);
+  public CommandResult submit(SimNode via, Command command) {
+    var results = new ArrayList<CommandResult>();
+    via.<CommandResult>request(
+        (core, reply) -> core.cluster().submit(command, reply),
+        new CommandResult.Unknown(),
+        results::add);
     await("an answer from the controller", () -> !results.isEmpty());
     return results.getFirst();
   }
@@ -361,8 +365,8 @@ public final class Simulation {
   }
 
   /** Where a well-informed client would go. */
-  SimNode entranceTo(long stream) {
-    SimNode leader = currentLeaderOf(stream);
+  SimNode entranceTo(long partitionId) {
+    SimNode leader = currentLeaderOf(partitionId);
     return leader != null ? leader : anyNode();
   }
 

@@ -9,10 +9,10 @@ import static dev.keelson.sim.Invariant.MEMBERSHIP_CHANGES_SINGLY;
 import static dev.keelson.sim.Invariant.ONE_LEADER_PER_TERM;
 import static dev.keelson.sim.Invariant.VOTES_STAY_UNDER_CEILINGS;
 
-import dev.keelson.cluster.Placement;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Membership;
-import dev.keelson.stream.Assignment.Seat;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +29,7 @@ final class StreamHistory {
   /** What a process had fsynced, and its successor did not find. */
   private record Rollback(long process, Written fsynced) {}
 
-  final long stream;
+  final long partitionId;
   final Answers answers = new Answers(this);
   private final History history;
   private final List<Written> byIndex = new ArrayList<>();
@@ -50,8 +50,8 @@ final class StreamHistory {
   /** Whether the stream has been deleted, and the controller would give its name to another. */
   boolean nameIsFree;
 
-  StreamHistory(long stream, History history) {
-    this.stream = stream;
+  StreamHistory(long partitionId, History history) {
+    this.partitionId = partitionId;
     this.history = history;
     byIndex.add(new Written());
     committed.add(byIndex.getFirst());
@@ -97,7 +97,7 @@ final class StreamHistory {
       return entry.membership.voters();
     }
     if (founders.isEmpty()) {
-      founders = history.foundersOf(stream);
+      founders = history.foundersOf(partitionId);
     }
     return founders;
   }
@@ -156,11 +156,11 @@ final class StreamHistory {
     if (opensTerm) {
       noteRecovery(written, node);
       checkElection(written, node);
-      history.reached(Moment.ELECTION, node, stream);
+      history.reached(Moment.ELECTION, node, partitionId);
     } else if (written.kind == Entry.Kind.MEMBERSHIP) {
       checkMembershipChange(written);
       membershipChanges.add(written);
-      history.reached(Moment.MEMBERSHIP_CHANGE, node, stream);
+      history.reached(Moment.MEMBERSHIP_CHANGE, node, partitionId);
     } else if (written.kind == Entry.Kind.DATA) {
       written.publish = history.publishIn(entry.payload());
     }
@@ -172,12 +172,12 @@ final class StreamHistory {
    * its log is given up. Any later commit on that branch breaks the usual invariants.
    */
   private void noteRecovery(Written opening, SimNode leader) {
-    Placement placement = leader.metadata().placement(stream);
+    Placement placement = leader.metadata().placement(partitionId);
     long version = placement == null ? 0 : placement.recovery().version();
     if (placement == null
         || version <= opening.recoveryVersion
         || version < recoveryVersion
-        || Objects.requireNonNull(leader.log(stream)).generation() < version) {
+        || Objects.requireNonNull(leader.log(partitionId)).generation() < version) {
       return;
     }
     opening.recoveryVersion = version;
@@ -202,7 +202,8 @@ final class StreamHistory {
       throw LEADER_HAS_ALL_COMMITTED.broken(
           "%s leads %s from %s, without %s".formatted(leader, this, opening, owed));
     }
-    if (!isMajorityAt(opening, voter -> history.ceilingOf(Seat.nodeOf(voter)) >= opening.term)) {
+    if (!isMajorityAt(
+        opening, voter -> history.ceilingOf(ReplicaSlot.nodeOf(voter)) >= opening.term)) {
       throw VOTES_STAY_UNDER_CEILINGS.broken(
           "%s leads %s from %s".formatted(leader, this, opening));
     }
@@ -288,7 +289,7 @@ final class StreamHistory {
       highestCommittedIndex = Math.max(highestCommittedIndex, next.index);
       answers.committed(next);
     }
-    history.reached(first ? Moment.FIRST_COMMIT : Moment.COMMIT, node, stream);
+    history.reached(first ? Moment.FIRST_COMMIT : Moment.COMMIT, node, partitionId);
   }
 
   /**
@@ -310,6 +311,6 @@ final class StreamHistory {
 
   @Override
   public String toString() {
-    return "s" + stream;
+    return "s" + partitionId;
   }
 }

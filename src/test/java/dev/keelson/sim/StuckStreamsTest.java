@@ -4,7 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.store.SimDisk;
+import dev.keelson.store.disk.SimDisk;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -32,11 +32,11 @@ class StuckStreamsTest {
       cluster.publish(well, "scans" + i % STREAMS, "x".repeat(1_000));
     }
     cluster.runFor(millis(10));
-    assertThat(well.core().streams().isCongested()).isTrue();
+    assertThat(well.core().partitions().isCongested()).isTrue();
 
     cluster.runFor(seconds(2));
 
-    assertThat(well.core().streams().isCongested()).isFalse();
+    assertThat(well.core().partitions().isCongested()).isFalse();
   }
 
   @Test
@@ -45,11 +45,11 @@ class StuckStreamsTest {
       cluster.publish(well, "scans" + i, "x".repeat(2_500));
     }
     cluster.runFor(millis(10));
-    assertThat(well.core().streams().isCongested()).isTrue();
+    assertThat(well.core().partitions().isCongested()).isTrue();
 
     cluster.runFor(seconds(2));
 
-    assertThat(well.core().streams().isCongested()).isFalse();
+    assertThat(well.core().partitions().isCongested()).isFalse();
   }
 
   @Test
@@ -63,7 +63,7 @@ class StuckStreamsTest {
 
     long uncommittedBytes = 0;
     for (int i = 0; i < STREAMS; i++) {
-      WatchedLog log = Objects.requireNonNull(well.log(cluster.streamOf("scans" + i)));
+      WatchedLog log = Objects.requireNonNull(well.log(cluster.partitionOf("scans" + i)));
       uncommittedBytes += log.last().endBytes - log.last().upTo(log.commitIndex()).endBytes;
     }
     assertThat(uncommittedBytes).isLessThan(MEMORY_BYTES);

@@ -4,10 +4,10 @@ import static dev.keelson.sim.Invariant.DAMAGE_IS_NEVER_SERVED;
 import static dev.keelson.sim.Invariant.DURABLE_SURVIVES_POWER_CUT;
 import static dev.keelson.sim.Invariant.RECOVERY_YIELDS_A_PREFIX;
 
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
-import dev.keelson.stream.Assignment.Seat;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,7 +61,7 @@ final class WatchedLog implements StoredLog {
   }
 
   long member() {
-    return new Seat(node.id(), log.generation()).member(store.incarnation());
+    return new ReplicaSlot(node.id(), log.generation()).member(store.incarnation());
   }
 
   Written last() {

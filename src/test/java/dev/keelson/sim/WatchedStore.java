@@ -38,8 +38,8 @@ final class WatchedStore implements Store {
     }
   }
 
-  @Nullable WatchedLog log(long stream) {
-    return logs.get(stream);
+  @Nullable WatchedLog log(long partitionId) {
+    return logs.get(partitionId);
   }
 
   Collection<WatchedLog> watchedLogs() {

@@ -4,8 +4,8 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.Invariant.CONFIRMED_END_IS_CURRENT;
 
-import dev.keelson.stream.ReadResult;
-import dev.keelson.stream.Tenure;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.ReadResult;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 /** The clients of a random run. They use any node, and have no regard for what is broken. */
 final class Workload {
   /** The clients of one stream. */
-  record Clients(long stream, List<Producer> producers, List<Reader> readers, boolean trims) {}
+  record Clients(long partitionId, List<Producer> producers, List<Reader> readers, boolean trims) {}
 
   private static final long CHORE_GAP_NANOS = millis(40);
 
@@ -24,7 +24,7 @@ final class Workload {
   private final Plan plan;
   private final Dice dice;
   private final List<Clients> clients = new ArrayList<>();
-  private final Map<Tenure, Publish> lastAppended = new HashMap<>();
+  private final Map<LeaderHandle, Publish> lastAppended = new HashMap<>();
   private boolean stopped;
 
   Workload(Simulation simulation, Plan plan) {
@@ -35,7 +35,7 @@ final class Workload {
     repeat(CHORE_GAP_NANOS, this::doChore);
   }
 
-  void attach(long stream) {
+  void attach(long partitionId) {
     if (stopped) {
       return;
     }
@@ -43,20 +43,20 @@ final class Workload {
     for (int i = dice.between(1, 3); i > 0; i--) {
       producers.add(
           simulation
-              .producer(stream)
-              .via(route(stream))
+              .producer(partitionId)
+              .via(route(partitionId))
               .window(dice.pick(List.of(1, 5, 5, 20)))
               .patience(dice.scaled(millis(50), seconds(3)), dice.scaled(millis(10), millis(150))));
     }
     var readers = new ArrayList<Reader>();
     for (int i = dice.between(1, 2); i > 0; i--) {
       readers.add(
-          new Reader(simulation, stream, _ -> {})
-              .via(route(stream))
+          new Reader(simulation, partitionId, _ -> {})
+              .via(route(partitionId))
               .pace((int) dice.scaled(200, 64 << 10), dice.scaled(millis(2), millis(60)))
               .start());
     }
-    clients.add(new Clients(stream, producers, readers, dice.chance(0.3)));
+    clients.add(new Clients(partitionId, producers, readers, dice.chance(0.3)));
   }
 
   /** Makes no more messages. Producers go on retrying, and readers reading. */
@@ -68,9 +68,9 @@ final class Workload {
     return clients;
   }
 
-  private Supplier<SimNode> route(long stream) {
+  private Supplier<SimNode> route(long partitionId) {
     double informed = dice.pick(List.of(0.0, 0.5, 0.9));
-    return () -> dice.chance(informed) ? simulation.entranceTo(stream) : anyNode();
+    return () -> dice.chance(informed) ? simulation.entranceTo(partitionId) : anyNode();
   }
 
   private void repeat(long meanGapNanos, Consumer<Clients> action) {
@@ -93,9 +93,9 @@ final class Workload {
     for (long burst = dice.chance(0.03) ? dice.scaled(2, 40) : 1; burst > 0; burst--) {
       if (!plain && producer.unsaved() < 60) {
         producer.send(someValues());
-      } else if (plain && via.isRunning() && !via.core().streams().isCongested()) {
+      } else if (plain && via.isRunning() && !via.core().partitions().isCongested()) {
         List<byte[]> values = someValues();
-        new Publish(simulation, of.stream, null, values.size()).send(via, values);
+        new Publish(simulation, of.partitionId, null, values.size()).send(via, values);
       }
     }
   }
@@ -109,7 +109,7 @@ final class Workload {
   }
 
   private void doChore(Clients of) {
-    long endOffset = simulation.history.of(of.stream).answers.endOffset();
+    long endOffset = simulation.history.of(of.partitionId).answers.endOffset();
     long someOffset = dice.below((int) endOffset + 1);
     switch (dice.below(20)) {
       case 0 -> dice.pick(of.readers).seek(dice.chance(0.3) ? 0 : someOffset);
@@ -120,66 +120,67 @@ final class Workload {
       }
       case 2 -> {
         if (of.trims) {
-          simulation.trimBefore(of.stream, dice.chance(0.5) ? endOffset : someOffset);
+          simulation.trimBefore(of.partitionId, dice.chance(0.5) ? endOffset : someOffset);
         }
       }
       case 3, 4, 5 -> dice.pick(of.producers).repeatOldBatch(anyNode());
       case 6, 7, 8 -> {
         long offset = dice.chance(0.5) ? someOffset : endOffset + dice.below(3);
-        simulation.read(anyNode(), of.stream, offset, 500, 0, _ -> {});
+        simulation.read(anyNode(), of.partitionId, offset, 500, 0, _ -> {});
       }
-      case 9 -> simulation.nodes().forEach(node -> findByTime(node, of.stream));
+      case 9 -> simulation.nodes().forEach(node -> findByTime(node, of.partitionId));
       case 10 -> {
-        Tenure tenure = simulation.entranceTo(of.stream).tenure(of.stream);
-        if (tenure != null) {
-          simulation.history.of(of.stream).answers.checkEndOfEpoch(tenure, someOffset);
+        LeaderHandle leadership = simulation.entranceTo(of.partitionId).leadership(of.partitionId);
+        if (leadership != null) {
+          simulation.history.of(of.partitionId).answers.checkEndOfEpoch(leadership, someOffset);
         }
       }
-      case 11, 12, 13 -> simulation.nodes().forEach(node -> appendInTenure(node, of.stream));
-      default -> simulation.nodes().forEach(node -> confirmEnd(node, of.stream));
+      case 11, 12, 13 ->
+          simulation.nodes().forEach(node -> appendInLeadership(node, of.partitionId));
+      default -> simulation.nodes().forEach(node -> confirmEnd(node, of.partitionId));
     }
   }
 
   /** Writes as the controller and the coordinators of groups do. */
-  private void appendInTenure(SimNode node, long stream) {
-    Tenure tenure = node.tenure(stream);
-    for (int count = dice.between(1, 3); tenure != null && count > 0; count--) {
+  private void appendInLeadership(SimNode node, long partitionId) {
+    LeaderHandle leadership = node.leadership(partitionId);
+    for (int count = dice.between(1, 3); leadership != null && count > 0; count--) {
       List<byte[]> values = someValues();
-      var publish = new Publish(simulation, stream, null, values.size());
-      publish.appendedAfter = lastAppended.put(tenure, publish);
-      publish.append(node, tenure, values);
+      var publish = new Publish(simulation, partitionId, null, values.size());
+      publish.appendedAfter = lastAppended.put(leadership, publish);
+      publish.append(node, leadership, values);
     }
   }
 
   /** Asks any node that believes that it leads, deposed or not. */
-  private void confirmEnd(SimNode node, long stream) {
-    Tenure tenure = node.tenure(stream);
-    if (tenure == null) {
+  private void confirmEnd(SimNode node, long partitionId) {
+    LeaderHandle leadership = node.leadership(partitionId);
+    if (leadership == null) {
       return;
     }
-    long endAtCall = simulation.history.of(stream).answers.endOffset();
+    long endAtCall = simulation.history.of(partitionId).answers.endOffset();
     node.<Boolean>request(
-        (_, reply) -> tenure.confirm(reply),
+        (_, reply) -> leadership.confirm(reply),
         false,
         confirmed -> {
-          if (confirmed && tenure.endOffset() < endAtCall) {
+          if (confirmed && leadership.endOffset() < endAtCall) {
             throw CONFIRMED_END_IS_CURRENT.broken(
                 "%s confirms that s%d ends at %d, but it had reached %d"
-                    .formatted(node, stream, tenure.endOffset(), endAtCall));
+                    .formatted(node, partitionId, leadership.endOffset(), endAtCall));
           }
         });
   }
 
-  private void findByTime(SimNode node, long stream) {
-    Tenure tenure = node.tenure(stream);
-    if (tenure == null) {
+  private void findByTime(SimNode node, long partitionId) {
+    LeaderHandle leadership = node.leadership(partitionId);
+    if (leadership == null) {
       return;
     }
     long timeMillis = simulation.wallMillis() - dice.scaled(1, 10_000);
-    Answers answers = simulation.history.of(stream).answers;
-    long endAtCall = tenure.endOffset();
+    Answers answers = simulation.history.of(partitionId).answers;
+    long endAtCall = leadership.endOffset();
     node.<ReadResult>request(
-        (_, reply) -> tenure.findByTime(timeMillis, reply),
+        (_, reply) -> leadership.findByTime(timeMillis, reply),
         new ReadResult.Unavailable(),
         result -> answers.checkSearch(timeMillis, endAtCall, result));
   }

@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Memory does not grow with the run, or with the consumer's lag. Bytes and order are checked as
  * they are read. Offsets are folded into a digest for each producer, which at the end must equal
- * that of its {@link Receipts}. A consumer can be ahead of the receipts only by the messages in
+ * that of its {@link AckedOffsets}. A consumer can be ahead of the receipts only by the messages in
  * flight, so the last few digests are enough to compare at the same count.
  */
 final class Audit {
-  private static final int DIGESTS_KEPT = Producer.MAX_IN_FLIGHT + 1;
+  private static final int DIGESTS_KEPT = LoadProducer.MAX_IN_FLIGHT + 1;
 
   private final Target target;
   private final Payloads payloads;
@@ -61,7 +61,7 @@ final class Audit {
     }
     if (sequence >= expected) {
       digests[slot(producer, sequence + 1)] =
-          Receipts.fold(digests[slot(producer, expected)], offset);
+          AckedOffsets.fold(digests[slot(producer, expected)], offset);
       nextSequences[producer] = sequence + 1;
     }
     findings.countVerifiedRead();
@@ -69,9 +69,9 @@ final class Audit {
   }
 
   /** Ends the audit, once the producers have stopped and the consumer has read all that it can. */
-  void settle(List<Receipts> byProducer) {
+  void settle(List<AckedOffsets> byProducer) {
     for (int producer = 0; producer < byProducer.size(); producer++) {
-      Receipts receipts = byProducer.get(producer);
+      AckedOffsets receipts = byProducer.get(producer);
       int read = nextSequences[producer];
       if (read < receipts.count()) {
         report(

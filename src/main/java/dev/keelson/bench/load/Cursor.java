@@ -15,13 +15,13 @@ final class Cursor {
   private final int exposure;
   private final boolean live;
   private final Audit audit;
-  private Route route;
+  private KnownLeader route;
   private long highWatermark = -1;
   private int batchEpoch = -1;
   private int leaderChanges;
   private boolean countsLeaderChanges;
 
-  Cursor(Lane lane, Target target, boolean live) {
+  Cursor(ClientLoop lane, Target target, boolean live) {
     this.tally = lane.tally();
     this.target = target;
     this.topicId = Uuid.fromString(target.topicId());
@@ -68,12 +68,12 @@ final class Cursor {
   }
 
   /** How many messages are known to exist, by receipts or by the node's word, and are unread. */
-  long unread(List<Receipts> receipts) {
-    long end = receipts.stream().mapToLong(Receipts::highestOffset).max().orElse(-1) + 1;
+  long unread(List<AckedOffsets> receipts) {
+    long end = receipts.stream().mapToLong(AckedOffsets::highestOffset).max().orElse(-1) + 1;
     return Math.max(0, Math.max(end, highWatermark) - offset());
   }
 
-  void settle(List<Receipts> receipts) {
+  void settle(List<AckedOffsets> receipts) {
     audit.settle(receipts);
   }
 
@@ -89,11 +89,11 @@ final class Cursor {
     return topicId;
   }
 
-  Route route() {
+  KnownLeader route() {
     return route;
   }
 
-  void reroute(Route found) {
+  void reroute(KnownLeader found) {
     if (found.epoch() >= route.epoch()) {
       route = found;
     }

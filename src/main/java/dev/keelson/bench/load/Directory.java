@@ -15,17 +15,17 @@ import org.jspecify.annotations.Nullable;
  * Looks up leaders for a lane's clients. However many ask, there is one metadata request at a time,
  * for just the streams asked about, and a pause after it.
  */
-final class Directory implements Connection.Owner {
+final class Directory implements ClientConnection.Owner {
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int TIMEOUT_MILLIS = 1000;
 
-  private final Lane lane;
+  private final ClientLoop lane;
   private final Map<Integer, Broker> brokers = new HashMap<>();
-  private final Map<String, Map<Object, Consumer<Route>>> waiting = new HashMap<>();
-  private @Nullable Connection connection;
+  private final Map<String, Map<Object, Consumer<KnownLeader>>> waiting = new HashMap<>();
+  private @Nullable ClientConnection connection;
   private boolean busy;
 
-  Directory(Lane lane, List<Broker> known) {
+  Directory(ClientLoop lane, List<Broker> known) {
     this.lane = lane;
     known.forEach(this::learn);
   }
@@ -35,13 +35,13 @@ final class Directory implements Connection.Owner {
   }
 
   /** The route that a refusal points to, if it is news: a stock client follows no other hint. */
-  @Nullable Route hinted(Route current, int leaderId, int epoch) {
+  @Nullable KnownLeader hinted(KnownLeader current, int leaderId, int epoch) {
     Broker broker = brokers.get(leaderId);
-    return broker != null && epoch > current.epoch() ? new Route(broker, epoch) : null;
+    return broker != null && epoch > current.epoch() ? new KnownLeader(broker, epoch) : null;
   }
 
   /** Calls back once some node names a leader. A client's new question replaces its last. */
-  void lookUp(Target target, Object client, Consumer<Route> then) {
+  void lookUp(Target target, Object client, Consumer<KnownLeader> then) {
     waiting.computeIfAbsent(target.topic(), _ -> new HashMap<>()).put(client, then);
     if (!busy) {
       ask();
@@ -54,7 +54,7 @@ final class Directory implements Connection.Owner {
       // Another node each time, so that one that is cut off cannot keep giving a stale answer.
       var candidates = new ArrayList<>(brokers.values());
       Broker broker = candidates.get(lane.random().nextInt(candidates.size()));
-      connection = new Connection(lane, broker, TIMEOUT_MILLIS, this);
+      connection = new ClientConnection(lane, broker, TIMEOUT_MILLIS, this);
     }
   }
 
@@ -76,7 +76,7 @@ final class Directory implements Connection.Owner {
       for (var partition : topic.partitions()) {
         Broker leader = brokers.get(partition.leaderId());
         if (leader != null && partition.partitionIndex() == 0) {
-          var route = new Route(leader, partition.leaderEpoch());
+          var route = new KnownLeader(leader, partition.leaderEpoch());
           var clients = waiting.remove(topic.name());
           if (clients != null) {
             clients.values().forEach(client -> client.accept(route));

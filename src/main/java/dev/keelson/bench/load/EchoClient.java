@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Times bare round trips to an {@link EchoServer}. What it cannot send counts as unanswered. */
 final class EchoClient extends SimpleChannelInboundHandler<ByteBuf> implements Sender {
-  private final Lane lane;
+  private final ClientLoop lane;
   private final Target target;
   private @Nullable Channel channel;
 
-  EchoClient(Lane lane, Target target) {
+  EchoClient(ClientLoop lane, Target target) {
     this.lane = lane;
     this.target = target;
   }

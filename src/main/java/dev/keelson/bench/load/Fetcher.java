@@ -16,16 +16,16 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Long-polls one node for the streams that it leads, in an incremental fetch session. */
-final class Fetcher implements Connection.Owner {
+final class Fetcher implements ClientConnection.Owner {
   private static final int MAX_WAIT_MILLIS = 500;
   private static final int MAX_STREAM_BYTES = 1 << 20;
   // Smaller than a stock client's, so that checking one answer does not make the lane late.
   private static final int MAX_BYTES = 1 << 20;
   private static final int STALLED_MAX_BYTES = 50 << 20;
 
-  private final Lane lane;
+  private final ClientLoop lane;
   private final Reader reader;
-  private final Connection connection;
+  private final ClientConnection connection;
   private final Map<String, Cursor> byName = new LinkedHashMap<>();
   private final Map<Uuid, Cursor> byId = new HashMap<>();
   private final List<Cursor> advanced = new ArrayList<>();
@@ -34,11 +34,11 @@ final class Fetcher implements Connection.Owner {
   private boolean streamsChanged;
   private boolean fetching;
 
-  Fetcher(Lane lane, Reader reader, Broker broker) {
+  Fetcher(ClientLoop lane, Reader reader, Broker broker) {
     this.lane = lane;
     this.reader = reader;
     int timeoutMillis = lane.job().clients().requestTimeoutMillis() + MAX_WAIT_MILLIS;
-    this.connection = new Connection(lane, broker, timeoutMillis, this);
+    this.connection = new ClientConnection(lane, broker, timeoutMillis, this);
   }
 
   void add(Cursor cursor) {
@@ -136,7 +136,8 @@ final class Fetcher implements Connection.Owner {
     byId.remove(cursor.topicId());
     streamsChanged = true;
     var leader = partition.currentLeader();
-    Route hint = lane.directory().hinted(cursor.route(), leader.leaderId(), leader.leaderEpoch());
+    KnownLeader hint =
+        lane.directory().hinted(cursor.route(), leader.leaderId(), leader.leaderEpoch());
     if (hint == null) {
       reader.relocate(cursor);
     } else {

@@ -36,11 +36,11 @@ final class Load {
 
   private final Job job;
   private final Workload workload;
-  private final List<Lane> lanes = new ArrayList<>();
-  private final List<Lane> timedLanes;
-  private final Map<Lane, List<Target>> readTargets = new HashMap<>();
-  private final Map<Lane, List<Reader>> readers = new HashMap<>();
-  private final Map<Integer, List<Producer>> producersByStream = new HashMap<>();
+  private final List<ClientLoop> lanes = new ArrayList<>();
+  private final List<ClientLoop> timedLanes;
+  private final Map<ClientLoop, List<Target>> readTargets = new HashMap<>();
+  private final Map<ClientLoop, List<Reader>> readers = new HashMap<>();
+  private final Map<Integer, List<LoadProducer>> producersByStream = new HashMap<>();
 
   Load(Job job) throws IOException {
     this.job = job;
@@ -50,21 +50,21 @@ final class Load {
     EventLoopGroup loops = Sockets.eventLoops(2 * job.threads());
     List<List<Target>> parts = Target.split(job.targets(), job.threads());
     for (int i = 0; i < 2 * job.threads(); i++) {
-      var lane = new Lane(job, loops.next(), sockets, random.split());
+      var lane = new ClientLoop(job, loops.next(), sockets, random.split());
       lanes.add(lane);
       readTargets.put(lane, parts.get(i % parts.size()));
     }
     timedLanes = lanes.subList(0, job.threads());
     int dealt = 0;
     for (Target target : job.targets()) {
-      var producers = new ArrayList<Producer>();
+      var producers = new ArrayList<LoadProducer>();
       producersByStream.put(target.index(), producers);
       for (int number = 0; number < target.producers(); number++) {
-        Lane lane = timedLanes.get(dealt++ % timedLanes.size());
+        ClientLoop lane = timedLanes.get(dealt++ % timedLanes.size());
         Sender sender =
             switch (job.protocol()) {
               case KAFKA -> {
-                producers.add(new Producer(lane, target, number));
+                producers.add(new LoadProducer(lane, target, number));
                 yield producers.getLast();
               }
               case ECHO -> new EchoClient(lane, target);
@@ -75,8 +75,8 @@ final class Load {
   }
 
   void connect() throws IOException, InterruptedException {
-    onEachLane(Lane::connectSenders);
-    long missing = awaitZero(() -> sum(Lane::sendersNotReady));
+    onEachLane(ClientLoop::connectSenders);
+    long missing = awaitZero(() -> sum(ClientLoop::sendersNotReady));
     if (missing > 0) {
       throw new IOException(
           "%d of %d producers could not connect: %s. Check the addresses, and the limits on open files."
@@ -115,16 +115,16 @@ final class Load {
       Thread.sleep(POLL_MILLIS);
     }
     awaitZero(() -> sum(lane -> lane.tally().waiting()));
-    onEachLane(Lane::stopSenders);
+    onEachLane(ClientLoop::stopSenders);
     audit();
     return result(startEpochMillis, cpuSeconds);
   }
 
   private void audit() throws InterruptedException {
-    var receipts = new HashMap<Integer, List<Receipts>>();
+    var receipts = new HashMap<Integer, List<AckedOffsets>>();
     producersByStream.forEach(
         (index, producers) ->
-            receipts.put(index, producers.stream().map(Producer::receipts).toList()));
+            receipts.put(index, producers.stream().map(LoadProducer::receipts).toList()));
     if (job.clients().readers().reread()) {
       startReaders(Habit.REPLAYING);
     }
@@ -187,7 +187,7 @@ final class Load {
         });
   }
 
-  private Stream<Cursor> cursors(Lane lane) {
+  private Stream<Cursor> cursors(ClientLoop lane) {
     return readers.getOrDefault(lane, List.of()).stream()
         .filter(reader -> reader.habit() != Habit.STALLED)
         .flatMap(reader -> reader.cursors().stream());
@@ -210,15 +210,15 @@ final class Load {
     }
   }
 
-  private long sum(ToLongFunction<Lane> figure) {
+  private long sum(ToLongFunction<ClientLoop> figure) {
     return lanes.stream().mapToLong(lane -> on(lane, () -> figure.applyAsLong(lane))).sum();
   }
 
-  private void onEachLane(Consumer<Lane> action) {
+  private void onEachLane(Consumer<ClientLoop> action) {
     lanes.forEach(lane -> lane.loop().submit(() -> action.accept(lane)).syncUninterruptibly());
   }
 
-  private static long on(Lane lane, Callable<Long> question) {
+  private static long on(ClientLoop lane, Callable<Long> question) {
     return lane.loop().submit(question).syncUninterruptibly().getNow();
   }
 

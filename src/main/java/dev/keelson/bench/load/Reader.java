@@ -18,12 +18,12 @@ final class Reader {
     STALLED
   }
 
-  private final Lane lane;
+  private final ClientLoop lane;
   private final Habit habit;
   private final List<Cursor> cursors;
   private final Map<Broker, Fetcher> fetchers = new HashMap<>();
 
-  Reader(Lane lane, List<Target> targets, Habit habit) {
+  Reader(ClientLoop lane, List<Target> targets, Habit habit) {
     this.lane = lane;
     this.habit = habit;
     this.cursors = targets.stream().map(t -> new Cursor(lane, t, habit == Habit.LIVE)).toList();

@@ -15,7 +15,7 @@ public record Target(
     String topic,
     String topicId,
     List<Integer> replicas,
-    Route route,
+    KnownLeader route,
     long startOffset,
     double rate,
     int producers) {

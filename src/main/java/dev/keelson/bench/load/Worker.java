@@ -2,8 +2,8 @@ package dev.keelson.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keelson.bench.result.Json;
 import dev.keelson.bench.result.Result;
+import dev.keelson.bench.result.ResultJson;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -104,7 +104,7 @@ public final class Worker implements AutoCloseable {
 
   private static void say(PrintStream to, Object value) {
     try {
-      to.println(Json.MAPPER.writeValueAsString(value));
+      to.println(ResultJson.MAPPER.writeValueAsString(value));
       to.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -116,6 +116,6 @@ public final class Worker implements AutoCloseable {
     if (line == null) {
       throw new IOException("a process of the load generator ended early. Its reason is above.");
     }
-    return Json.MAPPER.readValue(line, type);
+    return ResultJson.MAPPER.readValue(line, type);
   }
 }

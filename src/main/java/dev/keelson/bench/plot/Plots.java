@@ -7,8 +7,8 @@ import dev.keelson.bench.plot.Chart.Line;
 import dev.keelson.bench.plot.Chart.Panel;
 import dev.keelson.bench.plot.Chart.Point;
 import dev.keelson.bench.result.Numbers;
-import dev.keelson.bench.result.Report;
 import dev.keelson.bench.result.Result;
+import dev.keelson.bench.result.ResultReport;
 import dev.keelson.bench.result.Slice;
 import dev.keelson.bench.result.Watch;
 import dev.keelson.bench.result.Workload;
@@ -48,7 +48,7 @@ public final class Plots {
     } else {
       for (int i = 0; i < watches.size(); i++) {
         String name = "on node " + watches.get(i).node();
-        addLine(lines, name, p99BySecond(first, Report.exposedTo(i)));
+        addLine(lines, name, p99BySecond(first, ResultReport.exposedTo(i)));
       }
       if (first.streams().stream().anyMatch(stream -> stream.exposure() == 0)) {
         lines.add(new Line("the rest", Chart.GREY, p99BySecond(first, exposure -> exposure == 0)));
@@ -80,7 +80,7 @@ public final class Plots {
   public static Chart byRate(String title, List<Series> series) {
     var pointsByName = new LinkedHashMap<String, List<Point>>();
     for (Series one : series) {
-      var report = new Report(one.result());
+      var report = new ResultReport(one.result());
       double p99 = report.all().p99Ms();
       if (report.affected().p99Ms() > p99) {
         p99 = report.affected().p99Ms();

@@ -1,6 +1,6 @@
 package dev.keelson.bench.result;
 
-import dev.keelson.http.status.Words;
+import dev.keelson.status.Words;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Locale;

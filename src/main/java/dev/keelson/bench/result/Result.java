@@ -40,7 +40,7 @@ public record Result(
 
   public static Result read(Path file) throws IOException {
     try (var in = new GZIPInputStream(Files.newInputStream(file))) {
-      return Json.MAPPER.readValue(in, Result.class);
+      return ResultJson.MAPPER.readValue(in, Result.class);
     } catch (IOException e) {
       throw new IOException(
           "cannot read %s as a result (%s). Give a file written by --out.".formatted(file, e), e);
@@ -49,7 +49,7 @@ public record Result(
 
   public void write(Path file) throws IOException {
     try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
-      Json.MAPPER.writeValue(out, this);
+      ResultJson.MAPPER.writeValue(out, this);
     }
   }
 

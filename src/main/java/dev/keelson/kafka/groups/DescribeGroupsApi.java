@@ -1,8 +1,8 @@
 package dev.keelson.kafka.groups;
 
-import dev.keelson.kafka.Api;
-import dev.keelson.kafka.Call;
-import dev.keelson.kafka.Countdown;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Countdown;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;

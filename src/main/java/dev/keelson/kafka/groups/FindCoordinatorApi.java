@@ -1,9 +1,9 @@
 package dev.keelson.kafka.groups;
 
-import dev.keelson.cluster.Node;
+import dev.keelson.cluster.metadata.Node;
 import dev.keelson.group.Groups;
-import dev.keelson.kafka.Api;
-import dev.keelson.kafka.Call;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;

@@ -1,24 +1,24 @@
 package dev.keelson.kafka.groups;
 
 import dev.keelson.group.Groups;
-import dev.keelson.kafka.KafkaDoor;
+import dev.keelson.kafka.KafkaListener;
 
 /** Adds consumer groups to a door. */
 public final class GroupApis {
   private GroupApis() {}
 
-  public static void register(KafkaDoor door, Groups groups) {
+  public static void register(KafkaListener listener, Groups groups) {
     var relay = new Relay(groups);
-    door.register(new FindCoordinatorApi(groups));
-    door.register(new JoinGroupApi(relay));
-    door.register(new SyncGroupApi(relay));
-    door.register(new HeartbeatApi(relay));
-    door.register(new LeaveGroupApi(relay));
-    door.register(new OffsetCommitApi(relay));
-    door.register(new OffsetFetchApi(relay));
-    door.register(new OffsetDeleteApi(relay));
-    door.register(new ListGroupsApi(groups));
-    door.register(new DescribeGroupsApi(relay));
-    door.register(new DeleteGroupsApi(relay));
+    listener.register(new FindCoordinatorApi(groups));
+    listener.register(new JoinGroupApi(relay));
+    listener.register(new SyncGroupApi(relay));
+    listener.register(new HeartbeatApi(relay));
+    listener.register(new LeaveGroupApi(relay));
+    listener.register(new OffsetCommitApi(relay));
+    listener.register(new OffsetFetchApi(relay));
+    listener.register(new OffsetDeleteApi(relay));
+    listener.register(new ListGroupsApi(groups));
+    listener.register(new DescribeGroupsApi(relay));
+    listener.register(new DeleteGroupsApi(relay));
   }
 }

@@ -1,10 +1,10 @@
 package dev.keelson.kafka.groups;
 
+import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
-import dev.keelson.group.Reply;
-import dev.keelson.kafka.Api;
-import dev.keelson.kafka.Call;
-import dev.keelson.kafka.Countdown;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Countdown;
 import java.util.List;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -26,8 +26,8 @@ record ListGroupsApi(Groups groups) implements Api<ListGroupsRequestData> {
   public void handle(Call call, ListGroupsRequestData request) {
     var response = new ListGroupsResponseData();
     var parts = new Countdown(() -> call.reply(response));
-    Reply<ListGroupsResponseData> merge =
-        Reply.to(
+    GroupReply<ListGroupsResponseData> merge =
+        GroupReply.to(
             some -> {
               if (some.errorCode() == Errors.NONE.code() && Relay.mayKeep(call, some)) {
                 some.groups().stream()
@@ -40,9 +40,9 @@ record ListGroupsApi(Groups groups) implements Api<ListGroupsRequestData> {
               parts.end();
             },
             error -> new ListGroupsResponseData().setErrorCode(error.code()));
-    for (long stream : groups.listedStreams()) {
+    for (long partitionId : groups.listedPartitions()) {
       parts.begin();
-      groups.list(stream, call.version(), merge);
+      groups.list(partitionId, call.version(), merge);
     }
     parts.seal();
   }

@@ -1,9 +1,9 @@
 package dev.keelson.kafka.groups;
 
-import dev.keelson.group.Caller;
+import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
-import dev.keelson.group.Reply;
-import dev.keelson.kafka.Call;
+import dev.keelson.group.state.Caller;
+import dev.keelson.kafka.network.Call;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.acl.AclOperation;
@@ -57,7 +57,7 @@ record Relay(Groups groups) {
       ApiMessage request,
       Function<Errors, R> failure,
       Consumer<R> done) {
-    Reply<R> reply = Reply.to(done, failure);
+    GroupReply<R> reply = GroupReply.to(done, failure);
     if (call.may(operation, ResourceType.GROUP, group)) {
       var caller = new Caller(call.clientId(), "/" + call.client().host());
       groups.call(group, caller, request, call.version(), reply);

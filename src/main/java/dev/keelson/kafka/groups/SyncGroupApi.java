@@ -1,7 +1,7 @@
 package dev.keelson.kafka.groups;
 
-import dev.keelson.kafka.Api;
-import dev.keelson.kafka.Call;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;

@@ -2,8 +2,8 @@ package dev.keelson.kafka.security;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
-import dev.keelson.kafka.Api;
-import dev.keelson.kafka.Call;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.Credential;
 import dev.keelson.security.StoredAccounts;

@@ -2,8 +2,8 @@ package dev.keelson.kafka.security;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
-import dev.keelson.cluster.Result;
-import dev.keelson.cluster.Verdict;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.Verdict;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
@@ -46,16 +46,16 @@ final class Edits {
     }
   }
 
-  private void conclude(Edit edit, Result result) {
+  private void conclude(Edit edit, CommandResult result) {
     switch (result) {
-      case Result.Decided decided -> {
+      case CommandResult.Decided decided -> {
         // What was to be deleted is gone either way.
         if (decided.verdict() != Verdict.DONE && decided.verdict() != Verdict.NOT_FOUND) {
           edit.onFailure()
               .accept(new ApiError(Errors.POLICY_VIOLATION, decided.verdict().explanation()));
         }
       }
-      case Result.Unavailable(), Result.Unknown() -> {
+      case CommandResult.Unavailable(), CommandResult.Unknown() -> {
         unsent.addFirst(edit);
         unsent.forEach(abandoned -> abandoned.onFailure().accept(NO_CONTROLLER));
         unsent.clear();

@@ -1,7 +1,7 @@
 package dev.keelson.kafka.security;
 
-import dev.keelson.kafka.Api;
-import dev.keelson.kafka.Call;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
 import dev.keelson.security.Identity;
 import dev.keelson.security.ScramExchange;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;

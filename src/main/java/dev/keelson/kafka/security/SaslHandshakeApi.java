@@ -1,7 +1,7 @@
 package dev.keelson.kafka.security;
 
-import dev.keelson.kafka.Api;
-import dev.keelson.kafka.Call;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.ScramExchange;
 import java.util.List;

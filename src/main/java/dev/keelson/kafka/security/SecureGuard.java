@@ -1,9 +1,9 @@
 package dev.keelson.kafka.security;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.kafka.Client;
-import dev.keelson.kafka.Guard;
-import dev.keelson.kafka.KafkaDoor;
+import dev.keelson.kafka.KafkaListener;
+import dev.keelson.kafka.network.Client;
+import dev.keelson.kafka.network.Guard;
 import dev.keelson.security.Accounts;
 import io.netty.channel.Channel;
 import org.apache.kafka.common.acl.AclOperation;
@@ -20,15 +20,15 @@ public record SecureGuard(Accounts accounts) implements Guard {
   private static final int MAX_KNOCKS = 64;
 
   /** Guards a door, and adds the calls for signing in and for users and rules. */
-  public static void install(KafkaDoor door, Cluster cluster, Accounts accounts) {
-    door.guard(new SecureGuard(accounts));
-    door.register(new SaslHandshakeApi(accounts));
-    door.register(new SaslAuthenticateApi());
-    door.register(new DescribeAclsApi(accounts));
-    door.register(new CreateAclsApi(cluster));
-    door.register(new DeleteAclsApi(cluster, accounts));
-    door.register(new DescribeUsersApi(accounts));
-    door.register(new AlterUsersApi(cluster, accounts));
+  public static void install(KafkaListener listener, Cluster cluster, Accounts accounts) {
+    listener.guard(new SecureGuard(accounts));
+    listener.register(new SaslHandshakeApi(accounts));
+    listener.register(new SaslAuthenticateApi());
+    listener.register(new DescribeAclsApi(accounts));
+    listener.register(new CreateAclsApi(cluster));
+    listener.register(new DeleteAclsApi(cluster, accounts));
+    listener.register(new DescribeUsersApi(accounts));
+    listener.register(new AlterUsersApi(cluster, accounts));
   }
 
   /** Has {@code task} run once the client on a new connection has signed in. */

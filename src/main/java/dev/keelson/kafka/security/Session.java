@@ -1,6 +1,6 @@
 package dev.keelson.kafka.security;
 
-import dev.keelson.kafka.Client;
+import dev.keelson.kafka.network.Client;
 import dev.keelson.security.Identity;
 import dev.keelson.security.ScramExchange;
 import io.netty.util.AttributeKey;

@@ -30,11 +30,18 @@ class AuditTest {
   private final Audit audit =
       new Audit(
           new Target(
-              STREAM, "scans", "", List.of(1), new Route(new Broker(1, "", 0), 0), START, 1, 2),
+              STREAM,
+              "scans",
+              "",
+              List.of(1),
+              new KnownLeader(new Broker(1, "", 0), 0),
+              START,
+              1,
+              2),
           payloads,
           findings);
   private final List<byte[]> log = new ArrayList<>();
-  private final List<Receipts> receipts = Arrays.asList(Receipts.NONE, Receipts.NONE);
+  private final List<AckedOffsets> receipts = Arrays.asList(AckedOffsets.NONE, AckedOffsets.NONE);
 
   AuditTest() {
     for (int i = 0; i < MESSAGES; i++) {
@@ -51,7 +58,7 @@ class AuditTest {
 
   @Test
   void messagesSavedButNotYetAcknowledgedAreNoFault() {
-    for (int i = 0; i < Producer.MAX_IN_FLIGHT; i++) {
+    for (int i = 0; i < LoadProducer.MAX_IN_FLIGHT; i++) {
       log.add(message(STREAM, 0, MESSAGES / 2 + i));
     }
     assertThat(readAll()).isEmpty();

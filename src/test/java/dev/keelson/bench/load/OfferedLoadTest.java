@@ -50,7 +50,7 @@ class OfferedLoadTest {
   @Test
   void shardsCoverEveryStreamOnceAndShareTheRate() {
     double[] rates = FLEET.ratesByStream();
-    var route = new Route(new Broker(1, "", 0), 0);
+    var route = new KnownLeader(new Broker(1, "", 0), 0);
     var targets =
         IntStream.range(0, 2000)
             .mapToObj(i -> new Target(i, "", "", List.of(i % 120), route, 0, rates[i], 1))

@@ -28,7 +28,7 @@ class ReportTest {
   void stallThatTheOverallP99HidesShowsOnTheAffectedStreams() {
     publish(exposed, 4, 1, 10, 2000);
 
-    var report = new Report(exposed.plus(rest));
+    var report = new ResultReport(exposed.plus(rest));
 
     assertThat(report.all().p99Ms()).isBetween(3.0, 3.07);
     assertThat(report.affected().offered()).isEqualTo(40);
@@ -41,7 +41,7 @@ class ReportTest {
   void unansweredMessageWaitsForEverAndFailsTheRun() {
     exposed.measured().get(4).slice(1).countOffer();
 
-    var report = new Report(exposed.plus(rest));
+    var report = new ResultReport(exposed.plus(rest));
 
     assertThat(report.text()).contains("check=FAIL", "affected_p99_ms=inf", "unanswered=1");
   }
@@ -49,10 +49,10 @@ class ReportTest {
   @Test
   void warmupIsCheckedButNotTimed() {
     publish(rest, -1, 0, 1000, 500);
-    assertThat(new Report(rest).all().maxMs()).isEqualTo(3);
+    assertThat(new ResultReport(rest).all().maxMs()).isEqualTo(3);
 
     rest.timeline().getFirst().slice(0).countOffer();
-    assertThat(new Report(rest).passed()).isFalse();
+    assertThat(new ResultReport(rest).passed()).isFalse();
   }
 
   @Test
@@ -62,9 +62,9 @@ class ReportTest {
     exposed.findings().report(Violation.LOST, 1, "one is missing");
 
     exposed.write(folder.resolve("result"));
-    var report = new Report(Result.read(folder.resolve("result")).plus(rest));
+    var report = new ResultReport(Result.read(folder.resolve("result")).plus(rest));
 
-    assertThat(report.json()).isEqualTo(new Report(exposed.plus(rest)).json());
+    assertThat(report.json()).isEqualTo(new ResultReport(exposed.plus(rest)).json());
     assertThat(report.text()).contains("check=FAIL", "one is missing", "produce_errors=2");
   }
 

@@ -1,0 +1,41 @@
+package dev.keelson.bench;
+
+import static dev.keelson.bench.result.Numbers.count;
+import static dev.keelson.bench.result.Numbers.duration;
+
+import dev.keelson.bench.load.Tick;
+import dev.keelson.bench.result.ResultReport;
+import dev.keelson.bench.result.Slice;
+import dev.keelson.bench.result.Watch;
+import java.util.List;
+
+/** One line about the second that has just ended. */
+public final class ProgressLine {
+  private ProgressLine() {}
+
+  public static String line(Tick tick, List<Watch> watches) {
+    Slice all = tick.sofar().sum(_ -> true);
+    var line = new StringBuilder();
+    line.append("%5d s %9s acked".formatted(tick.second(), count(all.acks().count())));
+    line.append("  p50 %8s  p99 %8s".formatted(sofar(all, 0.5), sofar(all, 0.99)));
+    for (int i = 0; i < watches.size(); i++) {
+      Slice exposed = tick.sofar().sum(ResultReport.exposedTo(i));
+      line.append("  on node %d %8s".formatted(watches.get(i).node(), sofar(exposed, 0.99)));
+    }
+    line.append("  late %7s".formatted(duration(tick.sofar().lateness().quantileMillis(0.99))));
+    line.append("  waiting %s".formatted(count(tick.waiting())));
+    if (all.leaderChanges() > 0) {
+      line.append("  moves ").append(all.leaderChanges());
+    }
+    if (!tick.sofar().errors().isEmpty()) {
+      line.append("  ").append(tick.sofar().errors());
+    }
+    return line.toString();
+  }
+
+  /** A quantile of a tick, in which a message without an answer may yet get one. */
+  public static String sofar(Slice slice, double quantile) {
+    double millis = slice.ackMillis(quantile);
+    return Double.isInfinite(millis) ? ">" + duration(Tick.DELAY_MILLIS) : duration(millis);
+  }
+}

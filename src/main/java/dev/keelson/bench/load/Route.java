@@ -1,4 +1,0 @@
-package dev.keelson.bench.load;
-
-/** The node that a client believes to lead a stream, and since which leader epoch (-1: unknown). */
-public record Route(Broker broker, int epoch) {}

@@ -1,0 +1,212 @@
+package dev.keelson.cli.bench;
+
+import dev.keelson.bench.Fault;
+import dev.keelson.bench.Generator;
+import dev.keelson.bench.Testbed;
+import dev.keelson.bench.Topics;
+import dev.keelson.bench.load.Clients.Readers;
+import dev.keelson.bench.load.Job;
+import dev.keelson.bench.result.Result;
+import dev.keelson.bench.result.Watch;
+import dev.keelson.bench.result.Workload;
+import dev.keelson.bench.result.Workload.Bursts;
+import dev.keelson.bench.result.Workload.Sizes;
+import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.local.LocalCluster;
+import dev.keelson.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "bench",
+    description = "Load a Keelson or Kafka cluster, time every answer and check it.",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    subcommands = {
+      BenchCreateCommand.class,
+      BenchMergeCommand.class,
+      BenchPlotCommand.class,
+      BenchEchoCommand.class
+    })
+public final class BenchCommand implements Callable<Integer> {
+  @Mixin BenchStreams streams = new BenchStreams();
+
+  @Option(names = "--create", description = "First create the streams that do not exist.")
+  boolean create;
+
+  @Option(
+      names = "--producers",
+      paramLabel = "N",
+      description = "Each has its own connection (default: 1000).")
+  int producers = 1000;
+
+  @Mixin BenchRun run = new BenchRun();
+
+  @Option(
+      names = "--skew",
+      paramLabel = "X",
+      description = "Zipf exponent of the streams' rates (default: 0.6).")
+  double skew = 0.6;
+
+  @Option(
+      names = "--size-sigma",
+      paramLabel = "X",
+      description = "Log-normal spread of sizes (default: 0.5).")
+  double sizeSigma = Sizes.USUAL.sigma();
+
+  @Option(names = "--size-max", paramLabel = "BYTES", description = "Default: 65536.")
+  int maxBytes = Sizes.USUAL.maxBytes();
+
+  @Option(
+      names = "--burst",
+      paramLabel = "EVERY,LENGTH,FACTOR",
+      description = "Multiply the rate for the last LENGTH of every EVERY seconds.")
+  @Nullable String burst;
+
+  @Option(
+      names = "--consumers",
+      paramLabel = "N",
+      description = "Live, each reading everything (default: 1).")
+  int consumers = 1;
+
+  @Option(names = "--replay-at", paramLabel = "SECOND", description = "Add one far behind.")
+  @Nullable Integer replayAtSecond;
+
+  @Option(names = "--stall-at", paramLabel = "SECOND", description = "Add one that hangs.")
+  @Nullable Integer stallAtSecond;
+
+  @Option(names = "--reread", description = "Read and check everything again at the end.")
+  boolean reread;
+
+  @Option(names = "--request-timeout", paramLabel = "MS", description = "Default: 30000.")
+  int requestTimeoutMillis = 30_000;
+
+  @Option(
+      names = "--watch",
+      paramLabel = "NODE[:FROM-TO]",
+      split = ",",
+      description = "Report apart the streams with a replica here, and these seconds.")
+  List<String> watched = List.of();
+
+  @Mixin BenchOutput output = new BenchOutput();
+
+  @Option(names = "--local", paramLabel = "N", description = "Start N nodes here, and load those.")
+  int localNodes;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "SCHEDULE",
+      description = {
+        "With --local, such as '10 slow 2 2000; 40 heal 2'. After the second: slow NODE MS,"
+            + " spiky NODE MS PERCENT, freeze, heal, kill, stop, start, pause or resume NODE,"
+            + " or roll GAP_SECONDS."
+      })
+  String schedule = "";
+
+  @Option(names = "--fsync", paramLabel = "MS", description = "Added to each (default: 2).")
+  int fsyncMillis = 2;
+
+  @Option(
+      names = "--under",
+      paramLabel = "DIR",
+      description = "Where local nodes keep their data until the end, such as /dev/shm.")
+  Path dataParent = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--logs", paramLabel = "DIR", description = "Save local nodes' logs here.")
+  @Nullable Path logs;
+
+  @Parameters(paramLabel = "SERVER_OPTION", description = "After --, options for local nodes.")
+  List<String> serverOptions = List.of();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try {
+      return output.deliver(
+          localNodes > 0 ? runOnLocalNodes(workload()) : runOnCluster(workload()));
+    } catch (IllegalArgumentException e) {
+      throw new CommandFailure(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private Result runOnCluster(Workload workload) throws IOException, InterruptedException {
+    if (!schedule.isEmpty() || !serverOptions.isEmpty()) {
+      throw new CommandFailure("faults and server options are for local nodes. Add --local 3.");
+    }
+    Job job = prepare(workload, watches(List.of()));
+    try (var generator = new Generator(job)) {
+      return generator.run(run.start(job), run.progress(job));
+    }
+  }
+
+  private Result runOnLocalNodes(Workload workload) throws IOException, InterruptedException {
+    List<Fault> faults = Fault.parse(schedule, localNodes);
+    List<Watch> watches = watches(faults);
+    run.say("Starting %d nodes under %s...".formatted(localNodes, dataParent));
+    var nodes = Testbed.nodes(localNodes, fsyncMillis).under(dataParent);
+    try (LocalCluster cluster = nodes.flags(serverOptions.toArray(String[]::new)).start()) {
+      try {
+        streams.bootstrapServers = cluster.bootstrapServers();
+        create = true;
+        Job job = prepare(workload, watches);
+        try (var generator = new Generator(job)) {
+          return new Testbed(cluster, faults, fault -> run.say("      > " + fault))
+              .run(generator, workload, run.start(job), run.progress(job));
+        }
+      } finally {
+        saveLogs(cluster);
+      }
+    }
+  }
+
+  private void saveLogs(LocalCluster cluster) throws IOException {
+    if (logs != null) {
+      Files.createDirectories(logs);
+      for (LocalNode node : cluster.nodes()) {
+        Files.writeString(logs.resolve("n" + node.id() + ".log"), node.log());
+      }
+    }
+  }
+
+  private Job prepare(Workload workload, List<Watch> watches)
+      throws IOException, InterruptedException {
+    var readers = new Readers(consumers, replayAtSecond, stallAtSecond, reread);
+    try (Topics topics = streams.open()) {
+      if (create) {
+        run.say(streams.create(topics));
+      }
+      return new Job(
+          Job.Protocol.KAFKA,
+          workload,
+          run.clients(requestTimeoutMillis, streams.signIn.access(), readers),
+          watches,
+          topics.brokers(),
+          topics.targets(workload, run.shardIndex(), run.shardCount()),
+          run.seed,
+          run.threads());
+    }
+  }
+
+  private List<Watch> watches(List<Fault> faults) {
+    return watched.isEmpty() ? Fault.watches(faults) : watched.stream().map(Watch::parse).toList();
+  }
+
+  private Workload workload() {
+    return new Workload(
+        streams.count,
+        producers,
+        run.rate,
+        skew,
+        run.warmupSeconds,
+        run.seconds,
+        new Sizes(run.meanBytes, sizeSigma, maxBytes),
+        burst == null ? Bursts.NONE : Bursts.parse(burst));
+  }
+}

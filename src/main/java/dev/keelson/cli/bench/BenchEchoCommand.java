@@ -1,0 +1,98 @@
+package dev.keelson.cli.bench;
+
+import dev.keelson.bench.Generator;
+import dev.keelson.bench.load.Broker;
+import dev.keelson.bench.load.Clients.Readers;
+import dev.keelson.bench.load.EchoServer;
+import dev.keelson.bench.load.Job;
+import dev.keelson.bench.load.KnownLeader;
+import dev.keelson.bench.load.Target;
+import dev.keelson.bench.result.Workload;
+import dev.keelson.bench.result.Workload.Bursts;
+import dev.keelson.bench.result.Workload.Sizes;
+import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.peer.Address;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "echo",
+    description = "Measure the bare network's round trip, to set beside a result.",
+    sortOptions = false,
+    abbreviateSynopsis = true)
+final class BenchEchoCommand implements Callable<Integer> {
+  @Option(names = "--serve", paramLabel = "HOST:PORT", description = "Be a server, until killed.")
+  @Nullable Address listen;
+
+  @Option(
+      names = "--to",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Load these servers.")
+  List<Address> servers = List.of();
+
+  @Option(names = "--connections", description = "Over all servers and shards (default: 1000).")
+  int connections = 1000;
+
+  @Mixin BenchRun run = new BenchRun();
+
+  @Mixin BenchOutput output = new BenchOutput();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if ((listen == null) == servers.isEmpty()) {
+      throw new CommandFailure("echo is either a server or a client. Give --serve or --to.");
+    }
+    if (listen != null) {
+      var address = new InetSocketAddress(listen.host(), listen.port());
+      try (var server = new EchoServer(address, run.threads())) {
+        run.say("Echoing on port " + server.port());
+        Thread.currentThread().join();
+      }
+    }
+    Job job = job();
+    try (var generator = new Generator(job)) {
+      return output.deliver(generator.run(run.start(job), run.progress(job)));
+    }
+  }
+
+  /**
+   * Each connection stands as a stream with one producer, so that shards and reports work alike.
+   */
+  private Job job() {
+    var sizes = new Sizes(run.meanBytes, 0, run.meanBytes);
+    var workload =
+        new Workload(
+            connections,
+            connections,
+            run.rate,
+            0,
+            run.warmupSeconds,
+            run.seconds,
+            sizes,
+            Bursts.NONE);
+    var targets = new ArrayList<Target>();
+    for (int i = 0; i < connections; i++) {
+      int id = i % servers.size();
+      var route =
+          new KnownLeader(new Broker(id, servers.get(id).host(), servers.get(id).port()), -1);
+      targets.add(new Target(i, "", "", List.of(id), route, 0, run.rate / connections, 1));
+    }
+    return new Job(
+        Job.Protocol.ECHO,
+        workload,
+        run.clients(0, null, Readers.NONE),
+        List.of(),
+        List.of(),
+        Target.split(targets, run.shardCount()).get(run.shardIndex()),
+        run.seed,
+        run.threads());
+  }
+}

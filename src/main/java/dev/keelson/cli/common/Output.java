@@ -1,0 +1,32 @@
+package dev.keelson.cli.common;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** How a command that calls a cluster reports: to a person, or under --json to a program. */
+public abstract class Output {
+  @Spec(Spec.Target.MIXEE)
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  CommandSpec command;
+
+  @Option(names = "--json", description = "Print JSON, for programs.")
+  public boolean json;
+
+  /** Prints {@code result} under --json, and otherwise {@code text}. */
+  public void print(JsonNode result, String text) {
+    command.commandLine().getOut().println(json ? result.toString() : text);
+  }
+
+  /** For progress, which is no part of the result. */
+  public PrintWriter err() {
+    return command.commandLine().getErr();
+  }
+
+  public ParameterException misuse(String message) {
+    return new ParameterException(command.commandLine(), message);
+  }
+}

@@ -1,0 +1,173 @@
+package dev.keelson.cluster.controller;
+
+import dev.keelson.cluster.gossip.NodeHealth;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.cluster.placement.Placer;
+import dev.keelson.loop.CoalescedTask;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.LeaderHandle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One leadership as the controller. It reads its partition to the end, then decides all waiting
+ * requests together, saves the result as one delta, answers, and starts again. With one delta under
+ * way at a time, every decision rests on committed metadata.
+ */
+public final class Controller {
+  /** Every node in the cluster handles every delta, so under load they are made few and large. */
+  private static final long DELTA_GAP_NANOS = Nanos.millis(2);
+
+  private static final long PAUSE_AFTER_FAILURE_NANOS = Nanos.millis(50);
+  private static final int MAX_WAITING = 10_000;
+
+  /** {@code checked} if the request has been through {@link IdClaims}. */
+  private record Waiting(
+      ControllerRequest request, Consumer<ControllerReply> reply, boolean checked) {}
+
+  private record Answer(ControllerReply reply, Consumer<ControllerReply> to) {}
+
+  private final Loop loop;
+  private final LeaderHandle leadership;
+  private final MetadataCache cache;
+  private final NodeHealth health;
+  private final IdClaims takeovers;
+  private final ControllerLog log;
+  private final Placer placer;
+  private final ReplicaMover mover;
+  private final CoalescedTask step;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private boolean busy;
+
+  public Controller(
+      Loop loop,
+      LeaderHandle leadership,
+      MetadataCache cache,
+      NodeHealth health,
+      IdClaims takeovers,
+      long rebuildAfterNanos) {
+    this.loop = loop;
+    this.leadership = leadership;
+    this.cache = cache;
+    this.health = health;
+    this.takeovers = takeovers;
+    log = new ControllerLog(loop, leadership, cache);
+    placer = new Placer(health::canTakeReplicas);
+    mover = new ReplicaMover(loop, health, placer, rebuildAfterNanos);
+    step = new CoalescedTask(loop, DELTA_GAP_NANOS, this::step);
+    leadership.watch(step::ask);
+    step.ask();
+  }
+
+  public boolean isOver() {
+    return leadership.isOver();
+  }
+
+  public void handle(ControllerRequest request, Consumer<ControllerReply> reply) {
+    if (waiting.size() >= MAX_WAITING) {
+      reply.accept(new ControllerReply.NotNow());
+    } else {
+      waiting.add(new Waiting(request, reply, false));
+      step.ask();
+    }
+  }
+
+  /** Called a few times a second, for the work that nobody asks for. */
+  public void check() {
+    step.ask();
+  }
+
+  private void step() {
+    if (leadership.isOver()) {
+      while (!waiting.isEmpty()) {
+        waiting.remove().reply().accept(new ControllerReply.NotNow());
+      }
+    } else if (!busy) {
+      busy = true;
+      if (!log.isReadToEnd()) {
+        placer.forget();
+        mover.reconsider();
+        log.read(this::finished);
+      } else if (log.wantsCompaction()) {
+        log.compact(this::finished);
+      } else {
+        decide();
+      }
+    }
+  }
+
+  private void decide() {
+    var delta = new MetadataDelta(cache.metadata(), log.nextVersion());
+    var decider = new ControllerLogic(delta, placer, health::isUp, loop.random());
+    var answers = new ArrayList<Answer>();
+    while (!waiting.isEmpty() && !delta.isLarge()) {
+      Waiting next = waiting.remove();
+      if (!next.checked()
+          && next.request() instanceof ControllerRequest.Register(var nodes)
+          && nodes.stream().anyMatch(node -> IdClaims.isTakeover(node, delta))) {
+        takeovers.check(nodes, delta, verdicts -> registerChecked(nodes, verdicts, next.reply()));
+      } else {
+        answers.add(new Answer(decider.decide(next.request()), next.reply()));
+      }
+    }
+    mover.contribute(delta);
+    if (!delta.changes().isEmpty()) {
+      log.append(delta.changes(), saved -> answer(answers, saved, delta));
+    } else if (!answers.isEmpty()) {
+      // A deposed controller must not say "no such topic" of one that its successor has created.
+      leadership.confirm(leads -> answer(answers, leads, delta));
+    } else {
+      busy = false;
+    }
+  }
+
+  private void registerChecked(
+      List<Node> nodes, List<Verdict> verdicts, Consumer<ControllerReply> reply) {
+    List<Node> accepted =
+        IntStream.range(0, nodes.size())
+            .filter(index -> verdicts.get(index) == Verdict.DONE)
+            .mapToObj(nodes::get)
+            .toList();
+    Consumer<ControllerReply> withVerdicts =
+        answer ->
+            reply.accept(
+                answer instanceof ControllerReply.Decided(long version, _)
+                    ? new ControllerReply.Decided(version, verdicts)
+                    : answer);
+    waiting.add(new Waiting(new ControllerRequest.Register(accepted), withVerdicts, true));
+    step.ask();
+  }
+
+  private void answer(List<Answer> answers, boolean stands, MetadataDelta delta) {
+    if (!stands || delta.upsetsLayouts()) {
+      placer.forget();
+    }
+    if (!stands) {
+      mover.reconsider();
+    }
+    for (Answer answer : answers) {
+      answer.to().accept(stands ? answer.reply() : new ControllerReply.Interrupted());
+    }
+    finished(stands);
+  }
+
+  private void finished(boolean succeeded) {
+    if (succeeded) {
+      resume();
+    } else {
+      loop.schedule(PAUSE_AFTER_FAILURE_NANOS, this::resume);
+    }
+  }
+
+  private void resume() {
+    busy = false;
+    step.ask();
+  }
+}

@@ -1,0 +1,208 @@
+package dev.keelson.cluster.controller;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.gossip.LeaderGossip;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.loop.CoalescedTask;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.transport.Peers.Service;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Finds the controller, and sends a request until it is decided or the time is up. */
+public final class ControllerClient {
+  private static final long GIVE_UP_NANOS = Nanos.seconds(25);
+  private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(5);
+  private static final long FIRST_PAUSE_NANOS = Nanos.millis(5);
+  private static final long LONGEST_PAUSE_NANOS = Nanos.millis(500);
+  private static final int MAX_UNANSWERED = 10_000;
+  private static final int NOBODY = -1;
+
+  private record Awaited(long version, Errand errand, CommandResult result) {}
+
+  private final Loop loop;
+  private final Peers peers;
+  private final MetadataCache cache;
+  private final LeaderGossip leaders;
+  private final PriorityQueue<Awaited> awaited =
+      new PriorityQueue<>(Comparator.comparingLong(Awaited::version));
+  private final Set<Errand> errands = new LinkedHashSet<>();
+
+  public ControllerClient(Loop loop, Peers peers, MetadataCache cache, LeaderGossip leaders) {
+    this.loop = loop;
+    this.peers = peers;
+    this.cache = cache;
+    this.leaders = leaders;
+    var release = new CoalescedTask(loop, 0, this::release);
+    cache.onChange(_ -> release.ask());
+    // A call to a controller that has died would otherwise wait out its time.
+    var redirect =
+        new CoalescedTask(loop, 0, () -> List.copyOf(errands).forEach(Errand::callAfresh));
+    leaders.onChange(
+        partitionId -> {
+          if (partitionId == Cluster.CONTROLLER_PARTITION) {
+            redirect.ask();
+          }
+        });
+  }
+
+  public void submit(Command command, Consumer<CommandResult> done) {
+    long id = loop.random().nextLong();
+    long sinceVersion = cache.version();
+    start(repeated -> new ControllerRequest.Submit(id, sinceVersion, repeated, command), done);
+  }
+
+  /** For requests that do no harm if they are carried out twice. */
+  public void send(ControllerRequest request, Consumer<CommandResult> done) {
+    start(_ -> request, done);
+  }
+
+  private void start(Function<Boolean, ControllerRequest> request, Consumer<CommandResult> done) {
+    if (errands.size() >= MAX_UNANSWERED) {
+      loop.schedule(0, () -> done.accept(new CommandResult.Unavailable()));
+    } else {
+      var errand = new Errand(request, done);
+      errands.add(errand);
+      errand.callAfresh();
+    }
+  }
+
+  private void release() {
+    while (!awaited.isEmpty() && awaited.element().version() <= cache.version()) {
+      Awaited next = awaited.remove();
+      next.errand().finish(next.result());
+    }
+  }
+
+  /** The leader heard of, or else any node that may know better. */
+  private int whomToAsk(int justFailed) {
+    LeaderAndEpoch leader = leaders.announced(Cluster.CONTROLLER_PARTITION);
+    if (leader != null && leader.node() != justFailed) {
+      return leader.node();
+    }
+    Placement controller = cache.metadata().placement(Cluster.CONTROLLER_PARTITION);
+    if (controller == null) {
+      return NOBODY;
+    }
+    // The slots in an old copy of the metadata may all be gone.
+    List<Integer> living = peers.up();
+    boolean askSlot = living.isEmpty() || (justFailed != NOBODY && loop.random().nextBoolean());
+    List<Integer> nodes = askSlot ? controller.replicas() : living;
+    return nodes.get(loop.random().nextInt(nodes.size()));
+  }
+
+  /** One request, through all its sendings. */
+  private final class Errand {
+    private final Function<Boolean, ControllerRequest> request;
+    private final Consumer<CommandResult> done;
+    private final Loop.Timer deadline = loop.schedule(GIVE_UP_NANOS, this::giveUp);
+    private long pauseNanos = FIRST_PAUSE_NANOS;
+    private boolean mayBeCarriedOut;
+    private boolean calling;
+    private boolean decided;
+
+    /** A reply or a timer from an earlier round is ignored. */
+    private int round;
+
+    Errand(Function<Boolean, ControllerRequest> request, Consumer<CommandResult> done) {
+      this.request = request;
+      this.done = done;
+    }
+
+    void callAfresh() {
+      if (!decided) {
+        round++;
+        mayBeCarriedOut |= calling;
+        pauseNanos = FIRST_PAUSE_NANOS;
+        call(NOBODY, NOBODY);
+      }
+    }
+
+    private void call(int advised, int justFailed) {
+      int node = advised != NOBODY ? advised : whomToAsk(justFailed);
+      if (node == NOBODY) {
+        callLater(NOBODY, NOBODY);
+        return;
+      }
+      calling = true;
+      ByteBuffer bytes = request.apply(mayBeCarriedOut).encode();
+      int thisRound = round;
+      peers
+          .rpc()
+          .call(
+              node,
+              Service.CONTROLLER,
+              bytes,
+              CALL_TIMEOUT_NANOS,
+              ControllerReply::decode,
+              reply -> {
+                if (round == thisRound) {
+                  answered(node, reply == null ? new ControllerReply.Interrupted() : reply);
+                }
+              });
+    }
+
+    private void answered(int from, ControllerReply reply) {
+      calling = false;
+      switch (reply) {
+        case ControllerReply.Decided(long version, var verdicts) -> {
+          decided = true;
+          awaited.add(new Awaited(version, this, new CommandResult.Decided(verdicts)));
+          release();
+        }
+        case ControllerReply.Elsewhere(int node, var address) -> {
+          if (cache.metadata().node(node) == null) {
+            peers.locate(node, address);
+          }
+          callLater(node, from);
+        }
+        case ControllerReply.NotNow _, ControllerReply.IdInUse _ -> callLater(NOBODY, from);
+        case ControllerReply.Interrupted _ -> {
+          mayBeCarriedOut = true;
+          callLater(NOBODY, from);
+        }
+        case ControllerReply.Forgotten _ -> finish(new CommandResult.Unknown());
+      }
+    }
+
+    /** The jitter keeps a thousand nodes that started together from calling together. */
+    private void callLater(int advised, int justFailed) {
+      long waitNanos = loop.random().nextLong(pauseNanos / 2, pauseNanos);
+      pauseNanos = Math.min(pauseNanos * 2, LONGEST_PAUSE_NANOS);
+      int thisRound = round;
+      loop.schedule(
+          waitNanos,
+          () -> {
+            if (round == thisRound) {
+              call(advised, justFailed);
+            }
+          });
+    }
+
+    private void giveUp() {
+      awaited.removeIf(entry -> entry.errand() == this);
+      boolean inDoubt = decided || mayBeCarriedOut || calling;
+      finish(inDoubt ? new CommandResult.Unknown() : new CommandResult.Unavailable());
+    }
+
+    void finish(CommandResult result) {
+      decided = true;
+      round++;
+      errands.remove(this);
+      deadline.cancel();
+      done.accept(result);
+    }
+  }
+}

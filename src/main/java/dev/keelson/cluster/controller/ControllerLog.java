@@ -1,0 +1,144 @@
+package dev.keelson.cluster.controller;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.MetadataUpdate;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.ReadResult;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+
+/**
+ * The controller's partition during one leadership, with one update in each message. The caller
+ * does one thing with it at a time.
+ */
+public final class ControllerLog {
+  private static final int READ_BYTES = 1 << 20;
+  private static final int MIN_BYTES_BETWEEN_SNAPSHOTS = 256 << 10;
+
+  private final Loop loop;
+  private final LeaderHandle leadership;
+  private final MetadataCache cache;
+
+  /** The version before the log's first message: 0, unless the controller has been recovered. */
+  private final long baseVersion;
+
+  /** The metadata reflects every message before this one. */
+  private long nextOffset;
+
+  private long bytesSinceSnapshot;
+
+  ControllerLog(Loop loop, LeaderHandle leadership, MetadataCache cache) {
+    this.loop = loop;
+    this.leadership = leadership;
+    this.cache = cache;
+    // A version is an offset, so a node that gossip has kept up to date reads nothing, and can take
+    // over with a frozen disk.
+    nextOffset = offsetAfter(cache.metadata());
+    baseVersion = cache.version() - nextOffset;
+    // A guess, so that short leaderships do not put compaction off for ever.
+    bytesSinceSnapshot = 64 * (leadership.endOffset() - leadership.startOffset());
+  }
+
+  /** The offset of the first message that the metadata does not reflect. */
+  public static long offsetAfter(Metadata metadata) {
+    Placement controller = Objects.requireNonNull(metadata.placement(Cluster.CONTROLLER_PARTITION));
+    return metadata.version() - controller.recovery().version();
+  }
+
+  boolean isReadToEnd() {
+    return nextOffset >= leadership.endOffset();
+  }
+
+  /** The version that the next delta will have. */
+  long nextVersion() {
+    return baseVersion + nextOffset + 1;
+  }
+
+  /** Applies some of what has not been read. Calls back with whether that worked. */
+  void read(Consumer<Boolean> done) {
+    leadership.read(
+        Math.max(nextOffset, leadership.startOffset()),
+        READ_BYTES,
+        result -> {
+          long before = nextOffset;
+          if (result instanceof ReadResult.Batches read) {
+            read.batches().forEach(batch -> nextOffset = apply(batch, cache));
+          }
+          done.accept(nextOffset > before);
+        });
+  }
+
+  /** Calls back with true once the changes are saved and applied, or false if that is in doubt. */
+  void append(List<Change> changes, Consumer<Boolean> done) {
+    var delta = new MetadataUpdate.Delta(nextVersion(), cache.version(), changes);
+    ByteBuffer bytes = delta.encode();
+    append(
+        bytes,
+        saved -> {
+          if (saved) {
+            cache.accept(delta, bytes);
+          }
+          done.accept(saved);
+        });
+  }
+
+  boolean wantsCompaction() {
+    return bytesSinceSnapshot > MIN_BYTES_BETWEEN_SNAPSHOTS + 2 * cache.metadata().sizeBytes();
+  }
+
+  /** Appends the whole metadata, and lets go of all before it. */
+  void compact(Consumer<Boolean> done) {
+    long offset = nextOffset;
+    append(
+        cache.snapshot(),
+        saved -> {
+          if (saved) {
+            bytesSinceSnapshot = 0;
+            leadership.trimBefore(offset, _ -> {});
+          }
+          done.accept(saved);
+        });
+  }
+
+  /**
+   * An append whose outcome was unknown may turn up ahead of this one, which was then decided
+   * without it. Reading the log shows which of the two counts.
+   */
+  private void append(ByteBuffer update, Consumer<Boolean> done) {
+    var message = new SimpleRecord(loop.wallMillis(), null, update.duplicate());
+    bytesSinceSnapshot += update.remaining();
+    leadership.append(
+        MemoryRecords.withRecords(Compression.NONE, message).buffer(),
+        outcome -> {
+          boolean saved = outcome instanceof Outcome.Saved(long offset) && offset == nextOffset;
+          if (saved) {
+            nextOffset++;
+          }
+          done.accept(saved);
+        });
+  }
+
+  /** Applies a batch of the log to a copy of the metadata, and returns the offset after it. */
+  public static long apply(ByteBuffer batch, MetadataCache cache) {
+    long next = 0;
+    for (var message : MemoryRecords.readableRecords(batch.slice()).records()) {
+      ByteBuffer bytes = ByteBuffer.allocate(message.valueSize()).put(message.value()).flip();
+      if (MetadataUpdate.versionOf(bytes) > cache.version()) {
+        cache.accept(MetadataUpdate.decode(bytes), bytes);
+      }
+      next = message.offset() + 1;
+    }
+    return next;
+  }
+}

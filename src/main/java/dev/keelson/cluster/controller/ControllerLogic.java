@@ -1,0 +1,378 @@
+package dev.keelson.cluster.controller;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Change.Receipt;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Node.State;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.RecoveryOrder;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.cluster.placement.Capacity;
+import dev.keelson.cluster.placement.Placer;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The controller's rules: what each request comes to, given the draft so far. */
+final class ControllerLogic {
+  private static final int USUAL_REPLICAS = 3;
+  private static final int MAX_REPLICAS = 7;
+  private static final int UNCOUNTED = -1;
+
+  /**
+   * A snapshot is one batch of the controller's partition, with room left for nodes and receipts.
+   */
+  private static final long MAX_METADATA_BYTES = 6 << 20;
+
+  private final MetadataDelta delta;
+  private final Placer placer;
+  private final IntPredicate isUp;
+  private final RandomGenerator random;
+  private int nodesInService = UNCOUNTED;
+  private int widestCreated;
+
+  ControllerLogic(MetadataDelta delta, Placer placer, IntPredicate isUp, RandomGenerator random) {
+    this.isUp = isUp;
+    this.delta = delta;
+    this.placer = placer;
+    this.random = random;
+  }
+
+  ControllerReply decide(ControllerRequest request) {
+    switch (request) {
+      case ControllerRequest.Submit submit -> {
+        return decideOnce(submit);
+      }
+      case ControllerRequest.Register(var nodes) -> {
+        nodes.forEach(this::register);
+        return new ControllerReply.Decided(
+            delta.versionSoFar(), nodes.stream().map(_ -> Verdict.DONE).toList());
+      }
+      case ControllerRequest.Settled(var arrivals) -> arrivals.forEach(this::settle);
+      case ControllerRequest.Saved(int node, long version) -> {
+        if (delta.committed().pendingDeletions().awaits(node, version)) {
+          delta.add(new Change.Saved(node, version));
+        }
+      }
+    }
+    return new ControllerReply.Decided(delta.versionSoFar(), List.of(Verdict.DONE));
+  }
+
+  private ControllerReply decideOnce(ControllerRequest.Submit submit) {
+    Receipt receipt = delta.receipt(submit.id());
+    if (receipt != null) {
+      return new ControllerReply.Decided(receipt.version(), receipt.verdicts());
+    }
+    if (submit.repeated() && delta.committed().receiptsForgottenUpTo() > submit.sinceVersion()) {
+      return new ControllerReply.Forgotten();
+    }
+    if (submit.command() instanceof Command.CreateTopics create
+        && (awaitsFounders()
+            || create.topics().stream().map(NewTopic::name).anyMatch(this::isAboutToBeFree))) {
+      return new ControllerReply.NotNow();
+    }
+    int changesBefore = delta.changes().size();
+    List<Verdict> verdicts = carryOut(submit.command());
+    // A refusal needs a receipt only if an earlier sending may still arrive, and fare better.
+    if (delta.changes().size() > changesBefore || submit.repeated()) {
+      delta.add(new Receipt(submit.id(), delta.version(), verdicts));
+    }
+    return new ControllerReply.Decided(delta.versionSoFar(), verdicts);
+  }
+
+  /** In a cluster's first moments, a topic must not get fewer replicas than it would just after. */
+  private boolean awaitsFounders() {
+    Placement controller = requireNonNull(delta.placement(Cluster.CONTROLLER_PARTITION));
+    Metadata committed = delta.committed();
+    return nodesInService() < USUAL_REPLICAS
+        && controller.replicas().stream().anyMatch(node -> committed.node(node) == null);
+  }
+
+  private boolean isHeld(String name) {
+    return delta.topic(name) == null
+        && (delta.committed().topic(name) != null || !remnantsOf(name).isEmpty());
+  }
+
+  /** Nodes that are up will soon say that they have dropped their replicas. */
+  private boolean isAboutToBeFree(String name) {
+    return isHeld(name)
+        && remnantsOf(name).stream()
+            .allMatch(
+                r -> r.nodes().stream().filter(node -> !isUp.test(node)).count() < r.enough());
+  }
+
+  private Set<Change.Remnant> remnantsOf(String name) {
+    return delta.committed().pendingDeletions().of(name);
+  }
+
+  private List<Verdict> carryOut(Command command) {
+    return switch (command) {
+      case Command.CreateTopics(var topics, boolean validateOnly) ->
+          topics.stream().map(topic -> create(topic, validateOnly)).toList();
+      case Command.DeleteTopics(var topics) -> topics.stream().map(this::delete).toList();
+      case Command.AddPartitions(UUID topic, int total) -> List.of(addPartitions(topic, total));
+      case Command.AlterSettings alter -> List.of(alter(alter));
+      case Command.DrainNode(int node) -> List.of(drain(node));
+      case Command.ResumeNode(int node) -> List.of(resume(node));
+      case Command.RemoveNode(int node) -> List.of(remove(node));
+      case Command.PutValue(var key, var value, boolean onlyIfAbsent) ->
+          List.of(putValue(key, value, onlyIfAbsent));
+      case Command.Recover(var orders) -> orders.stream().map(this::recover).toList();
+      case Command.DeleteValue(String key) ->
+          List.of(delta.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.NOT_FOUND);
+    };
+  }
+
+  private Verdict create(NewTopic topic, boolean validateOnly) {
+    int replicas =
+        topic.replicas() == NewTopic.DEFAULT_REPLICAS
+            ? Math.clamp(nodesInService(), 1, USUAL_REPLICAS)
+            : topic.replicas();
+    if (!Topic.isValidName(topic.name())) {
+      return Verdict.INVALID_NAME;
+    } else if (delta.topic(topic.name()) != null) {
+      return Verdict.ALREADY_EXISTS;
+    } else if (isHeld(topic.name())) {
+      return Verdict.BEING_DELETED;
+    } else if (!topic.settings().isValid()) {
+      return Verdict.INVALID_SETTINGS;
+    }
+    Verdict verdict = judgeNewPartitions(topic.partitions(), replicas, topic.settings());
+    if (verdict != Verdict.DONE || validateOnly) {
+      return verdict;
+    }
+    // Kafka reserves the lowest ids, and avoids those whose base 64 starts with a dash.
+    var id = new UUID(random.nextLong(1, Long.MAX_VALUE), random.nextLong());
+    return grow(
+        new Topic(topic.name(), id, List.of(), topic.settings()), topic.partitions(), replicas);
+  }
+
+  private Verdict addPartitions(UUID id, int total) {
+    Topic topic = delta.topic(id);
+    if (topic == null) {
+      return Verdict.NOT_FOUND;
+    }
+    int replicas = requireNonNull(delta.placement(topic.partitionId(0))).slots().size();
+    Verdict verdict =
+        judgeNewPartitions((long) total - topic.partitions(), replicas, topic.settings());
+    return verdict == Verdict.DONE ? grow(topic, total, replicas) : verdict;
+  }
+
+  private Verdict judgeNewPartitions(long count, int replicas, TopicSettings settings) {
+    if (count < 1) {
+      return Verdict.INVALID_PARTITIONS;
+    } else if (replicas < 1 || replicas > MAX_REPLICAS) {
+      return Verdict.INVALID_REPLICAS;
+    } else if (replicas > nodesInService()) {
+      return Verdict.NOT_ENOUGH_NODES;
+    }
+    if (count > Command.MAX_ITEMS || !fits(count * Metadata.sizeBytesOfPartition(replicas))) {
+      return Verdict.TOO_LARGE;
+    }
+    // Keelson's own topics are small, and consumer groups must work in a cluster that is full.
+    return settings.internal() || new Capacity(delta, isUp).fitsNewPartitions(count, replicas)
+        ? Verdict.DONE
+        : Verdict.NO_CAPACITY;
+  }
+
+  /** The nodes of each new partition, or null if one of the partitions finds no room. */
+  private @Nullable List<List<Integer>> place(int count, int replicas, TopicSettings settings) {
+    var capacity = new Capacity(delta, isUp);
+    var placed = new ArrayList<List<Integer>>();
+    boolean asChosen = true;
+    while (placed.size() < count) {
+      List<Integer> chosen = placer.place(replicas, delta);
+      List<Integer> nodes = settings.internal() ? chosen : capacity.reserve(chosen);
+      if (nodes == null) {
+        placer.forget();
+        return null;
+      }
+      asChosen &= nodes.equals(chosen);
+      placed.add(nodes);
+    }
+    if (!asChosen) {
+      delta.upsetLayouts();
+    }
+    return placed;
+  }
+
+  private Verdict grow(Topic topic, int partitions, int replicas) {
+    List<List<Integer>> placed = place(partitions - topic.partitions(), replicas, topic.settings());
+    if (placed == null) {
+      return Verdict.NO_CAPACITY;
+    }
+    widestCreated = Math.max(widestCreated, replicas);
+    var partitionIds = new ArrayList<>(topic.partitionIds());
+    for (List<Integer> nodes : placed) {
+      List<ReplicaSlot> slots =
+          nodes.stream().map(node -> new ReplicaSlot(node, delta.version())).toList();
+      List<Long> founders =
+          slots.stream()
+              .map(slot -> slot.member(requireNonNull(delta.node(slot.node())).incarnation()))
+              .toList();
+      long partitionId = delta.nextPartition();
+      partitionIds.add(partitionId);
+      delta.add(
+          new Change.Placed(
+              new Placement(partitionId, delta.version(), slots, List.of(), founders)));
+    }
+    var grown = new Topic(topic.name(), topic.id(), List.copyOf(partitionIds), topic.settings());
+    return done(new Change.TopicPut(grown));
+  }
+
+  private Verdict delete(UUID id) {
+    return delta.topic(id) == null ? Verdict.NOT_FOUND : done(new Change.TopicDeleted(id));
+  }
+
+  private Verdict alter(Command.AlterSettings alter) {
+    Topic topic = delta.topic(alter.topic());
+    if (topic == null) {
+      return Verdict.NOT_FOUND;
+    }
+    TopicSettings old = topic.settings();
+    var settings =
+        new TopicSettings(
+            requireNonNullElse(alter.retentionMillis(), old.retentionMillis()),
+            requireNonNullElse(alter.retentionBytes(), old.retentionBytes()),
+            requireNonNullElse(alter.maxMessageBytes(), old.maxMessageBytes()),
+            old.internal());
+    return settings.isValid()
+        ? done(
+            new Change.TopicPut(
+                new Topic(topic.name(), topic.id(), topic.partitionIds(), settings)))
+        : Verdict.INVALID_SETTINGS;
+  }
+
+  private Verdict drain(int id) {
+    Node node = delta.node(id);
+    if (node == null || node.state() == State.REMOVED) {
+      return Verdict.NOT_FOUND;
+    } else if (node.state() == State.DRAINING) {
+      return Verdict.DONE;
+    }
+    long others =
+        delta.committed().nodes().stream()
+            .map(other -> requireNonNull(delta.node(other.id())))
+            .filter(other -> other.id() != id && other.state() == State.ACTIVE)
+            .count();
+    // Even a node that holds nothing may be where an earlier drain has to move its replicas.
+    boolean stranded =
+        widestCreated > others
+            || delta.committed().placements().stream().anyMatch(p -> p.slots().size() > others);
+    nodesInService = UNCOUNTED;
+    if (stranded) {
+      return Verdict.NOT_ENOUGH_NODES;
+    }
+    return new Capacity(delta, isUp).canDoWithout(id)
+        ? done(new Change.NodePut(node.in(State.DRAINING)))
+        : Verdict.NO_CAPACITY;
+  }
+
+  private Verdict resume(int id) {
+    Node node = delta.node(id);
+    if (node == null || node.state() == State.REMOVED) {
+      return Verdict.NOT_FOUND;
+    }
+    return node.state() == State.DRAINING
+        ? done(new Change.NodePut(node.in(State.ACTIVE)))
+        : Verdict.DONE;
+  }
+
+  private Verdict remove(int id) {
+    Node node = delta.node(id);
+    if (node == null || node.state() == State.REMOVED) {
+      return Verdict.NOT_FOUND;
+    }
+    // Placement goes by the committed state, so only that keeps this draft's partitions off the
+    // node.
+    boolean drained =
+        node.state() == State.DRAINING
+            && node.equals(delta.committed().node(id))
+            && delta.committed().partitionsOn(id) == 0;
+    return drained ? done(new Change.NodePut(node.in(State.REMOVED))) : Verdict.NOT_DRAINED;
+  }
+
+  private Verdict recover(RecoveryOrder order) {
+    Placement old = delta.placement(order.partitionId());
+    boolean stands =
+        old != null
+            && old.partitionId() != Cluster.CONTROLLER_PARTITION
+            && old.holders().equals(order.holders())
+            && order.nodes().stream()
+                .map(delta::node)
+                .allMatch(node -> node != null && node.state() != State.REMOVED);
+    return old != null && stands
+        ? done(new Change.Placed(order.placementAt(delta.version(), old.recovery().version())))
+        : Verdict.NOT_FOUND;
+  }
+
+  private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {
+    if (onlyIfAbsent && delta.hasValue(key)) {
+      return Verdict.ALREADY_EXISTS;
+    }
+    boolean fits =
+        Math.max(key.length(), value.remaining()) <= Command.MAX_VALUE_BYTES
+            && fits(Metadata.sizeBytesOfValue(key, value));
+    return fits ? done(new Change.ValuePut(key, value)) : Verdict.TOO_LARGE;
+  }
+
+  private void register(Node node) {
+    Node known = delta.node(node.id());
+    State state =
+        known == null
+            ? State.ACTIVE
+            : switch (known.state()) {
+              case ACTIVE, AWAY -> State.ACTIVE;
+              case DRAINING -> State.DRAINING;
+              case REMOVED ->
+                  known.incarnation() == node.incarnation() ? State.REMOVED : State.ACTIVE;
+            };
+    if (!node.in(state).equals(known)) {
+      delta.add(new Change.NodePut(node.in(state)));
+    }
+  }
+
+  private void settle(ControllerRequest.Arrival arrival) {
+    Placement placement = delta.placement(arrival.partitionId());
+    if (placement != null && placement.isMoving() && placement.version() == arrival.version()) {
+      delta.add(new Change.Placed(placement.settled()));
+    }
+  }
+
+  /** Nodes that are away count: their absence must not lower a new topic's replicas for good. */
+  private int nodesInService() {
+    if (nodesInService == UNCOUNTED) {
+      nodesInService =
+          (int)
+              Placer.inService(delta.committed()).stream()
+                  .filter(node -> requireNonNull(delta.node(node.id())).state() != State.DRAINING)
+                  .count();
+    }
+    return nodesInService;
+  }
+
+  private boolean fits(long bytes) {
+    return delta.sizeBytes() + bytes <= MAX_METADATA_BYTES;
+  }
+
+  private Verdict done(Change change) {
+    delta.add(change);
+    return Verdict.DONE;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.keelson.cluster.controller;
+
+import dev.keelson.cluster.metadata.ChangeFormat;
+import dev.keelson.cluster.metadata.Decoder;
+import dev.keelson.cluster.metadata.Encoder;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.peer.Address;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The answer to one sending of a {@link ControllerRequest}. */
+public sealed interface ControllerReply {
+  /** The outcome shows in the metadata from {@code version} on. */
+  record Decided(long version, List<Verdict> verdicts) implements ControllerReply {}
+
+  /** Not taken up. The controller is thought to be on this node, which the caller may not know. */
+  record Elsewhere(int node, Address address) implements ControllerReply {}
+
+  /** Not taken up. Try again later. */
+  record NotNow() implements ControllerReply {}
+
+  /** It may or may not be carried out. Sending it again will tell. */
+  record Interrupted() implements ControllerReply {}
+
+  /** So much has happened since it was first sent that nobody can tell what became of it. */
+  record Forgotten() implements ControllerReply {}
+
+  /** Told to a node that registers: the process at {@code holder} is running under its id. */
+  record IdInUse(Address holder) implements ControllerReply {}
+
+  /** The ordinal is sent. */
+  enum Kind {
+    DECIDED,
+    ELSEWHERE,
+    NOT_NOW,
+    INTERRUPTED,
+    FORGOTTEN,
+    ID_IN_USE
+  }
+
+  default ByteBuffer encode() {
+    var out = new Encoder();
+    switch (this) {
+      case Decided(long version, var verdicts) ->
+          out.constant(Kind.DECIDED).number(version).list(verdicts, out::constant);
+      case Elsewhere(int node, Address address) ->
+          out.constant(Kind.ELSEWHERE).number(node).address(address);
+      case NotNow _ -> out.constant(Kind.NOT_NOW);
+      case Interrupted _ -> out.constant(Kind.INTERRUPTED);
+      case Forgotten _ -> out.constant(Kind.FORGOTTEN);
+      case IdInUse(Address holder) -> out.constant(Kind.ID_IN_USE).address(holder);
+    }
+    return out.written();
+  }
+
+  static ControllerReply decode(ByteBuffer bytes) {
+    var in = new Decoder(bytes);
+    return switch (in.constant(Kind.values())) {
+      case DECIDED -> new Decided(in.number(), ChangeFormat.readVerdicts(in));
+      case ELSEWHERE -> new Elsewhere(in.integer(), in.address());
+      case NOT_NOW -> new NotNow();
+      case INTERRUPTED -> new Interrupted();
+      case FORGOTTEN -> new Forgotten();
+      case ID_IN_USE -> new IdInUse(in.address());
+    };
+  }
+}

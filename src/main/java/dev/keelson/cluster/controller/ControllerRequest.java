@@ -1,0 +1,137 @@
+package dev.keelson.cluster.controller;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.ChangeFormat;
+import dev.keelson.cluster.metadata.Decoder;
+import dev.keelson.cluster.metadata.Encoder;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.RecoveryOrder;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** What a node asks of the controller. */
+public sealed interface ControllerRequest {
+  int FORMAT = 4;
+
+  /**
+   * A command, which must not be carried out twice.
+   *
+   * @param id random, and the same each time that it is sent
+   * @param sinceVersion a version from before it was first sent
+   * @param repeated whether an earlier sending may have been carried out
+   */
+  record Submit(long id, long sinceVersion, boolean repeated, Command command)
+      implements ControllerRequest {}
+
+  /** Answered with a verdict for each node. */
+  record Register(List<Node> nodes) implements ControllerRequest {}
+
+  record Settled(List<Arrival> arrivals) implements ControllerRequest {}
+
+  /** See {@link Change.Saved}. */
+  record Saved(int node, long version) implements ControllerRequest {}
+
+  /** A partition whose voters are now the slots that it was given at {@code version}. */
+  record Arrival(long partitionId, long version) {}
+
+  /** The ordinal is sent. */
+  enum Kind {
+    SUBMIT,
+    REGISTER,
+    SETTLED,
+    SAVED
+  }
+
+  /** The ordinal is sent. */
+  enum CommandKind {
+    CREATE_TOPICS,
+    DELETE_TOPICS,
+    ADD_PARTITIONS,
+    ALTER_SETTINGS,
+    DRAIN_NODE,
+    RESUME_NODE,
+    REMOVE_NODE,
+    PUT_VALUE,
+    DELETE_VALUE,
+    RECOVER
+  }
+
+  default ByteBuffer encode() {
+    var out = new Encoder().number(FORMAT);
+    switch (this) {
+      case Submit(long id, long sinceVersion, boolean repeated, Command command) ->
+          write(out.constant(Kind.SUBMIT).bits(id).number(sinceVersion).flag(repeated), command);
+      case Register(var nodes) ->
+          out.constant(Kind.REGISTER).list(nodes, node -> ChangeFormat.write(out, node));
+      case Settled(var arrivals) ->
+          out.constant(Kind.SETTLED)
+              .list(arrivals, a -> out.number(a.partitionId).number(a.version));
+      case Saved(int node, long version) -> out.constant(Kind.SAVED).number(node).number(version);
+    }
+    return out.written();
+  }
+
+  static ControllerRequest decode(ByteBuffer bytes) {
+    var in = new Decoder(bytes).format(FORMAT);
+    return switch (in.constant(Kind.values())) {
+      case SUBMIT -> new Submit(in.bits(), in.number(), in.flag(), readCommand(in));
+      case REGISTER -> new Register(in.list(() -> ChangeFormat.readNode(in)));
+      case SETTLED -> new Settled(in.list(() -> new Arrival(in.number(), in.number())));
+      case SAVED -> new Saved(in.integer(), in.number());
+    };
+  }
+
+  private static void write(Encoder out, Command command) {
+    switch (command) {
+      case Command.CreateTopics(var topics, boolean validateOnly) ->
+          out.constant(CommandKind.CREATE_TOPICS)
+              .list(topics, topic -> write(out, topic))
+              .flag(validateOnly);
+      case Command.DeleteTopics(var topics) ->
+          out.constant(CommandKind.DELETE_TOPICS).list(topics, out::uuid);
+      case Command.AddPartitions(var topic, int total) ->
+          out.constant(CommandKind.ADD_PARTITIONS).uuid(topic).number(total);
+      case Command.AlterSettings alter ->
+          out.constant(CommandKind.ALTER_SETTINGS)
+              .uuid(alter.topic())
+              .optionalNumber(alter.retentionMillis())
+              .optionalNumber(alter.retentionBytes())
+              .optionalNumber(alter.maxMessageBytes());
+      case Command.DrainNode(int node) -> out.constant(CommandKind.DRAIN_NODE).number(node);
+      case Command.ResumeNode(int node) -> out.constant(CommandKind.RESUME_NODE).number(node);
+      case Command.RemoveNode(int node) -> out.constant(CommandKind.REMOVE_NODE).number(node);
+      case Command.PutValue(var key, var value, boolean onlyIfAbsent) ->
+          out.constant(CommandKind.PUT_VALUE).text(key).bytes(value).flag(onlyIfAbsent);
+      case Command.Recover(var orders) ->
+          out.constant(CommandKind.RECOVER).list(orders, order -> order.write(out));
+      case Command.DeleteValue(var key) -> out.constant(CommandKind.DELETE_VALUE).text(key);
+    }
+  }
+
+  private static void write(Encoder out, NewTopic topic) {
+    out.text(topic.name()).number(topic.partitions()).number(topic.replicas());
+    ChangeFormat.write(out, topic.settings());
+  }
+
+  private static Command readCommand(Decoder in) {
+    return switch (in.constant(CommandKind.values())) {
+      case CREATE_TOPICS -> new Command.CreateTopics(in.list(() -> readNewTopic(in)), in.flag());
+      case DELETE_TOPICS -> new Command.DeleteTopics(in.list(in::uuid));
+      case ADD_PARTITIONS -> new Command.AddPartitions(in.uuid(), in.integer());
+      case ALTER_SETTINGS ->
+          new Command.AlterSettings(
+              in.uuid(), in.optionalNumber(), in.optionalNumber(), in.optionalInteger());
+      case DRAIN_NODE -> new Command.DrainNode(in.integer());
+      case RESUME_NODE -> new Command.ResumeNode(in.integer());
+      case REMOVE_NODE -> new Command.RemoveNode(in.integer());
+      case PUT_VALUE -> new Command.PutValue(in.text(), in.bytes(), in.flag());
+      case RECOVER -> new Command.Recover(in.list(() -> RecoveryOrder.read(in)));
+      case DELETE_VALUE -> new Command.DeleteValue(in.text());
+    };
+  }
+
+  private static NewTopic readNewTopic(Decoder in) {
+    return new NewTopic(in.text(), in.integer(), in.integer(), ChangeFormat.readSettings(in));
+  }
+}

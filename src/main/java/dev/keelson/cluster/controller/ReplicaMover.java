@@ -1,0 +1,244 @@
+package dev.keelson.cluster.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.gossip.NodeHealth;
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Node.State;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.placement.Capacity;
+import dev.keelson.cluster.placement.Placer;
+import dev.keelson.cluster.placement.Racks;
+import dev.keelson.cluster.placement.Rebalance;
+import dev.keelson.cluster.placement.Rebalance.Move;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's background work: it gives up on nodes that stay down, plans when something has
+ * changed, and starts the planned moves a few at a time.
+ */
+final class ReplicaMover {
+  /** Nodes come and go in groups, and one plan for the lot moves less than one for each. */
+  private static final long QUIET_NANOS = Nanos.seconds(3);
+
+  private static final long LOOK_GAP_NANOS = Nanos.millis(200);
+  private static final int MOVES_AT_ONCE_PER_NODE = 8;
+  private static final int CONTROLLER_SEATS = 3;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Loop loop;
+  private final NodeHealth health;
+  private final Placer placer;
+  private final long rebuildAfterNanos;
+  private final List<Move> planned = new ArrayList<>();
+  private final Set<Long> moving = new TreeSet<>();
+  private final Map<Integer, Long> excusedUntilNanos = new HashMap<>();
+  private List<Integer> unfit = List.of();
+  private long planAtNanos;
+  private long lookAtNanos;
+
+  ReplicaMover(Loop loop, NodeHealth health, Placer placer, long rebuildAfterNanos) {
+    this.loop = loop;
+    this.health = health;
+    this.placer = placer;
+    this.rebuildAfterNanos = rebuildAfterNanos;
+    planAtNanos = loop.nanos() + QUIET_NANOS;
+  }
+
+  /** Plans again soon. */
+  void reconsider() {
+    planAtNanos = Math.min(planAtNanos, loop.nanos() + QUIET_NANOS);
+  }
+
+  /** Adds what is due to a draft, after the requests. */
+  void contribute(MetadataDelta delta) {
+    boolean looks = loop.nanos() >= lookAtNanos;
+    if (looks) {
+      lookAtNanos = loop.nanos() + LOOK_GAP_NANOS;
+      watchNodes(delta);
+    }
+    if (delta.changesNodes()) {
+      planned.clear();
+      planAtNanos = loop.nanos() + QUIET_NANOS;
+    } else if (delta.deletesTopics()) {
+      reconsider();
+    }
+    if (looks && loop.nanos() >= planAtNanos) {
+      plan(delta);
+    }
+    if (placer.improvisedIn(delta)) {
+      reconsider();
+    }
+    if (looks && !(planned.isEmpty() && moving.isEmpty())) {
+      startMoves(delta);
+      if (planned.isEmpty()) {
+        reconsider();
+      }
+    }
+  }
+
+  private void watchNodes(MetadataDelta delta) {
+    List<Integer> unfitNow =
+        delta.committed().nodes().stream().map(Node::id).filter(id -> !health.keepsUp(id)).toList();
+    // A node that is up and well again may be owed partitions. One that is not can only spoil a
+    // plan.
+    if (!unfitNow.containsAll(unfit) || (!unfitNow.equals(unfit) && !planned.isEmpty())) {
+      reconsider();
+    }
+    unfit = unfitNow;
+    giveUpOnAbsentees(delta);
+  }
+
+  /**
+   * A node that has registered again is still suspected until a neighbour calls it, and none calls
+   * one that is away. So its time starts anew.
+   */
+  private void giveUpOnAbsentees(MetadataDelta delta) {
+    List<Integer> absent = health.downFor(rebuildAfterNanos);
+    excusedUntilNanos.keySet().retainAll(absent);
+    for (int id : absent) {
+      Node before = delta.committed().node(id);
+      Node node = delta.node(id);
+      if (before != null && before.state() == State.AWAY) {
+        excusedUntilNanos.put(id, loop.nanos() + rebuildAfterNanos);
+      } else if (node != null
+          && node.state() == State.ACTIVE
+          && loop.nanos() >= excusedUntilNanos.getOrDefault(id, 0L)) {
+        delta.add(new Change.NodePut(node.in(State.AWAY)));
+      }
+    }
+  }
+
+  private void plan(MetadataDelta delta) {
+    planAtNanos = NEVER;
+    planned.clear();
+    var replicaCounts = new TreeSet<Integer>();
+    for (Placement placement : delta.committed().placements()) {
+      if (placement.isMoving()) {
+        moving.add(placement.partitionId());
+      }
+      if (placement.partitionId() == Cluster.CONTROLLER_PARTITION) {
+        planController(placement, delta.committed());
+      } else {
+        replicaCounts.add(placement.slots().size());
+      }
+    }
+    for (int replicas : replicaCounts) {
+      planned.addAll(Rebalance.plan(placer.layout(replicas, delta), health::isUp, health::keepsUp));
+    }
+  }
+
+  /**
+   * Replaces slots that are out of service, adds some if the cluster began with too few, and
+   * spreads them over the racks: the founders may all have been in one.
+   */
+  private void planController(Placement placement, Metadata metadata) {
+    List<Integer> active = Placer.active(metadata).stream().map(Node::id).toList();
+    List<Integer> seated = placement.replicas();
+    if (seated.stream().anyMatch(id -> metadata.node(id) == null)
+        || (placement.isMoving() && canFinish(placement))) {
+      return;
+    }
+    var candidates = new ArrayList<>(seated);
+    candidates.retainAll(active);
+    active.stream()
+        .filter(id -> !seated.contains(id) && health.keepsUp(id))
+        .forEach(candidates::add);
+    int wanted =
+        candidates.size() >= CONTROLLER_SEATS
+            ? Math.max(seated.size(), CONTROLLER_SEATS)
+            : seated.size();
+    if (candidates.size() >= wanted) {
+      // The present slots are the first candidates, so one is given up only for a better spread.
+      List<Integer> to = new Racks(metadata.nodes()).spread(candidates, wanted);
+      if (!Set.copyOf(to).equals(Set.copyOf(seated))) {
+        planned.add(new Move(placement, to));
+      }
+    }
+  }
+
+  private void startMoves(MetadataDelta delta) {
+    var busy = new Int2IntCounterMap(0);
+    moving.removeIf(partitionId -> !isMoving(delta, partitionId));
+    for (long partitionId : moving) {
+      Placement placement = requireNonNull(delta.placement(partitionId));
+      // A move that cannot finish is no load on anybody, and must not hold up the others.
+      if (canFinish(placement)) {
+        placement.holders().forEach(slot -> busy.incrementAndGet(slot.node()));
+      }
+    }
+    var racks = new Racks(delta.committed().nodes());
+    var later = new ArrayList<Move>();
+    var capacity = new Capacity(delta, health::keepsUp);
+    for (Move move : planned) {
+      long partitionId = move.from().partitionId();
+      Placement now = delta.placement(partitionId);
+      if (!move.from().equals(now)) {
+        if (now != null && move.from().equals(now.settled())) {
+          later.add(move); // Its previous step is still under way.
+        }
+        continue;
+      }
+      Move fitted = delta.isLarge() ? null : capacity.fit(move);
+      Placement next = fitted == null ? null : firstStep(fitted, racks, delta.version(), busy);
+      if (fitted == null || next == null) {
+        later.add(move);
+      } else {
+        next.holders().forEach(slot -> busy.incrementAndGet(slot.node()));
+        moving.add(partitionId);
+        delta.add(new Change.Placed(next));
+        if (!next.replicas().equals(fitted.to())) {
+          later.add(new Move(next.settled(), fitted.to()));
+        }
+      }
+    }
+    planned.clear();
+    planned.addAll(later);
+  }
+
+  /** The placement with which the move begins, or null if it must wait. */
+  private @Nullable Placement firstStep(
+      Move move, Racks racks, long version, Int2IntCounterMap busy) {
+    Placement whole = move.from().movedTo(move.to(), version);
+    if (!canFinish(whole)
+        || whole.holders().stream().anyMatch(s -> busy.get(s.node()) >= MOVES_AT_ONCE_PER_NODE)) {
+      return null;
+    } else if (move.from().isMoving()) {
+      return whole;
+    }
+    // A step that kept a slot on a node that is down could not finish.
+    return racks.firstSteps(move.from().replicas(), move.to()).stream()
+        .map(step -> move.from().movedTo(step, version))
+        .filter(this::canFinish)
+        .findFirst()
+        .orElse(whole);
+  }
+
+  /** Whether every slot is on a node that is up, and each new one on a node that can catch up. */
+  private boolean canFinish(Placement placement) {
+    return placement.slots().stream()
+        .allMatch(
+            slot ->
+                slot.generation() < placement.version()
+                    ? health.isUp(slot.node())
+                    : health.keepsUp(slot.node()));
+  }
+
+  private static boolean isMoving(MetadataDelta delta, long partitionId) {
+    Placement placement = delta.placement(partitionId);
+    return placement != null && placement.isMoving();
+  }
+}

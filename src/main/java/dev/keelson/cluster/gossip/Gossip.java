@@ -1,0 +1,79 @@
+package dev.keelson.cluster.gossip;
+
+import dev.keelson.cluster.gossip.GossipPeers.Kind;
+import dev.keelson.cluster.metadata.Decoder;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.loop.Loop;
+import dev.keelson.peer.transport.PeerRpc;
+import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.transport.Peers.Service;
+import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
+
+/**
+ * Carries three kinds of news between neighbours: metadata, leaders and health. Each is pushed when
+ * it changes and compared when a link comes up. Links lose nothing while they are up, so no round
+ * is ever repeated, and a quiet cluster sends no gossip at all.
+ */
+public final class Gossip implements Peers.Listener {
+  private static final Kind[] KINDS = Kind.values();
+
+  public final GossipPeers gossipPeers;
+  public final LeaderGossip leaders;
+  public final NodeHealth health;
+  private final MetadataGossip metadata;
+
+  public Gossip(Loop loop, Peers peers, MetadataCache cache) {
+    gossipPeers = new GossipPeers(peers);
+    metadata = new MetadataGossip(loop, peers, gossipPeers, cache);
+    leaders = new LeaderGossip(loop, gossipPeers, cache);
+    health = new NodeHealth(loop, peers, gossipPeers, cache);
+    peers.addListener(this);
+    peers.rpc().receive(Service.GOSSIP, this::decode, (from, action) -> action.accept(from));
+    peers
+        .rpc()
+        .respond(
+            Service.GOSSIP,
+            call -> new Decoder(call).format(GossipPeers.FORMAT).number(),
+            (_, version, reply) -> reply.accept(metadata.answerFetch(version)));
+  }
+
+  public boolean hasCaughtUp() {
+    return leaders.isInformed() && !metadata.isBehind();
+  }
+
+  public boolean hasCaughtUpWith(int node) {
+    return metadata.hasCaughtUpWith(node);
+  }
+
+  @Override
+  public void up(int node) {
+    health.linkUp(node);
+    gossipPeers.up(node);
+  }
+
+  @Override
+  public void down(int node) {
+    gossipPeers.down(node);
+    metadata.linkDown(node);
+  }
+
+  /** Reads the whole of a message, and returns what to do about it, given its sender. */
+  private IntConsumer decode(ByteBuffer message) {
+    var in = new Decoder(message).format(GossipPeers.FORMAT);
+    return switch (in.constant(KINDS)) {
+      case SUBSCRIBE -> handle(in.flag(), gossipPeers::subscribed);
+      case VERSION -> handle(in.number(), metadata::announced);
+      case DELTA -> handle(metadata.decodePush(in.bytes()), metadata::pushed);
+      case LEADERS_DIGEST -> handle(in.bits(), leaders::compare);
+      case LEADERS_WANTED -> leaders::sendAll;
+      case ALL_LEADERS -> handle(LeaderGossip.decode(in), leaders::receivedAll);
+      case NEW_LEADERS -> handle(LeaderGossip.decode(in), leaders::received);
+      case HEALTH -> handle(NodeHealth.decode(in), (_, news) -> health.received(news));
+    };
+  }
+
+  private static <T> IntConsumer handle(T content, PeerRpc.Receiver<T> receiver) {
+    return from -> receiver.received(from, content);
+  }
+}

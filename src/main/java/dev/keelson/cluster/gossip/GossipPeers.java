@@ -1,0 +1,128 @@
+package dev.keelson.cluster.gossip;
+
+import dev.keelson.cluster.metadata.Encoder;
+import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.transport.Peers.Service;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+
+/**
+ * The nodes to which this one pushes its news: the neighbours that it has chosen, and those that
+ * have chosen it, while their links are up.
+ */
+public final class GossipPeers implements Peers.Listener {
+  /** The kinds of gossip. The ordinal is sent. */
+  enum Kind {
+    /** The sender starts or stops asking for the receiver's news. */
+    SUBSCRIBE,
+    /** The version of the sender's metadata. */
+    VERSION,
+    DELTA,
+    /** The sender pushes all news of leaders from now on, and this sums up what it knew before. */
+    LEADERS_DIGEST,
+    /** The digest differed. */
+    LEADERS_WANTED,
+    ALL_LEADERS,
+    NEW_LEADERS,
+    HEALTH
+  }
+
+  static final int FORMAT = 1;
+
+  private final Peers peers;
+  private final List<IntConsumer> greeters = new ArrayList<>();
+  private final Set<Integer> subscribers = new TreeSet<>();
+  private final Set<Integer> members = new TreeSet<>();
+  private Set<Integer> chosen = new TreeSet<>();
+
+  GossipPeers(Peers peers) {
+    this.peers = peers;
+  }
+
+  static Encoder message(Kind kind) {
+    return new Encoder().number(FORMAT).constant(kind);
+  }
+
+  /** {@code greeter} tells each newcomer enough for it to find out what it has missed. */
+  void onJoin(IntConsumer greeter) {
+    greeters.add(greeter);
+  }
+
+  public Set<Integer> chosen() {
+    return chosen;
+  }
+
+  public List<Integer> members() {
+    return List.copyOf(members);
+  }
+
+  public void choose(Set<Integer> neighbours) {
+    Set<Integer> before = chosen;
+    if (before.equals(neighbours)) {
+      return;
+    }
+    chosen = neighbours;
+    peers.keep(Service.GOSSIP, neighbours);
+    var either = new TreeSet<>(before);
+    either.addAll(neighbours);
+    for (int node : either) {
+      if (before.contains(node) != neighbours.contains(node)) {
+        subscribe(node);
+      }
+    }
+  }
+
+  void subscribed(int node, boolean subscribes) {
+    if (subscribes) {
+      subscribers.add(node);
+    } else {
+      subscribers.remove(node);
+    }
+    review(node);
+  }
+
+  /** Nothing is sent on a link that is down: the greeting makes up for it when it returns. */
+  void send(int node, ByteBuffer message) {
+    if (peers.isUp(node)) {
+      peers.rpc().send(node, Service.GOSSIP, message.duplicate());
+    }
+  }
+
+  void tellAllBut(int source, ByteBuffer message) {
+    for (int node : members()) {
+      if (node != source) {
+        send(node, message);
+      }
+    }
+  }
+
+  @Override
+  public void up(int node) {
+    if (chosen.contains(node)) {
+      subscribe(node);
+    }
+  }
+
+  @Override
+  public void down(int node) {
+    subscribers.remove(node);
+    members.remove(node);
+  }
+
+  private void subscribe(int node) {
+    send(node, message(Kind.SUBSCRIBE).flag(chosen.contains(node)).written());
+    review(node);
+  }
+
+  private void review(int node) {
+    if (!peers.isUp(node) || !(chosen.contains(node) || subscribers.contains(node))) {
+      members.remove(node);
+    } else if (members.add(node)) {
+      greeters.forEach(greeter -> greeter.accept(node));
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.keelson.cluster.gossip;
+
+import dev.keelson.cluster.gossip.GossipPeers.Kind;
+import dev.keelson.cluster.metadata.Decoder;
+import dev.keelson.cluster.metadata.Encoder;
+import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.loop.CoalescedTask;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who leads each partition. A leader announces itself, and a node that hears of a higher epoch
+ * passes it on. Nothing is stored and the controller has no part in it.
+ */
+public final class LeaderGossip {
+  private static final long FLOOD_GAP_NANOS = Nanos.millis(4);
+
+  /** News of a partition may outrun its creation, but only by so much. */
+  private static final int MAX_PARTITIONS = 250_000;
+
+  private static final int SEVERAL_SOURCES = -1;
+
+  record Announcement(long partitionId, int node, int epoch) {}
+
+  private final GossipPeers gossipPeers;
+  private final MetadataCache cache;
+  private final CoalescedTask flood;
+  private final Long2ObjectHashMap<LeaderAndEpoch> leaders = new Long2ObjectHashMap<>();
+  private final List<LongConsumer> listeners = new ArrayList<>();
+  private final Set<Long> news = new LinkedHashSet<>();
+  private int newsSource;
+
+  /** Equal on two nodes if their tables are, so a new link seldom has to carry a whole table. */
+  private long digest;
+
+  private boolean informed;
+
+  LeaderGossip(Loop loop, GossipPeers gossipPeers, MetadataCache cache) {
+    this.gossipPeers = gossipPeers;
+    this.cache = cache;
+    flood = new CoalescedTask(loop, FLOOD_GAP_NANOS, this::flood);
+    gossipPeers.onJoin(
+        node ->
+            gossipPeers.send(
+                node, GossipPeers.message(Kind.LEADERS_DIGEST).bits(digest).written()));
+    cache.onChange(touched -> touched.partitionIds().forEach(this::forgetIfDeleted));
+  }
+
+  /** Whether this node has yet known all that some neighbour knew. */
+  boolean isInformed() {
+    return informed;
+  }
+
+  public @Nullable LeaderAndEpoch announced(long partitionId) {
+    return leaders.get(partitionId);
+  }
+
+  public void onChange(LongConsumer listener) {
+    listeners.add(listener);
+  }
+
+  public void learn(int source, long partitionId, int node, int epoch) {
+    LeaderAndEpoch known = leaders.get(partitionId);
+    boolean unwanted =
+        known == null
+            ? cache.metadata().isDeleted(partitionId) || leaders.size() >= MAX_PARTITIONS
+            : known.epoch() >= epoch;
+    if (unwanted) {
+      return;
+    }
+    var leader = new LeaderAndEpoch(node, epoch);
+    leaders.put(partitionId, leader);
+    digest ^= digestOf(partitionId, known) ^ digestOf(partitionId, leader);
+    newsSource = news.isEmpty() || newsSource == source ? source : SEVERAL_SOURCES;
+    news.add(partitionId);
+    flood.ask();
+    // By index, because a listener may add another.
+    for (int i = 0; i < listeners.size(); i++) {
+      listeners.get(i).accept(partitionId);
+    }
+  }
+
+  void compare(int from, long theirDigest) {
+    if (theirDigest == digest) {
+      informed = true;
+    } else {
+      gossipPeers.send(from, GossipPeers.message(Kind.LEADERS_WANTED).written());
+    }
+  }
+
+  void sendAll(int to) {
+    List<Long> partitionIds = List.copyOf(leaders.keySet());
+    partitionIds.forEach(this::forgetIfDeleted);
+    gossipPeers.send(to, encode(Kind.ALL_LEADERS, partitionIds));
+  }
+
+  void receivedAll(int from, List<Announcement> all) {
+    received(from, all);
+    informed = true;
+  }
+
+  void received(int from, List<Announcement> heard) {
+    heard.forEach(each -> learn(from, each.partitionId, each.node, each.epoch));
+  }
+
+  static List<Announcement> decode(Decoder in) {
+    var heard = new ArrayList<Announcement>();
+    while (in.flag()) {
+      heard.add(new Announcement(in.number(), in.integer(), in.integer()));
+    }
+    return heard;
+  }
+
+  private void flood() {
+    ByteBuffer message = encode(Kind.NEW_LEADERS, news);
+    news.clear();
+    gossipPeers.tellAllBut(newsSource, message);
+  }
+
+  private ByteBuffer encode(Kind kind, Collection<Long> partitionIds) {
+    Encoder out = GossipPeers.message(kind);
+    for (long partitionId : partitionIds) {
+      LeaderAndEpoch leader = leaders.get(partitionId);
+      if (leader != null) {
+        out.flag(true).number(partitionId).number(leader.node()).number(leader.epoch());
+      }
+    }
+    return out.flag(false).written();
+  }
+
+  private void forgetIfDeleted(long partitionId) {
+    if (cache.metadata().isDeleted(partitionId)) {
+      digest ^= digestOf(partitionId, leaders.remove(partitionId));
+    }
+  }
+
+  private static long digestOf(long partitionId, @Nullable LeaderAndEpoch leader) {
+    return leader == null ? 0 : Hash.of(partitionId, leader.epoch());
+  }
+}

@@ -1,0 +1,148 @@
+package dev.keelson.cluster.gossip;
+
+import dev.keelson.cluster.gossip.GossipPeers.Kind;
+import dev.keelson.cluster.metadata.Decoder;
+import dev.keelson.cluster.metadata.Encoder;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.MetadataUpdate;
+import dev.keelson.loop.CoalescedTask;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.transport.Peers.Service;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads the metadata. A small delta is pushed to every neighbour. Anything larger is only
+ * announced, and a node that is behind fetches it from one neighbour, so it crosses once.
+ */
+final class MetadataGossip {
+  private static final int MAX_PUSHED_BYTES = 8 << 10;
+  private static final long FETCH_TIMEOUT_NANOS = Nanos.seconds(5);
+  private static final long FETCH_RETRY_NANOS = Nanos.millis(100);
+
+  private final Loop loop;
+  private final Peers peers;
+  private final GossipPeers gossipPeers;
+  private final MetadataCache cache;
+  private final CoalescedTask fetchIfBehind;
+
+  /** What each node has said that it has, since its link came up. */
+  private final Map<Integer, Long> versions = new TreeMap<>();
+
+  /**
+   * The least that each node has said it has, since this process started. It may have lost some.
+   */
+  private final Map<Integer, Long> lowestVersions = new TreeMap<>();
+
+  private boolean fetching;
+
+  MetadataGossip(Loop loop, Peers peers, GossipPeers gossipPeers, MetadataCache cache) {
+    this.loop = loop;
+    this.peers = peers;
+    this.gossipPeers = gossipPeers;
+    this.cache = cache;
+    fetchIfBehind = new CoalescedTask(loop, 0, this::fetch);
+    gossipPeers.onJoin(node -> gossipPeers.send(node, announcement()));
+    cache.onChange(touched -> push(touched.delta()));
+  }
+
+  boolean isBehind() {
+    return !ahead().isEmpty();
+  }
+
+  boolean hasCaughtUpWith(int node) {
+    return lowestVersions.getOrDefault(node, Long.MAX_VALUE) <= cache.version();
+  }
+
+  void announced(int from, long version) {
+    lowestVersions.merge(from, version, Math::min);
+    versions.put(from, version);
+    if (version > cache.version()) {
+      fetchIfBehind.ask();
+    }
+  }
+
+  /** A pushed delta. Its {@code update} is null if it is old news, which is not worth decoding. */
+  record Push(long version, @Nullable MetadataUpdate update, ByteBuffer bytes) {}
+
+  Push decodePush(ByteBuffer delta) {
+    long version = MetadataUpdate.versionOf(delta);
+    return new Push(
+        version, version > cache.version() ? MetadataUpdate.decode(delta) : null, delta);
+  }
+
+  void pushed(int from, Push push) {
+    announced(from, push.version);
+    if (push.update != null) {
+      cache.accept(push.update, push.bytes);
+    }
+  }
+
+  void linkDown(int node) {
+    versions.remove(node);
+  }
+
+  ByteBuffer answerFetch(long version) {
+    var out = new Encoder();
+    return out.list(cache.updatesAfter(version), out::bytes).written();
+  }
+
+  private ByteBuffer announcement() {
+    return GossipPeers.message(Kind.VERSION).number(cache.version()).written();
+  }
+
+  private void push(@Nullable ByteBuffer delta) {
+    ByteBuffer message =
+        delta != null && delta.remaining() <= MAX_PUSHED_BYTES
+            ? GossipPeers.message(Kind.DELTA).bytes(delta).written()
+            : announcement();
+    for (int node : gossipPeers.members()) {
+      if (versions.getOrDefault(node, 0L) < cache.version()) {
+        gossipPeers.send(node, message);
+      }
+    }
+  }
+
+  private List<Integer> ahead() {
+    return versions.entrySet().stream()
+        .filter(entry -> entry.getValue() > cache.version())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void fetch() {
+    List<Integer> ahead = ahead();
+    if (fetching || ahead.isEmpty()) {
+      return;
+    }
+    fetching = true;
+    long before = cache.version();
+    peers
+        .rpc()
+        .call(
+            ahead.get(loop.random().nextInt(ahead.size())),
+            Service.GOSSIP,
+            new Encoder().number(GossipPeers.FORMAT).number(before).written(),
+            FETCH_TIMEOUT_NANOS,
+            MetadataGossip::decode,
+            reply -> {
+              fetching = false;
+              if (reply != null) {
+                reply.forEach(fetched -> cache.accept(fetched.update(), fetched.bytes()));
+              }
+              loop.schedule(cache.version() > before ? 0 : FETCH_RETRY_NANOS, fetchIfBehind::ask);
+            });
+  }
+
+  private record Fetched(MetadataUpdate update, ByteBuffer bytes) {}
+
+  private static List<Fetched> decode(ByteBuffer reply) {
+    var in = new Decoder(reply);
+    return in.list(in::bytes).stream().map(b -> new Fetched(MetadataUpdate.decode(b), b)).toList();
+  }
+}

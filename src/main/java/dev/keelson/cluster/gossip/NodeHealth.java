@@ -1,0 +1,213 @@
+package dev.keelson.cluster.gossip;
+
+import dev.keelson.cluster.gossip.GossipPeers.Kind;
+import dev.keelson.cluster.metadata.Decoder;
+import dev.keelson.cluster.metadata.Encoder;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.loop.CoalescedTask;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.transport.Peers;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Which nodes are up, and how their disks are. A node suspects a neighbour whose link stays down,
+ * and tells everyone. The suspect, if it hears of that, answers under a higher sequence number, as
+ * in SWIM. A suspicion is believed only after time enough for an answer, so a node that was cut off
+ * and suspects everybody misleads nobody. Only time in which this node was running counts.
+ */
+public final class NodeHealth {
+  public static final long CHECK_NANOS = Nanos.millis(250);
+
+  private static final long SUSPECT_AFTER_NANOS = Nanos.millis(500);
+  private static final long BELIEVE_AFTER_NANOS = Nanos.millis(750);
+
+  /**
+   * A first link may be slow to open, and a node that is joining has no other over which to answer
+   * a suspicion. Each one that is believed makes its neighbours open yet more links.
+   */
+  private static final long FIRST_CONTACT_NANOS = Nanos.seconds(5);
+
+  /** A suspect that has answered is alive, though this node cannot reach it. It may yet die. */
+  private static final long SUSPECT_AGAIN_NANOS = Nanos.seconds(30);
+
+  private static final long FLOOD_GAP_NANOS = Nanos.millis(10);
+  private static final int MAX_NODES = 100_000;
+  private static final Fitness[] FITNESSES = Fitness.values();
+
+  /** Only its subject raises the sequence number. */
+  record Status(long sequence, boolean suspected, Fitness fitness) {
+    static final Status UNHEARD = new Status(0, false, Fitness.FIT);
+
+    boolean supersedes(Status other) {
+      return sequence != other.sequence ? sequence > other.sequence : suspected && !other.suspected;
+    }
+  }
+
+  private final Loop loop;
+  private final Peers peers;
+  private final GossipPeers gossipPeers;
+  private final MetadataCache cache;
+  private final CoalescedTask flood;
+  private final Map<Integer, Status> statuses = new TreeMap<>();
+  private final Map<Integer, Long> suspectedSinceNanos = new TreeMap<>();
+  private final Map<Integer, Long> suspectAtNanos = new HashMap<>();
+  private final Map<Integer, Long> firstLinkedAtNanos = new HashMap<>();
+  private final Set<Integer> news = new TreeSet<>();
+  private long checkedAtNanos;
+  private long awakeAtCheckNanos;
+
+  NodeHealth(Loop loop, Peers peers, GossipPeers gossipPeers, MetadataCache cache) {
+    this.loop = loop;
+    this.peers = peers;
+    this.gossipPeers = gossipPeers;
+    this.cache = cache;
+    flood = new CoalescedTask(loop, FLOOD_GAP_NANOS, this::flood);
+    gossipPeers.onJoin(node -> gossipPeers.send(node, encode(statuses.keySet())));
+  }
+
+  public boolean isUp(int id) {
+    if (id == peers.self() || peers.isUp(id)) {
+      return true;
+    }
+    Node node = cache.metadata().node(id);
+    return node != null
+        && node.state() != Node.State.AWAY
+        && !isSuspectedFor(id, BELIEVE_AFTER_NANOS);
+  }
+
+  /** The nodes that are believed down and have been suspected this long, in ascending order. */
+  public List<Integer> downFor(long nanos) {
+    return suspectedSinceNanos.keySet().stream()
+        .filter(node -> !isUp(node) && isSuspectedFor(node, nanos))
+        .toList();
+  }
+
+  public Fitness fitnessOf(int node) {
+    return statusOf(node).fitness();
+  }
+
+  /** A slow disk is no bar: it passes, and meanwhile the partition layer leads from elsewhere. */
+  public boolean canTakeReplicas(int node) {
+    return isUp(node) && fitnessOf(node) != Fitness.FULL;
+  }
+
+  /** Whether a replica that is moved to the node can be expected to catch up. */
+  public boolean keepsUp(int node) {
+    return canTakeReplicas(node) && fitnessOf(node) != Fitness.SLOW;
+  }
+
+  /** Called every {@link #CHECK_NANOS}. It sends nothing unless something has changed. */
+  public void check(Fitness ownFitness) {
+    awakeAtCheckNanos = awakeNanos();
+    checkedAtNanos = loop.nanos();
+    Status own = statusOf(peers.self());
+    if (own.fitness() != ownFitness) {
+      put(peers.self(), new Status(own.sequence() + 1, false, ownFitness));
+    }
+    suspectAtNanos.keySet().retainAll(gossipPeers.chosen());
+    firstLinkedAtNanos.keySet().retainAll(gossipPeers.chosen());
+    for (int node : gossipPeers.chosen()) {
+      if (peers.isUp(node)) {
+        linkUp(node);
+      } else {
+        missing(node);
+      }
+    }
+  }
+
+  /**
+   * Called when a link opens, and at each check while it is up. A node that is still opening its
+   * other links may be too busy to keep its first, so only a link that has lasted shortens the time
+   * that {@link #FIRST_CONTACT_NANOS} allows.
+   */
+  void linkUp(int node) {
+    long nowNanos = awakeNanos();
+    long usualNanos = nowNanos + CHECK_NANOS + SUSPECT_AFTER_NANOS;
+    boolean isNew =
+        nowNanos - firstLinkedAtNanos.computeIfAbsent(node, _ -> nowNanos) < SUSPECT_AFTER_NANOS;
+    long graceNanos =
+        Math.min(suspectAtNanos.getOrDefault(node, 0L), nowNanos + FIRST_CONTACT_NANOS);
+    suspectAtNanos.put(node, isNew ? Math.max(usualNanos, graceNanos) : usualNanos);
+  }
+
+  static List<Map.Entry<Integer, Status>> decode(Decoder in) {
+    return in.list(
+        () -> Map.entry(in.integer(), new Status(in.number(), in.flag(), in.constant(FITNESSES))));
+  }
+
+  void received(List<Map.Entry<Integer, Status>> heard) {
+    heard.forEach(each -> learn(each.getKey(), each.getValue()));
+  }
+
+  private void missing(int node) {
+    long nowNanos = awakeNanos();
+    if (nowNanos >= suspectAtNanos.computeIfAbsent(node, _ -> nowNanos + FIRST_CONTACT_NANOS)) {
+      suspectAtNanos.put(node, nowNanos + SUSPECT_AGAIN_NANOS);
+      Status known = statusOf(node);
+      learn(node, new Status(known.sequence(), true, known.fitness()));
+    }
+  }
+
+  private void learn(int node, Status heard) {
+    Status known = statusOf(node);
+    if (node == peers.self()) {
+      // Besides suspicions, this answers what the node itself said before it restarted.
+      if (heard.sequence() >= known.sequence() && !heard.equals(known)) {
+        put(node, new Status(heard.sequence() + 1, false, known.fitness()));
+      }
+    } else if (heard.supersedes(known) && statuses.size() < MAX_NODES) {
+      put(node, heard);
+    }
+  }
+
+  private void put(int node, Status status) {
+    statuses.put(node, status);
+    if (status.suspected()) {
+      suspectedSinceNanos.put(node, awakeNanos());
+    } else {
+      suspectedSinceNanos.remove(node);
+    }
+    news.add(node);
+    flood.ask();
+  }
+
+  private Status statusOf(int node) {
+    return statuses.getOrDefault(node, Status.UNHEARD);
+  }
+
+  private boolean isSuspectedFor(int node, long nanos) {
+    Long sinceNanos = suspectedSinceNanos.get(node);
+    return sinceNanos != null && awakeNanos() - sinceNanos >= nanos;
+  }
+
+  /** A clock that stops while a check is overdue, since answers are then lying unread. */
+  private long awakeNanos() {
+    return awakeAtCheckNanos + Math.min(loop.nanos() - checkedAtNanos, CHECK_NANOS);
+  }
+
+  private void flood() {
+    ByteBuffer message = encode(news);
+    news.clear();
+    gossipPeers.tellAllBut(peers.self(), message);
+  }
+
+  private ByteBuffer encode(Collection<Integer> nodes) {
+    Encoder out = GossipPeers.message(Kind.HEALTH).number(nodes.size());
+    for (int node : nodes) {
+      Status status = statusOf(node);
+      out.number(node).number(status.sequence()).flag(status.suspected());
+      out.constant(status.fitness());
+    }
+    return out.written();
+  }
+}

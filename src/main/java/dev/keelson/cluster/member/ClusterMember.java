@@ -1,0 +1,279 @@
+package dev.keelson.cluster.member;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.controller.Controller;
+import dev.keelson.cluster.controller.ControllerClient;
+import dev.keelson.cluster.controller.ControllerReply;
+import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.controller.IdClaims;
+import dev.keelson.cluster.gossip.Gossip;
+import dev.keelson.cluster.gossip.NodeHealth;
+import dev.keelson.cluster.gossip.Rings;
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.cluster.recovery.ControllerRecovery;
+import dev.keelson.cluster.recovery.RecoveryCoordinator;
+import dev.keelson.loop.CoalescedTask;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReplicaManager;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.transport.Peers.Founder;
+import dev.keelson.peer.transport.Peers.Founding;
+import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part in the cluster. It connects this package's pieces to the layers below. */
+public final class ClusterMember implements Cluster {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
+  private static final long RELINK_GAP_NANOS = Nanos.millis(20);
+
+  /** Ample for a controller that started at the same time to be elected. */
+  private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(5);
+
+  private final Loop loop;
+  private final Peers peers;
+  private final ReplicaManager replicaManager;
+  private final ClusterSettings settings;
+  private final MetadataCache cache = new MetadataCache();
+  private final Gossip gossip;
+  private final CoalescedTask relink;
+  private final ReplicaReconciler holdings;
+  private final ControllerClient client;
+  private final Registration registration;
+  private final Recoveries recoveries;
+  private @Nullable Controller controller;
+  private List<Integer> down = List.of();
+  private boolean caughtUp;
+  private boolean isCutOff;
+  private boolean awaitingController = true;
+
+  /** Starts as soon as {@code peers} has found its cluster. */
+  public ClusterMember(
+      Loop loop,
+      Peers peers,
+      Partitions partitions,
+      ReplicaManager replicaManager,
+      Store store,
+      ClusterSettings settings) {
+    this.loop = loop;
+    this.peers = peers;
+    this.replicaManager = replicaManager;
+    this.settings = settings;
+    relink = new CoalescedTask(loop, RELINK_GAP_NANOS, this::chooseNeighbours);
+    cache.onChange(touched -> touched.nodes().forEach(this::locate));
+    gossip = new Gossip(loop, peers, cache);
+    client = new ControllerClient(loop, peers, cache, gossip.leaders);
+    holdings =
+        new ReplicaReconciler(
+            peers.self(), loop, store, replicaManager, cache, client, relink::ask);
+    registration = new Registration(loop, peers, settings, cache, gossip.leaders);
+    var introductions = new RegistrationForwarder(loop, cache, client);
+    peers
+        .bootstrapRpc()
+        .respond(
+            RegistrationForwarder::decode, (_, node, reply) -> introductions.visited(node, reply));
+    replicaManager.consult(new PartitionDirectory(loop, this, gossip, client, registration));
+    // After the holdings, which stop the replicas that a recovery has replaced.
+    cache.onChange(
+        _ -> peers.recoveryFence().onMetadata(cache.version(), metadata().lastRecoveryVersion()));
+    var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.salvage());
+    recoveries = new RecoveryCoordinator(peers, this, replicaManager.salvage(), controllerRecovery);
+    partitions.onLeadership(this::leadershipBegan);
+    peers
+        .rpc()
+        .respond(
+            Service.CONTROLLER,
+            ControllerRequest::decode,
+            (_, request, reply) -> called(request, reply));
+    peers.whenFounded(this::start);
+  }
+
+  @Override
+  public int self() {
+    return peers.self();
+  }
+
+  @Override
+  public Metadata metadata() {
+    return cache.metadata();
+  }
+
+  @Override
+  public boolean isReady() {
+    caughtUp = caughtUp || gossip.hasCaughtUp();
+    return registration.isCurrent()
+        && (caughtUp || metadata().nodes().size() == 1)
+        && (isChecked() || !awaitingController);
+  }
+
+  @Override
+  public boolean isChecked() {
+    return registration.wasAnswered();
+  }
+
+  @Override
+  public @Nullable LeaderAndEpoch leaderOf(long partitionId) {
+    Placement placement = metadata().placement(partitionId);
+    if (placement == null) {
+      return null;
+    }
+    LeaderAndEpoch leader = gossip.leaders.announced(partitionId);
+    return leader != null ? leader : new LeaderAndEpoch(placement.preferredLeader(), 0);
+  }
+
+  @Override
+  public boolean isUp(int node) {
+    return gossip.health.isUp(node);
+  }
+
+  /** What the node last said of its disk. */
+  public Fitness fitnessOf(int node) {
+    return gossip.health.fitnessOf(node);
+  }
+
+  @Override
+  public List<Integer> neighbours() {
+    return gossip.gossipPeers.members();
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    cache.onChange(_ -> listener.run());
+  }
+
+  @Override
+  public void onLeaderChange(LongConsumer listener) {
+    gossip.leaders.onChange(listener);
+  }
+
+  @Override
+  public void submit(Command command, Consumer<CommandResult> done) {
+    if (command.items() > Command.MAX_ITEMS) {
+      var refusal =
+          new CommandResult.Decided(Collections.nCopies(command.items(), Verdict.TOO_LARGE));
+      loop.schedule(0, () -> done.accept(refusal));
+    } else {
+      loop.runOrFail(() -> CommandSplitter.submit(command, client::submit, done));
+    }
+  }
+
+  @Override
+  public Recoveries recoveries() {
+    return recoveries;
+  }
+
+  private void start(Founding founding) {
+    holdings.recover(firstMetadata(founding));
+    warnIfOverloaded();
+    loop.schedule(CONTROLLER_PATIENCE_NANOS, () -> awaitingController = false);
+    loop.every(NodeHealth.CHECK_NANOS, this::check);
+    check();
+  }
+
+  /** Keelson's own partitions may take a full node a little over its limit, which does no harm. */
+  private void warnIfOverloaded() {
+    int held = metadata().partitionsOn(self());
+    if (held - held / 100 > settings.maxReplicas()) {
+      LOG.warn(
+          "This node holds {} replicas, but has memory for {}. It may run out: raise --memory.",
+          held,
+          settings.maxReplicas());
+    }
+  }
+
+  /** Version 0, which every node can work out for itself: the controller, on the first seeds. */
+  private static Metadata firstMetadata(Founding founding) {
+    int seeds = founding.founders().size();
+    List<Founder> founders = founding.founders().subList(0, seeds >= 5 ? 5 : Math.min(seeds, 3));
+    List<ReplicaSlot> slots =
+        founders.stream().map(founder -> new ReplicaSlot(founder.node(), 0)).toList();
+    List<Long> members =
+        founders.stream().map(f -> new ReplicaSlot(f.node(), 0).member(f.incarnation())).toList();
+    var metadata = new Metadata(founding.clusterId(), 0, 0);
+    var placement = new Placement(CONTROLLER_PARTITION, 0, slots, List.of(), members);
+    metadata.apply(0, List.of(new Change.Placed(placement)));
+    return metadata;
+  }
+
+  private void check() {
+    gossip.health.check(replicaManager.disk().fitness());
+    registration.check();
+    List<Integer> downNow = gossip.health.downFor(0);
+    if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers.chosen())) {
+      down = downNow;
+      relink.ask();
+    }
+    if (controller != null && !controller.isOver()) {
+      controller.check();
+    }
+  }
+
+  private void locate(Node node) {
+    if (node.id() != self()) {
+      peers.locate(node.id(), node.peer());
+    }
+    relink.ask();
+  }
+
+  /** Links to co-replicas exist anyway, and shorten the way for news. */
+  private void chooseNeighbours() {
+    Set<Integer> neighbours = holdings.coReplicas();
+    neighbours.addAll(Rings.neighbours(self(), metadata().nodes(), this::isUp));
+    isCutOff = isCutOffFrom(neighbours);
+    if (isCutOff) {
+      neighbours.addAll(peers.up()); // Any of these may be the only way to the rest of the cluster.
+    }
+    gossip.gossipPeers.choose(neighbours);
+  }
+
+  private boolean isCutOffFrom(Set<Integer> nodes) {
+    return 2 * nodes.stream().filter(peers::isUp).count() <= nodes.size();
+  }
+
+  private void leadershipBegan(LeaderHandle leadership) {
+    gossip.leaders.learn(self(), leadership.partitionId(), self(), leadership.epoch());
+    if (leadership.partitionId() == CONTROLLER_PARTITION) {
+      var takeovers = new IdClaims(peers.duplicateIds(), gossip.health);
+      controller =
+          new Controller(
+              loop, leadership, cache, gossip.health, takeovers, settings.rebuildAfterNanos());
+    }
+  }
+
+  private void called(ControllerRequest request, Consumer<ByteBuffer> reply) {
+    if (controller != null && !controller.isOver()) {
+      controller.handle(request, answer -> reply.accept(answer.encode()));
+      return;
+    }
+    LeaderAndEpoch leader = gossip.leaders.announced(CONTROLLER_PARTITION);
+    Node node = leader == null || leader.node() == self() ? null : metadata().node(leader.node());
+    ControllerReply answer =
+        node == null
+            ? new ControllerReply.NotNow()
+            : new ControllerReply.Elsewhere(node.id(), node.peer());
+    reply.accept(answer.encode());
+  }
+}

@@ -1,0 +1,103 @@
+package dev.keelson.cluster.member;
+
+import dev.keelson.cluster.metadata.Decoder;
+import dev.keelson.cluster.metadata.Encoder;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.MetadataUpdate;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The metadata on this node's disk, from which it restarts with no controller: a snapshot, and the
+ * deltas since, so that a small change to a large cluster is little work.
+ */
+final class MetadataCheckpoint {
+  private static final String SNAPSHOT = "cluster.snapshot";
+  private static final String DELTAS = "cluster.deltas";
+  private static final long MIN_GAP_NANOS = Nanos.millis(250);
+  private static final long BYTES_PER_SECOND = 256 << 10;
+
+  private final Loop loop;
+  private final Store store;
+  private final MetadataCache cache;
+  private final Supplier<Runnable> whenDurable;
+  private long snapshotVersion;
+  private int snapshotBytes;
+  private long savedVersion;
+  private boolean saving;
+
+  /** As each version is written, {@code whenDurable} is asked what to do once it is durable. */
+  MetadataCheckpoint(Loop loop, Store store, MetadataCache cache, Supplier<Runnable> whenDurable) {
+    this.loop = loop;
+    this.store = store;
+    this.cache = cache;
+    this.whenDurable = whenDurable;
+  }
+
+  /** What was last saved, or {@code first} if nothing was. */
+  Metadata recover(Metadata first) {
+    var recovered = new MetadataCache();
+    recovered.replace(first);
+    for (String key : List.of(SNAPSHOT, DELTAS)) {
+      byte[] note = store.note(key);
+      if (note != null) {
+        var in = new Decoder(ByteBuffer.wrap(note));
+        in.list(in::bytes).forEach(bytes -> recovered.accept(MetadataUpdate.decode(bytes), bytes));
+      }
+    }
+    savedVersion = recovered.version();
+    return recovered.metadata();
+  }
+
+  /**
+   * Writes one note at a time, and only if there is room, so a stalled disk is not flooded. It must
+   * not wait for half of the store: entries that cannot commit may hold that much until this very
+   * note lets their partitions be deleted.
+   */
+  void save() {
+    if (saving || cache.version() == savedVersion) {
+      return;
+    }
+    saving = true;
+    if (store.roomBytes() < Math.min(2 * cache.metadata().sizeBytes(), store.capacityBytes() / 4)) {
+      loop.schedule(MIN_GAP_NANOS, this::saveAgain);
+      return;
+    }
+    savedVersion = cache.version();
+    List<ByteBuffer> deltas = cache.deltasAfter(snapshotVersion);
+    if (!deltas.isEmpty()
+        && deltas.stream().mapToInt(ByteBuffer::remaining).sum() < snapshotBytes / 8) {
+      put(DELTAS, deltas);
+    } else {
+      snapshotVersion = savedVersion;
+      snapshotBytes = cache.snapshot().remaining();
+      put(SNAPSHOT, List.of(cache.snapshot()));
+    }
+  }
+
+  private void put(String key, List<ByteBuffer> updates) {
+    var out = new Encoder();
+    ByteBuffer written = out.list(updates, out::bytes).written();
+    byte[] note = new byte[written.remaining()];
+    written.get(note);
+    long gapNanos = MIN_GAP_NANOS + Nanos.seconds(note.length) / BYTES_PER_SECOND;
+    Runnable sequel = whenDurable.get();
+    store.putNote(
+        key,
+        note,
+        () -> {
+          sequel.run();
+          loop.schedule(gapNanos, this::saveAgain);
+        });
+  }
+
+  private void saveAgain() {
+    saving = false;
+    save();
+  }
+}

@@ -1,0 +1,207 @@
+package dev.keelson.cluster.member;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.cluster.controller.ControllerReply;
+import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.gossip.LeaderGossip;
+import dev.keelson.cluster.metadata.ChangeFormat;
+import dev.keelson.cluster.metadata.Encoder;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Node.State;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.loop.Backoff;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Address;
+import dev.keelson.peer.transport.Peers;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the controller of this node at each start, when it has no link, and whenever the metadata
+ * has it wrong. It does so by a visit, to a seed if it knows no better, and opens no link. Its
+ * neighbours then find it in the metadata, call it, and bring it up to date.
+ */
+final class Registration {
+  private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
+  private static final long WARNING_GAP_NANOS = Nanos.seconds(60);
+
+  /** If no neighbour has called by then, the node may have been given up for lost meanwhile. */
+  private static final long AWAIT_METADATA_NANOS = Nanos.seconds(25);
+
+  /** A node that has been replaced is given no link, and so no metadata that would tell it. */
+  private static final long ALONE_NANOS = Nanos.seconds(2);
+
+  /** A whole cluster may hear of a new controller at once. */
+  private static final long SPREAD_PER_NODE_NANOS = Nanos.millis(5);
+
+  private final Loop loop;
+  private final Peers peers;
+  private final ClusterSettings settings;
+  private final MetadataCache cache;
+  private final LeaderGossip leaders;
+  private final Backoff pauses;
+  private Loop.Timer nextVisit = () -> {};
+  private @Nullable Address controller;
+  private long firstAnsweredVersion = Long.MAX_VALUE;
+  private long awaitedVersion;
+  private long awaitUntilNanos;
+  private long inTouchAtNanos;
+  private long warnAtNanos;
+  private boolean registering;
+  private int turn;
+
+  /** Counts visits. Only the failure of the latest leads to another. */
+  private int visits;
+
+  Registration(
+      Loop loop, Peers peers, ClusterSettings settings, MetadataCache cache, LeaderGossip leaders) {
+    this.loop = loop;
+    this.peers = peers;
+    this.settings = settings;
+    this.cache = cache;
+    this.leaders = leaders;
+    pauses = new Backoff(loop, Nanos.millis(20), Nanos.seconds(4));
+    cache.onChange(_ -> followController());
+    leaders.onChange(
+        partitionId -> {
+          if (partitionId == Cluster.CONTROLLER_PARTITION) {
+            followController();
+          }
+        });
+  }
+
+  boolean isCurrent() {
+    Node known = cache.metadata().node(peers.self());
+    return known != null && known.state() != State.AWAY && known.equals(self(known.state()));
+  }
+
+  /** An answer comes only from a confirmed leader, and counts once the metadata has its version. */
+  boolean wasAnswered() {
+    return cache.version() >= firstAnsweredVersion;
+  }
+
+  boolean isAfterFirstAnswer(long version) {
+    return version > firstAnsweredVersion;
+  }
+
+  void check() {
+    if (loop.nanos() >= warnAtNanos && isDismissed()) {
+      warnAtNanos = loop.nanos() + WARNING_GAP_NANOS;
+      LOG.warn(
+          "this node was removed from the cluster. Stop it, or start it with an empty folder.");
+    }
+    if (!peers.up().isEmpty() || cache.metadata().nodes().size() <= 1) {
+      inTouchAtNanos = loop.nanos();
+    }
+    if (!registering && (cache.version() >= awaitedVersion || loop.nanos() >= awaitUntilNanos)) {
+      turn = 0;
+      pauses.reset();
+      visit();
+    }
+  }
+
+  private boolean isDismissed() {
+    Node removed = cache.metadata().removedNode(peers.self());
+    return removed != null && removed.incarnation() == peers.incarnation();
+  }
+
+  private boolean isNeeded() {
+    boolean isAlone = loop.nanos() - inTouchAtNanos >= ALONE_NANOS;
+    return !isDismissed() && (isAlone || !wasAnswered() || !isCurrent());
+  }
+
+  /** A visit to a node that has died would otherwise wait out its time. */
+  private void followController() {
+    LeaderAndEpoch leader = leaders.announced(Cluster.CONTROLLER_PARTITION);
+    Address address = leader == null ? null : addressOf(leader.node());
+    if (address != null && !address.equals(controller)) {
+      controller = address;
+      if (registering) {
+        turn = 0;
+        pauses.reset();
+        visitAfter(loop.random().nextLong(SPREAD_PER_NODE_NANOS * cache.metadata().nodes().size()));
+      }
+    }
+  }
+
+  private void visitAfter(long delayNanos) {
+    visits++;
+    nextVisit.cancel();
+    nextVisit = loop.schedule(delayNanos, this::visit);
+  }
+
+  private void visit() {
+    registering = isNeeded();
+    if (registering) {
+      int thisVisit = ++visits;
+      var request = new Encoder().number(ControllerRequest.FORMAT);
+      Node claim = self(State.ACTIVE);
+      ChangeFormat.write(request, claim);
+      List<Address> hosts = whomToVisit();
+      peers
+          .bootstrapRpc()
+          .<ControllerReply>ask(
+              hosts.get(turn++ % hosts.size()),
+              request.written(),
+              ControllerReply::decode,
+              reply -> answered(thisVisit, claim, reply));
+    }
+  }
+
+  private void answered(int visit, Node claim, @Nullable ControllerReply reply) {
+    if (reply instanceof ControllerReply.Decided decided) {
+      firstAnsweredVersion = Math.min(firstAnsweredVersion, decided.version());
+      awaitedVersion = Math.max(awaitedVersion, decided.version());
+      awaitUntilNanos = loop.nanos() + AWAIT_METADATA_NANOS;
+      inTouchAtNanos = loop.nanos();
+      registering = false;
+      visits++;
+      nextVisit.cancel();
+    } else if (reply instanceof ControllerReply.IdInUse(Address holder)
+        // If it has drawn a new incarnation meanwhile, the other process may be this very one.
+        && claim.incarnation() == peers.incarnation()) {
+      peers.duplicateIds().giveWayTo(holder);
+    } else if (visit == visits) {
+      visitAfter(pauses.nextNanos());
+    }
+  }
+
+  /** The seeds that a node was started with may all be gone, and so may the slots that it knows. */
+  private List<Address> whomToVisit() {
+    var hosts = new LinkedHashSet<Address>();
+    if (controller != null) {
+      hosts.add(controller);
+    }
+    hosts.addAll(peers.seeds());
+    Placement slots = cache.metadata().placement(Cluster.CONTROLLER_PARTITION);
+    if (slots != null) {
+      slots.replicas().stream().map(this::addressOf).filter(Objects::nonNull).forEach(hosts::add);
+    }
+    return List.copyOf(hosts);
+  }
+
+  private @Nullable Address addressOf(int id) {
+    Node node = cache.metadata().node(id);
+    return node == null ? null : id == peers.self() ? settings.peer() : node.peer();
+  }
+
+  private Node self(State state) {
+    return new Node(
+        peers.self(),
+        settings.rack(),
+        peers.incarnation(),
+        settings.kafka(),
+        settings.http(),
+        settings.peer(),
+        settings.maxReplicas(),
+        state);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.keelson.cluster.member;
+
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.controller.ControllerClient;
+import dev.keelson.cluster.controller.ControllerReply;
+import dev.keelson.cluster.controller.ControllerRequest;
+import dev.keelson.cluster.metadata.ChangeFormat;
+import dev.keelson.cluster.metadata.Decoder;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/**
+ * Takes to the controller the registrations of nodes that visit this one, which is a seed or the
+ * controller's own. One request is under way at a time, however many are waiting.
+ */
+final class RegistrationForwarder {
+  private static final int MAX_WAITING = 2_048;
+  private static final int MAX_PER_REQUEST = 256;
+
+  /** Every node handles every delta, so the more nodes there are, the fewer deltas are made. */
+  private static final long GAP_PER_NODE_NANOS = Nanos.millis(1);
+
+  private static final long LONGEST_GAP_NANOS = Nanos.millis(500);
+
+  private record Visitor(Node node, Consumer<ByteBuffer> reply) {}
+
+  private final Loop loop;
+  private final MetadataCache cache;
+  private final ControllerClient client;
+  private final SequencedMap<Integer, Visitor> waiting = new LinkedHashMap<>();
+  private boolean busy;
+
+  RegistrationForwarder(Loop loop, MetadataCache cache, ControllerClient client) {
+    this.loop = loop;
+    this.cache = cache;
+    this.client = client;
+  }
+
+  static Node decode(ByteBuffer request) {
+    return ChangeFormat.readNode(new Decoder(request).format(ControllerRequest.FORMAT));
+  }
+
+  void visited(Node node, Consumer<ByteBuffer> reply) {
+    if (waiting.size() == MAX_WAITING) {
+      reply.accept(new ControllerReply.NotNow().encode());
+      return;
+    }
+    waiting.put(node.id(), new Visitor(node, reply));
+    if (!busy) {
+      introduce();
+    }
+  }
+
+  private void introduce() {
+    var party = new ArrayList<Visitor>();
+    while (!waiting.isEmpty() && party.size() < MAX_PER_REQUEST) {
+      party.add(waiting.pollFirstEntry().getValue());
+    }
+    busy = !party.isEmpty();
+    if (busy) {
+      var request = new ControllerRequest.Register(party.stream().map(Visitor::node).toList());
+      client.send(request, result -> answer(party, result));
+    }
+  }
+
+  /** By now this node's copy has reached the version in which the request was decided. */
+  private void answer(List<Visitor> party, CommandResult result) {
+    for (int i = 0; i < party.size(); i++) {
+      Visitor visitor = party.get(i);
+      ControllerReply reply =
+          result instanceof CommandResult.Decided(var verdicts) && verdicts.size() == party.size()
+              ? replyTo(visitor.node(), verdicts.get(i))
+              : new ControllerReply.NotNow();
+      visitor.reply().accept(reply.encode());
+    }
+    long gapNanos = GAP_PER_NODE_NANOS * cache.metadata().nodes().size();
+    loop.schedule(Math.min(gapNanos, LONGEST_GAP_NANOS), this::introduce);
+  }
+
+  private ControllerReply replyTo(Node visitor, Verdict verdict) {
+    if (verdict == Verdict.DONE) {
+      return new ControllerReply.Decided(cache.version(), List.of(verdict));
+    }
+    Node holder = cache.metadata().node(visitor.id());
+    holder = holder != null ? holder : cache.metadata().removedNode(visitor.id());
+    return holder == null
+        ? new ControllerReply.NotNow()
+        : new ControllerReply.IdInUse(holder.peer());
+  }
+}

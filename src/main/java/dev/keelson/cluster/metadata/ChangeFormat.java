@@ -1,0 +1,157 @@
+package dev.keelson.cluster.metadata;
+
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.RecoveryPoint;
+import java.util.List;
+
+/** How changes are stored and sent. */
+public final class ChangeFormat {
+  private enum Kind {
+    NODE_PUT,
+    TOPIC_PUT,
+    TOPIC_DELETED,
+    PLACED,
+    VALUE_PUT,
+    VALUE_DELETED,
+    COPYSETS,
+    RECEIPT,
+    REMNANT,
+    SAVED,
+    PLACED_SINCE_RECOVERY
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final Verdict[] VERDICTS = Verdict.values();
+
+  private ChangeFormat() {}
+
+  static void write(Encoder out, Change change) {
+    switch (change) {
+      case Change.NodePut(Node node) -> write(out.constant(Kind.NODE_PUT), node);
+      case Change.TopicPut(Topic topic) -> {
+        out.constant(Kind.TOPIC_PUT).text(topic.name()).uuid(topic.id());
+        write(out.list(topic.partitionIds(), out::number), topic.settings());
+      }
+      case Change.TopicDeleted(var id) -> out.constant(Kind.TOPIC_DELETED).uuid(id);
+      case Change.Placed(Placement placement) -> write(out, placement);
+      case Change.ValuePut(var key, var value) ->
+          out.constant(Kind.VALUE_PUT).text(key).bytes(value);
+      case Change.ValueDeleted(var key) -> out.constant(Kind.VALUE_DELETED).text(key);
+      case Change.Copysets(int replicas, long fingerprint, var sets) -> {
+        out.constant(Kind.COPYSETS).number(replicas).bits(fingerprint);
+        out.list(sets, set -> out.list(set, node -> out.number(node)));
+      }
+      case Change.Receipt(long request, long version, var verdicts) ->
+          out.constant(Kind.RECEIPT).bits(request).number(version).list(verdicts, out::constant);
+      case Change.Remnant(long nameHash, long version, var nodes, int enough) -> {
+        out.constant(Kind.REMNANT).bits(nameHash).number(version);
+        out.list(nodes, node -> out.number(node)).number(enough);
+      }
+      case Change.Saved(int node, long version) ->
+          out.constant(Kind.SAVED).number(node).number(version);
+    }
+  }
+
+  public static void write(Encoder out, Node node) {
+    out.number(node.id()).text(node.rack()).number(node.incarnation());
+    out.address(node.kafka()).address(node.http()).address(node.peer());
+    out.number(node.maxReplicas()).constant(node.state());
+  }
+
+  public static void write(Encoder out, TopicSettings settings) {
+    out.number(settings.retentionMillis()).number(settings.retentionBytes());
+    out.number(settings.maxMessageBytes()).flag(settings.internal());
+  }
+
+  private static void write(Encoder out, Placement placement) {
+    boolean recovered = !placement.recovery().equals(RecoveryPoint.NONE);
+    out.constant(recovered ? Kind.PLACED_SINCE_RECOVERY : Kind.PLACED);
+    out.number(placement.partitionId()).number(placement.version());
+    writeSlots(out, placement.slots());
+    writeSlots(out, placement.leaving());
+    out.list(placement.founders(), out::bits);
+    if (recovered) {
+      write(out, placement.recovery());
+    }
+  }
+
+  static void writeSlots(Encoder out, List<ReplicaSlot> slots) {
+    out.list(slots, slot -> out.number(slot.node()).number(slot.generation()));
+  }
+
+  static void write(Encoder out, RecoveryPoint point) {
+    out.number(point.version()).number(point.previousVersion());
+    out.number(point.commitIndex()).number(point.lastIndex()).number(point.lastTerm());
+    out.number(point.term()).number(point.epoch()).number(point.minVoters());
+  }
+
+  static Change readChange(Decoder in) {
+    return switch (in.constant(KINDS)) {
+      case NODE_PUT -> new Change.NodePut(readNode(in));
+      case TOPIC_PUT ->
+          new Change.TopicPut(
+              new Topic(in.text(), in.uuid(), in.list(in::number), readSettings(in)));
+      case TOPIC_DELETED -> new Change.TopicDeleted(in.uuid());
+      case PLACED -> new Change.Placed(readPlacement(in, false));
+      case PLACED_SINCE_RECOVERY -> new Change.Placed(readPlacement(in, true));
+      case VALUE_PUT -> new Change.ValuePut(in.text(), in.bytes());
+      case VALUE_DELETED -> new Change.ValueDeleted(in.text());
+      case COPYSETS ->
+          new Change.Copysets(in.integer(), in.bits(), in.list(() -> in.list(in::integer)));
+      case RECEIPT -> new Change.Receipt(in.bits(), in.number(), readVerdicts(in));
+      case REMNANT ->
+          new Change.Remnant(in.bits(), in.number(), in.list(in::integer), in.integer());
+      case SAVED -> new Change.Saved(in.integer(), in.number());
+    };
+  }
+
+  public static Node readNode(Decoder in) {
+    return new Node(
+        in.integer(),
+        in.text(),
+        in.integer(),
+        in.address(),
+        in.address(),
+        in.address(),
+        in.integer(),
+        in.constant(Node.State.values()));
+  }
+
+  public static TopicSettings readSettings(Decoder in) {
+    var settings = new TopicSettings(in.number(), in.number(), in.integer(), in.flag());
+    return settings.equals(TopicSettings.DEFAULT) ? TopicSettings.DEFAULT : settings;
+  }
+
+  public static List<Verdict> readVerdicts(Decoder in) {
+    return in.list(() -> in.constant(VERDICTS));
+  }
+
+  static RecoveryPoint readRecoveryPoint(Decoder in) {
+    return new RecoveryPoint(
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.integer(),
+        in.integer());
+  }
+
+  private static Placement readPlacement(Decoder in, boolean recovered) {
+    var placement =
+        new Placement(
+            in.number(),
+            in.number(),
+            readSlots(in),
+            readSlots(in),
+            in.shared(in.list(in::bits)),
+            recovered ? readRecoveryPoint(in) : RecoveryPoint.NONE);
+    Decoder.require(!placement.slots().isEmpty(), "a stream has no seats");
+    return placement;
+  }
+
+  static List<ReplicaSlot> readSlots(Decoder in) {
+    return in.shared(in.list(() -> new ReplicaSlot(in.integer(), in.number())));
+  }
+}

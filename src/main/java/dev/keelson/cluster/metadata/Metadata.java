@@ -1,0 +1,313 @@
+package dev.keelson.cluster.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Change.Copysets;
+import dev.keelson.cluster.metadata.Change.Receipt;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the controller has decided, up to some version. It changes in place, on the loop; the
+ * records that it hands out never change. Looking up a topic or a partition allocates nothing.
+ */
+public final class Metadata {
+  private static final int MAX_RECEIPT_BYTES = 128 << 10;
+
+  /** One that is forgotten, and is then started with its old folder, joins as a new node would. */
+  public static final int MAX_REMOVED_NODES = 4_096;
+
+  private final long clusterId;
+  private long version;
+  private long nextPartition;
+  private long sizeBytes;
+  private long lastRecoveryVersion;
+
+  private final TreeMap<Integer, Node> nodes = new TreeMap<>();
+  private final LinkedHashMap<Integer, Node> removedNodes = new LinkedHashMap<>();
+  private final Map<String, Topic> topicsByName = new LinkedHashMap<>();
+  private final Map<UUID, Topic> topicsById = new HashMap<>();
+  private final Long2ObjectHashMap<Topic> topicsByPartition = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Placement> placements = new Long2ObjectHashMap<>();
+  private final Int2IntCounterMap replicasByNode = new Int2IntCounterMap(0);
+  private final TreeMap<String, ByteBuffer> values = new TreeMap<>();
+  private final Map<Integer, Copysets> copysets = new TreeMap<>();
+
+  private final LinkedHashMap<Long, Receipt> receipts = new LinkedHashMap<>();
+  private final PendingDeletions pendingDeletions = new PendingDeletions();
+  private int receiptBytes;
+  private long receiptsForgottenUpTo;
+
+  public Metadata(long clusterId, long nextPartition, long receiptsForgottenUpTo) {
+    this.clusterId = clusterId;
+    this.nextPartition = nextPartition;
+    this.receiptsForgottenUpTo = receiptsForgottenUpTo;
+  }
+
+  /** 0 until this node belongs to a cluster. */
+  public long clusterId() {
+    return clusterId;
+  }
+
+  /** Grows with every change, though not always by one. */
+  public long version() {
+    return version;
+  }
+
+  /** In order of id, without those that have been removed. */
+  public Collection<Node> nodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  public @Nullable Node node(int id) {
+    return nodes.get(id);
+  }
+
+  /** In order of creation. */
+  public Collection<Topic> topics() {
+    return Collections.unmodifiableCollection(topicsByName.values());
+  }
+
+  public @Nullable Topic topic(String name) {
+    return topicsByName.get(name);
+  }
+
+  public @Nullable Topic topic(UUID id) {
+    return topicsById.get(id);
+  }
+
+  /** Null for a partition that does not exist, and for the controller's. */
+  public @Nullable Topic topicOf(long partitionId) {
+    return topicsByPartition.get(partitionId);
+  }
+
+  public @Nullable Placement placement(long partitionId) {
+    return placements.get(partitionId);
+  }
+
+  /** Of every partition, the controller's first. The list is made for each call. */
+  public List<Placement> placements() {
+    var all = new ArrayList<Placement>(placements.size());
+    Placement controller = placements.get(Cluster.CONTROLLER_PARTITION);
+    if (controller != null) {
+      all.add(controller);
+    }
+    for (Topic topic : topicsByName.values()) {
+      for (long partitionId : topic.partitionIds()) {
+        all.add(placements.get(partitionId));
+      }
+    }
+    return all;
+  }
+
+  /** Without the controller's. */
+  public int partitionCount() {
+    return topicsByPartition.size();
+  }
+
+  /**
+   * How many partitions have a replica on the node, counting the controller's and those leaving.
+   */
+  public int partitionsOn(int node) {
+    return replicasByNode.get(node);
+  }
+
+  /** A read-only view of the value, or null. */
+  public @Nullable ByteBuffer value(String key) {
+    ByteBuffer value = values.get(key);
+    return value == null ? null : value.asReadOnlyBuffer();
+  }
+
+  /** Read-only views of the values whose keys start with {@code prefix}. */
+  public SortedMap<String, ByteBuffer> values(String prefix) {
+    var found = new TreeMap<String, ByteBuffer>();
+    for (var entry : values.tailMap(prefix).entrySet()) {
+      if (!entry.getKey().startsWith(prefix)) {
+        break;
+      }
+      found.put(entry.getKey(), entry.getValue().asReadOnlyBuffer());
+    }
+    return found;
+  }
+
+  public @Nullable Node removedNode(int id) {
+    return removedNodes.get(id);
+  }
+
+  @Nullable Copysets copysets(int replicas) {
+    return copysets.get(replicas);
+  }
+
+  public PendingDeletions pendingDeletions() {
+    return pendingDeletions;
+  }
+
+  @Nullable Receipt receipt(long request) {
+    return receipts.get(request);
+  }
+
+  /** Requests that were decided at this version or before may have no receipt any more. */
+  public long receiptsForgottenUpTo() {
+    return receiptsForgottenUpTo;
+  }
+
+  /** The version at which a partition was last recovered, or 0. */
+  public long lastRecoveryVersion() {
+    return lastRecoveryVersion;
+  }
+
+  public long nextPartition() {
+    return nextPartition;
+  }
+
+  /** False for a partition so new that this copy has not heard of it. */
+  public boolean isDeleted(long partitionId) {
+    return partitionId < nextPartition && !placements.containsKey(partitionId);
+  }
+
+  /** How many partitions have ever been deleted. */
+  public long deletedPartitions() {
+    return nextPartition - placements.size();
+  }
+
+  /** About what the topics and values take up in a snapshot. */
+  public long sizeBytes() {
+    return sizeBytes + pendingDeletions.sizeBytes();
+  }
+
+  static long sizeBytesOfTopic(String name) {
+    return 48L + name.length();
+  }
+
+  public static long sizeBytesOfPartition(int replicas) {
+    return 16 + 16L * replicas;
+  }
+
+  public static long sizeBytesOfValue(String key, ByteBuffer value) {
+    return 8L + key.getBytes(UTF_8).length + value.remaining();
+  }
+
+  public void apply(long newVersion, List<Change> changes) {
+    version = newVersion;
+    changes.forEach(this::apply);
+  }
+
+  /** The changes that lead from nothing to this version. */
+  public List<Change> asChanges() {
+    var changes = new ArrayList<Change>(copysets.values());
+    nodes.values().forEach(node -> changes.add(new Change.NodePut(node)));
+    removedNodes.values().forEach(node -> changes.add(new Change.NodePut(node)));
+    placements().forEach(placement -> changes.add(new Change.Placed(placement)));
+    topicsByName.values().forEach(topic -> changes.add(new Change.TopicPut(topic)));
+    values.forEach((key, value) -> changes.add(new Change.ValuePut(key, value)));
+    changes.addAll(receipts.values());
+    changes.addAll(pendingDeletions.all());
+    return changes;
+  }
+
+  private void apply(Change change) {
+    switch (change) {
+      case Change.NodePut(Node node) -> put(node);
+      case Change.TopicPut(Topic topic) -> put(topic);
+      case Change.TopicDeleted(UUID id) -> delete(id);
+      case Change.Placed(Placement placement) -> put(placement);
+      case Change.ValuePut(String key, ByteBuffer value) -> {
+        delete(key);
+        values.put(key, value);
+        sizeBytes += sizeBytesOfValue(key, value);
+      }
+      case Change.ValueDeleted(String key) -> delete(key);
+      case Copysets table -> copysets.put(table.replicas(), table);
+      case Receipt receipt -> put(receipt);
+      case Change.Remnant remnant -> pendingDeletions.add(remnant);
+      case Change.Saved(int node, long savedVersion) -> pendingDeletions.saved(node, savedVersion);
+    }
+  }
+
+  private void put(Node node) {
+    nodes.remove(node.id());
+    removedNodes.remove(node.id());
+    (node.state() == Node.State.REMOVED ? removedNodes : nodes).put(node.id(), node);
+    if (node.state() == Node.State.REMOVED) {
+      pendingDeletions.saved(node.id(), version); // The operator says that it is gone for good.
+    }
+    if (removedNodes.size() > MAX_REMOVED_NODES) {
+      removedNodes.pollFirstEntry();
+    }
+  }
+
+  private void put(Topic topic) {
+    if (topicsByName.put(topic.name(), topic) == null) {
+      sizeBytes += sizeBytesOfTopic(topic.name());
+    }
+    topicsById.put(topic.id(), topic);
+    for (long partitionId : topic.partitionIds()) {
+      topicsByPartition.put(partitionId, topic);
+    }
+  }
+
+  private void put(Placement placement) {
+    count(placements.put(placement.partitionId(), placement), -1);
+    count(placement, 1);
+    nextPartition = Math.max(nextPartition, placement.partitionId() + 1);
+    lastRecoveryVersion = Math.max(lastRecoveryVersion, placement.recovery().version());
+  }
+
+  private void put(Receipt receipt) {
+    receipts.put(receipt.request(), receipt);
+    receiptBytes += sizeBytesOf(receipt);
+    while (receiptBytes > MAX_RECEIPT_BYTES && !receipts.isEmpty()) {
+      Receipt oldest = receipts.pollFirstEntry().getValue();
+      receiptBytes -= sizeBytesOf(oldest);
+      receiptsForgottenUpTo = oldest.version();
+    }
+  }
+
+  private static int sizeBytesOf(Receipt receipt) {
+    return 16 + receipt.verdicts().size();
+  }
+
+  private void delete(UUID id) {
+    Topic topic = topicsById.remove(id);
+    if (topic != null) {
+      topicsByName.remove(topic.name());
+      sizeBytes -= sizeBytesOfTopic(topic.name());
+      for (long partitionId : topic.partitionIds()) {
+        topicsByPartition.remove(partitionId);
+        Placement placement = placements.remove(partitionId);
+        count(placement, -1);
+        pendingDeletions.deleted(topic.name(), version, placement);
+      }
+    }
+  }
+
+  private void delete(String key) {
+    ByteBuffer value = values.remove(key);
+    if (value != null) {
+      sizeBytes -= sizeBytesOfValue(key, value);
+    }
+  }
+
+  private void count(@Nullable Placement placement, int sign) {
+    if (placement != null) {
+      sizeBytes += sign * sizeBytesOfPartition(placement.slots().size());
+      for (ReplicaSlot slot : placement.holders()) {
+        replicasByNode.addAndGet(slot.node(), sign);
+      }
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.keelson.cluster.metadata;
+
+import dev.keelson.cluster.metadata.Change.Copysets;
+import dev.keelson.cluster.metadata.Change.Receipt;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
+
+/** The next delta while it is being decided: the committed metadata, seen through its changes. */
+public final class MetadataDelta {
+  /** Keeps a delta well within one batch, and short work for each node that applies it. */
+  private static final int LARGE_BYTES = 32 << 10;
+
+  private final Metadata committed;
+  private final long version;
+  private final List<Change> changes = new ArrayList<>();
+
+  // In these, a key that maps to null has been deleted.
+  private final Map<String, @Nullable Topic> topicsByName = new HashMap<>();
+  private final Map<UUID, @Nullable Topic> topicsById = new HashMap<>();
+  private final Map<String, @Nullable ByteBuffer> values = new HashMap<>();
+
+  private final Map<Integer, Node> nodes = new HashMap<>();
+  private final Map<Long, Placement> placements = new HashMap<>();
+  private final Map<Integer, Copysets> copysets = new HashMap<>();
+  private final Map<Long, Receipt> receipts = new HashMap<>();
+  private final Int2IntCounterMap addedPartitionsByNode = new Int2IntCounterMap(0);
+  private long nextPartition;
+  private long addedBytes;
+  private boolean changesNodes;
+  private boolean deletesTopics;
+  private boolean movesPartitions;
+
+  public MetadataDelta(Metadata committed, long version) {
+    this.committed = committed;
+    this.version = version;
+    nextPartition = committed.nextPartition();
+  }
+
+  public Metadata committed() {
+    return committed;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /** The first version that shows all that has been decided so far. */
+  public long versionSoFar() {
+    return changes.isEmpty() ? committed.version() : version;
+  }
+
+  public List<Change> changes() {
+    return changes;
+  }
+
+  public boolean isLarge() {
+    return addedBytes > LARGE_BYTES;
+  }
+
+  /** No less than the size of the metadata with these changes. */
+  public long sizeBytes() {
+    return committed.sizeBytes() + addedBytes;
+  }
+
+  public boolean changesNodes() {
+    return changesNodes;
+  }
+
+  public boolean deletesTopics() {
+    return deletesTopics;
+  }
+
+  /** Whether it does anything to nodes or placements but add partitions. */
+  public boolean upsetsLayouts() {
+    return changesNodes || deletesTopics || movesPartitions;
+  }
+
+  /** A partition has been put on other nodes than its layout chose. */
+  public void upsetLayouts() {
+    movesPartitions = true;
+  }
+
+  /** A node in any state, even removed. */
+  public @Nullable Node node(int id) {
+    Node node = nodes.getOrDefault(id, committed.node(id));
+    return node != null ? node : committed.removedNode(id);
+  }
+
+  public @Nullable Topic topic(String name) {
+    return topicsByName.getOrDefault(name, committed.topic(name));
+  }
+
+  public @Nullable Topic topic(UUID id) {
+    return topicsById.getOrDefault(id, committed.topic(id));
+  }
+
+  public @Nullable Placement placement(long partitionId) {
+    Topic topic = committed.topicOf(partitionId);
+    boolean deleted = topic != null && topic(topic.id()) == null;
+    return deleted ? null : placements.getOrDefault(partitionId, committed.placement(partitionId));
+  }
+
+  /**
+   * As {@link Metadata#partitionsOn}. The partitions of topics that this draft deletes still count.
+   */
+  public int partitionsOn(int node) {
+    return committed.partitionsOn(node) + addedPartitionsByNode.get(node);
+  }
+
+  public boolean hasValue(String key) {
+    return values.getOrDefault(key, committed.value(key)) != null;
+  }
+
+  public @Nullable Copysets copysets(int replicas) {
+    return copysets.getOrDefault(replicas, committed.copysets(replicas));
+  }
+
+  public @Nullable Receipt receipt(long request) {
+    return receipts.getOrDefault(request, committed.receipt(request));
+  }
+
+  public long nextPartition() {
+    return nextPartition;
+  }
+
+  public void add(Change change) {
+    changes.add(change);
+    switch (change) {
+      case Change.NodePut(Node node) -> {
+        nodes.put(node.id(), node);
+        changesNodes = true;
+      }
+      case Change.TopicPut(Topic topic) -> {
+        topicsByName.put(topic.name(), topic);
+        topicsById.put(topic.id(), topic);
+        addedBytes += Metadata.sizeBytesOfTopic(topic.name()) + 4L * topic.partitions();
+      }
+      case Change.TopicDeleted(UUID id) -> {
+        Topic topic = topic(id);
+        if (topic != null) {
+          topicsByName.put(topic.name(), null);
+        }
+        topicsById.put(id, null);
+        deletesTopics = true;
+      }
+      case Change.Placed(Placement placement) -> {
+        Placement before = placement(placement.partitionId());
+        if (before != null) {
+          before.holders().forEach(slot -> addedPartitionsByNode.decrementAndGet(slot.node()));
+        }
+        placement.holders().forEach(slot -> addedPartitionsByNode.incrementAndGet(slot.node()));
+        placements.put(placement.partitionId(), placement);
+        movesPartitions |= placement.partitionId() < nextPartition;
+        nextPartition = Math.max(nextPartition, placement.partitionId() + 1);
+        addedBytes += Metadata.sizeBytesOfPartition(placement.slots().size());
+      }
+      case Change.ValuePut(String key, ByteBuffer value) -> {
+        values.put(key, value);
+        addedBytes += Metadata.sizeBytesOfValue(key, value);
+      }
+      case Change.ValueDeleted(String key) -> values.put(key, null);
+      case Copysets table -> copysets.put(table.replicas(), table);
+      case Receipt receipt -> {
+        receipts.put(receipt.request(), receipt);
+        addedBytes += receipt.verdicts().size();
+      }
+      case Change.Remnant _, Change.Saved _ -> {} // A name is free only once that has committed.
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.keelson.cluster.metadata;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * A way to reach a version of the metadata. The same checksummed bytes serve in the controller's
+ * log, in gossip and in each node's note.
+ */
+public sealed interface MetadataUpdate {
+  int FORMAT = 4;
+
+  /**
+   * One more than the offset in the controller's log for which it was decided, plus the version at
+   * which the controller was last recovered.
+   */
+  long version();
+
+  List<Change> changes();
+
+  /** Applies only to version {@code previous}. Of two that follow one version, the first counts. */
+  record Delta(long version, long previous, List<Change> changes) implements MetadataUpdate {}
+
+  /** Replaces any older version. */
+  record Snapshot(
+      long version,
+      long clusterId,
+      long nextPartition,
+      long receiptsForgottenUpTo,
+      List<Change> changes)
+      implements MetadataUpdate {
+
+    public static Snapshot of(Metadata metadata) {
+      return new Snapshot(
+          metadata.version(),
+          metadata.clusterId(),
+          metadata.nextPartition(),
+          metadata.receiptsForgottenUpTo(),
+          metadata.asChanges());
+    }
+
+    public Metadata toMetadata() {
+      var metadata = new Metadata(clusterId, nextPartition, receiptsForgottenUpTo);
+      metadata.apply(version, changes);
+      return metadata;
+    }
+  }
+
+  default ByteBuffer encode() {
+    var out = new Encoder().number(FORMAT).number(version());
+    switch (this) {
+      case Delta delta -> out.flag(false).number(delta.previous());
+      case Snapshot snapshot -> {
+        out.flag(true).bits(snapshot.clusterId());
+        out.number(snapshot.nextPartition()).number(snapshot.receiptsForgottenUpTo());
+      }
+    }
+    out.list(changes(), change -> ChangeFormat.write(out, change));
+    return out.bits(checksum(out.written())).written();
+  }
+
+  /** Most updates that a node hears are old news, which it can tell without decoding them. */
+  static long versionOf(ByteBuffer bytes) {
+    return new Decoder(bytes).format(FORMAT).number();
+  }
+
+  static MetadataUpdate decode(ByteBuffer bytes) {
+    int length = bytes.remaining() - Long.BYTES;
+    Decoder.require(length >= 0, "it ends early");
+    ByteBuffer body = bytes.slice(bytes.position(), length);
+    Decoder.require(checksum(body) == bytes.getLong(bytes.position() + length), "bad checksum");
+    var in = new Decoder(body).format(FORMAT);
+    long version = in.number();
+    return in.flag()
+        ? new Snapshot(version, in.bits(), in.number(), in.number(), readChanges(in))
+        : new Delta(version, in.number(), readChanges(in));
+  }
+
+  private static List<Change> readChanges(Decoder in) {
+    return in.list(() -> ChangeFormat.readChange(in));
+  }
+
+  private static long checksum(ByteBuffer bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes.duplicate());
+    return crc.getValue();
+  }
+}

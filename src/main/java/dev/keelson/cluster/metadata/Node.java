@@ -1,0 +1,36 @@
+package dev.keelson.cluster.metadata;
+
+import dev.keelson.peer.Address;
+
+/**
+ * A node, as it last registered.
+ *
+ * @param rack empty if none was given
+ * @param maxReplicas how many replicas it can run
+ */
+public record Node(
+    int id,
+    String rack,
+    int incarnation,
+    Address kafka,
+    Address http,
+    Address peer,
+    int maxReplicas,
+    State state) {
+
+  /** The ordinal is stored and sent. */
+  public enum State {
+    /** Holds its share of replicas, whether or not it is up just now. */
+    ACTIVE,
+    /** Down for so long that its replicas are rebuilt elsewhere. It is active when it returns. */
+    AWAY,
+    /** An operator has asked for its replicas to be moved elsewhere. */
+    DRAINING,
+    /** Remembered only so that it does not register again, unless with an empty disk. */
+    REMOVED
+  }
+
+  public Node in(State newState) {
+    return new Node(id, rack, incarnation, kafka, http, peer, maxReplicas, newState);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.keelson.cluster.metadata;
+
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.RecoveryPoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Where a partition's replicas are meant to be. The fields are those of {@link Assignment}. */
+public record Placement(
+    long partitionId,
+    long version,
+    List<ReplicaSlot> slots,
+    List<ReplicaSlot> leaving,
+    List<Long> founders,
+    RecoveryPoint recovery) {
+
+  /** For a partition that has never been recovered. */
+  public Placement(
+      long partitionId,
+      long version,
+      List<ReplicaSlot> slots,
+      List<ReplicaSlot> leaving,
+      List<Long> founders) {
+    this(partitionId, version, slots, leaving, founders, RecoveryPoint.NONE);
+  }
+
+  /** The slots' nodes, the preferred leader first. */
+  public List<Integer> replicas() {
+    return slots.stream().map(ReplicaSlot::node).toList();
+  }
+
+  public int preferredLeader() {
+    return slots.getFirst().node();
+  }
+
+  /** True from the start of a move until the partition's leader says that it has settled. */
+  public boolean isMoving() {
+    return !leaving.isEmpty();
+  }
+
+  /** Every slot whose node keeps a replica, wanted or leaving. */
+  public List<ReplicaSlot> holders() {
+    return isMoving() ? Stream.concat(slots.stream(), leaving.stream()).toList() : slots;
+  }
+
+  /**
+   * The nodes that the partition is moving from. If one move has overtaken another, these are more
+   * than its replicas, and any of them may have a vote.
+   */
+  public List<Integer> replicasBeforeMove() {
+    return holders().stream()
+        .filter(slot -> slot.generation() < version)
+        .map(ReplicaSlot::node)
+        .toList();
+  }
+
+  public @Nullable ReplicaSlot slotOf(int node) {
+    for (ReplicaSlot slot : holders()) {
+      if (slot.node() == node) {
+        return slot;
+      }
+    }
+    return null;
+  }
+
+  /** A node that holds a replica keeps its slot, among the leaving if it is no longer wanted. */
+  public Placement movedTo(List<Integer> nodes, long newVersion) {
+    var wanted = new ArrayList<ReplicaSlot>();
+    for (int node : nodes) {
+      ReplicaSlot held = slotOf(node);
+      wanted.add(held == null ? new ReplicaSlot(node, newVersion) : held);
+    }
+    var unwanted = holders().stream().filter(slot -> !wanted.contains(slot)).toList();
+    return new Placement(
+        partitionId, newVersion, List.copyOf(wanted), unwanted, founders, recovery);
+  }
+
+  public Placement settled() {
+    return new Placement(partitionId, version, slots, List.of(), founders, recovery);
+  }
+
+  public Placement at(long newVersion) {
+    return new Placement(partitionId, newVersion, slots, leaving, founders, recovery);
+  }
+}

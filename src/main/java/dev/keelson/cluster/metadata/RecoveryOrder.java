@@ -1,0 +1,57 @@
+package dev.keelson.cluster.metadata;
+
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.RecoveryPoint;
+import java.util.List;
+
+/**
+ * The change of placement that recovers one partition.
+ *
+ * @param holders the placement's when the plan was made. Every recovery changes them, so an order
+ *     cannot be carried out twice, or after a rival.
+ * @param nodes that get the new slots
+ * @param founders the first voters from then on, named as in generation 0: the survivor alone or,
+ *     for the controller, all of {@code nodes} that answered
+ * @param point with no versions yet
+ */
+public record RecoveryOrder(
+    long partitionId,
+    List<ReplicaSlot> holders,
+    List<Integer> nodes,
+    List<Long> founders,
+    RecoveryPoint point) {
+
+  /** Logs from before {@code previousVersion} will be deleted, whatever they hold. */
+  public Placement placementAt(long version, long previousVersion) {
+    return new Placement(
+        partitionId,
+        version,
+        nodes.stream().map(node -> new ReplicaSlot(node, version)).toList(),
+        List.of(),
+        founders.stream()
+            .map(
+                founder ->
+                    new ReplicaSlot(ReplicaSlot.nodeOf(founder), version)
+                        .member(founder.intValue()))
+            .toList(),
+        point.at(version, previousVersion));
+  }
+
+  public void write(Encoder out) {
+    ChangeFormat.writeSlots(out.number(partitionId), holders);
+    out.list(nodes, node -> out.number(node)).list(founders, out::bits);
+    ChangeFormat.write(out, point);
+  }
+
+  public static RecoveryOrder read(Decoder in) {
+    var order =
+        new RecoveryOrder(
+            in.number(),
+            ChangeFormat.readSlots(in),
+            in.list(in::integer),
+            in.list(in::bits),
+            ChangeFormat.readRecoveryPoint(in));
+    Decoder.require(!order.nodes.isEmpty(), "a stream has no seats");
+    return order;
+  }
+}

@@ -1,0 +1,32 @@
+package dev.keelson.cluster.metadata;
+
+/** The controller's decision on one item of a command. The ordinal is stored and sent. */
+public enum Verdict {
+  DONE("Done."),
+  ALREADY_EXISTS("It already exists."),
+  NOT_FOUND("It does not exist."),
+  INVALID_NAME("A name has 1 to 249 letters, digits, dots, dashes and underscores."),
+  INVALID_PARTITIONS("A topic has at least one partition, and their number can only grow."),
+  INVALID_REPLICAS("A stream has 1 to 7 replicas."),
+  INVALID_SETTINGS("Retention is -1 or more, and the longest message is 1 byte to 8 MiB."),
+  NOT_ENOUGH_NODES("Too few nodes are in service for that many replicas. Add a node first."),
+  NOT_DRAINED("The node is not drained. Drain it, and wait until it holds no replicas."),
+  TOO_LARGE("The request, or the cluster's metadata, would be too large. Ask for less."),
+  BEING_DELETED(
+      "Nodes that held a deleted stream of that name are out of reach, and may still be serving it."
+          + " Bring them back or remove them, or use another name."),
+  NO_CAPACITY(
+      "The nodes cannot run that many partitions. A node runs 80 replicas for each MiB of its"
+          + " --memory. Raise --memory, add nodes, or delete streams.");
+
+  private final String explanation;
+
+  Verdict(String explanation) {
+    this.explanation = explanation;
+  }
+
+  /** What happened and what to do, for a person. */
+  public String explanation() {
+    return explanation;
+  }
+}

@@ -1,0 +1,136 @@
+package dev.keelson.cluster.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Node.State;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.placement.Rebalance.Move;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each node within the number of replicas that it has said it can run, as of one draft.
+ * Placement aims at even load and knows nothing of this. Where it chooses a node that is full,
+ * another node stands in.
+ */
+public final class Capacity {
+  private final MetadataDelta delta;
+  private final IntPredicate isAvailable;
+
+  /** Replicas that {@link #reserve} has promised, and that are not in the draft yet. */
+  private final Int2IntCounterMap reserved = new Int2IntCounterMap(0);
+
+  /** {@code isAvailable} tells which nodes to prefer as stand-ins. */
+  public Capacity(MetadataDelta delta, IntPredicate isAvailable) {
+    this.delta = delta;
+    this.isAvailable = isAvailable;
+  }
+
+  /**
+   * Whether that many more partitions fit, beside the replicas that have yet to leave draining
+   * nodes. A node holds at most one replica of a partition, however much room it has.
+   */
+  public boolean fitsNewPartitions(long count, int replicas) {
+    long usable = 0;
+    long spare = 0;
+    for (Node node : nodes()) {
+      if (node.state() == State.DRAINING) {
+        spare -= delta.partitionsOn(node.id());
+      } else {
+        usable += Math.min(count, roomOn(node.id()));
+        spare += roomOn(node.id());
+      }
+    }
+    return Math.min(usable, spare) >= count * replicas;
+  }
+
+  /** Whether the other active nodes could hold every replica that there is. */
+  public boolean canDoWithout(int id) {
+    long wanted = 0;
+    for (Placement placement : delta.committed().placements()) {
+      wanted += placement.slots().size();
+    }
+    long partitions = delta.nextPartition() - delta.committed().deletedPartitions();
+    long room = 0;
+    for (Node node : nodes()) {
+      wanted += delta.partitionsOn(node.id()) - delta.committed().partitionsOn(node.id());
+      if (node.id() != id && node.state() == State.ACTIVE) {
+        room += Math.min(node.maxReplicas(), partitions);
+      }
+    }
+    return room >= wanted;
+  }
+
+  /** Takes room for a new partition, on those nodes or on stand-ins. Null if there is none. */
+  public @Nullable List<Integer> reserve(List<Integer> chosen) {
+    List<Integer> nodes = withStandIns(chosen, node -> roomOn(node) > 0);
+    if (nodes != null) {
+      nodes.forEach(reserved::incrementAndGet);
+    }
+    return nodes;
+  }
+
+  /**
+   * The move as it can be made now, or null if it must wait for room. Only a partition that has to
+   * leave a node goes to a stand-in. The controller's is never held up.
+   */
+  public @Nullable Move fit(Move move) {
+    Placement from = move.from();
+    IntPredicate hasRoom = node -> from.slotOf(node) != null || roomOn(node) > 0;
+    if (from.partitionId() == Cluster.CONTROLLER_PARTITION
+        || move.to().stream().allMatch(hasRoom::test)) {
+      return move;
+    }
+    boolean mustLeave = from.replicas().stream().anyMatch(id -> node(id).state() != State.ACTIVE);
+    List<Integer> to = mustLeave ? withStandIns(move.to(), hasRoom) : null;
+    return to == null ? null : new Move(from, to);
+  }
+
+  /** A stand-in never brings two replicas into one rack: it is better to be refused. */
+  private @Nullable List<Integer> withStandIns(List<Integer> chosen, IntPredicate hasRoom) {
+    var result = new ArrayList<>(chosen);
+    for (int i = 0; i < result.size(); i++) {
+      if (hasRoom.test(result.get(i))) {
+        continue;
+      }
+      String rack = node(result.get(i)).rack();
+      List<String> racks = result.stream().map(id -> node(id).rack()).toList();
+      Node standIn =
+          nodes().stream()
+              .filter(node -> node.state() == State.ACTIVE && !result.contains(node.id()))
+              .filter(node -> hasRoom.test(node.id()))
+              .filter(node -> node.rack().equals(rack) || !racks.contains(node.rack()))
+              .max(
+                  Comparator.comparing((Node node) -> isAvailable.test(node.id()))
+                      .thenComparingInt(node -> roomOn(node.id())))
+              .orElse(null);
+      if (standIn == null) {
+        return null;
+      }
+      result.set(i, standIn.id());
+    }
+    return List.copyOf(result);
+  }
+
+  private int roomOn(int id) {
+    return Math.max(0, node(id).maxReplicas() - delta.partitionsOn(id) - reserved.get(id));
+  }
+
+  private List<Node> nodes() {
+    return delta.committed().nodes().stream()
+        .map(node -> node(node.id()))
+        .filter(node -> node.state() != State.REMOVED)
+        .toList();
+  }
+
+  private Node node(int id) {
+    return requireNonNull(delta.node(id));
+  }
+}

@@ -1,0 +1,238 @@
+package dev.keelson.cluster.placement;
+
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the partitions that have one number of replicas lie on the copysets. Where every node is in
+ * equally many sets, keeping the sets equally full keeps the nodes so, and spreads each node's
+ * partitions over all its peers. Where racks rule that out, the sets are {@linkplain #weigh
+ * weighted}. It depends on nothing but its arguments.
+ */
+public final class Layout {
+  /** Among equally empty sets, how many are compared by the load on their nodes. */
+  private static final int TIES_COMPARED = 16;
+
+  private static final int WEIGHING_ROUNDS = 16;
+
+  /**
+   * How far a node may be from its rack's mean. To aim for the mean itself would shift the weight
+   * of most sets, and so copy partitions all over the cluster, each time that a node came or went.
+   */
+  private static final double TOLERANCE = 0.1;
+
+  /** No set is left so empty that its nodes, in effect, have fewer peers. */
+  private static final double LEAST_WEIGHT = 0.25;
+
+  /** A copyset and how full it is. */
+  static final class Shelf {
+    final List<Integer> nodes;
+    int partitions;
+
+    /** Its share of the partitions, relative to the other shelves'. */
+    double weight = 1;
+
+    /** Whether all its nodes can take replicas now. */
+    boolean open;
+
+    Shelf(List<Integer> nodes) {
+      this.nodes = nodes;
+    }
+
+    /** How full the next partition would make it, for its weight (the Sainte-Laguë method). */
+    double fullnessWithOneMore() {
+      return (partitions + 0.5) / weight;
+    }
+
+    /** How full the last partition made it. */
+    double fullness() {
+      return (partitions - 0.5) / weight;
+    }
+  }
+
+  final int replicas;
+  final List<Shelf> shelves = new ArrayList<>();
+  final List<Placement> partitions;
+  final Racks racks;
+
+  private final List<Node> nodes;
+  private final Map<List<Integer>, Shelf> shelvesByNodes = new HashMap<>();
+  private final Map<Integer, List<Shelf>> shelvesByNode = new HashMap<>();
+  private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
+  private final Int2IntCounterMap holds = new Int2IntCounterMap(0);
+  private IntPredicate canTakeReplicas = _ -> true;
+
+  /** {@code nodes} are all those in service, which may be more than are in the copysets. */
+  Layout(int replicas, List<Node> nodes, List<List<Integer>> copysets, List<Placement> partitions) {
+    this.replicas = replicas;
+    this.nodes = nodes;
+    this.partitions = partitions;
+    racks = new Racks(nodes);
+    for (List<Integer> set : copysets) {
+      var shelf = new Shelf(set);
+      if (shelvesByNodes.putIfAbsent(sorted(set), shelf) == null) {
+        shelves.add(shelf);
+        set.forEach(node -> shelvesByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(shelf));
+      }
+    }
+    weigh();
+    partitions.forEach(placement -> count(placement.replicas(), 1));
+  }
+
+  /**
+   * Evens out the nodes of each rack. Ten sets give one node of a rack of three a fourth set, and
+   * so a third more than the others, unless its sets get fewer partitions. Scaling each node's sets
+   * in turn (iterative proportional fitting) finds weights that stay close to 1.
+   */
+  private void weigh() {
+    var nodesByRack = new TreeMap<String, List<List<Shelf>>>();
+    for (Node node : nodes) {
+      if (!shelvesOf(node.id()).isEmpty()) {
+        nodesByRack.computeIfAbsent(node.rack(), _ -> new ArrayList<>()).add(shelvesOf(node.id()));
+      }
+    }
+    for (int round = 0; round < WEIGHING_ROUNDS; round++) {
+      for (List<List<Shelf>> rack : nodesByRack.values()) {
+        double fair = rack.stream().mapToDouble(Layout::weightOf).sum() / rack.size();
+        for (List<Shelf> ofNode : rack) {
+          double load = weightOf(ofNode);
+          double scale = Math.clamp(load, fair * (1 - TOLERANCE), fair * (1 + TOLERANCE)) / load;
+          ofNode.forEach(shelf -> shelf.weight = Math.max(LEAST_WEIGHT, shelf.weight * scale));
+        }
+      }
+    }
+  }
+
+  static double weightOf(List<Shelf> shelves) {
+    double weight = 0;
+    for (Shelf shelf : shelves) {
+      weight += shelf.weight;
+    }
+    return weight;
+  }
+
+  /** None for a node that is not active. */
+  List<Shelf> shelvesOf(int node) {
+    return shelvesByNode.getOrDefault(node, List.of());
+  }
+
+  int nodesOnShelves() {
+    return shelvesByNode.size();
+  }
+
+  /** Notes which nodes can take replicas now. */
+  void survey(IntPredicate able) {
+    canTakeReplicas = able;
+    for (Shelf shelf : shelves) {
+      shelf.open = shelf.nodes.stream().allMatch(able::test);
+    }
+  }
+
+  /** Adds a partition, and returns its nodes with the preferred leader first. */
+  List<Integer> place() {
+    Shelf shelf = emptiest();
+    List<Integer> lineUp = shelf == null ? improvise() : lineUp(shelf);
+    count(lineUp, 1);
+    return lineUp;
+  }
+
+  @Nullable Shelf shelfOf(List<Integer> lineUp) {
+    return shelvesByNodes.get(sorted(lineUp));
+  }
+
+  boolean canTakeReplicas(int node) {
+    return canTakeReplicas.test(node);
+  }
+
+  int leads(int node) {
+    return leads.get(node);
+  }
+
+  /** Adds (1) or takes away (-1) a partition on these nodes, led by the first. */
+  void count(List<Integer> lineUp, int sign) {
+    Shelf shelf = shelfOf(lineUp);
+    if (shelf != null) {
+      shelf.partitions += sign;
+    }
+    leads.addAndGet(lineUp.getFirst(), sign);
+    lineUp.forEach(node -> holds.addAndGet(node, sign));
+  }
+
+  /** The open shelf with the fewest partitions for its weight. */
+  @Nullable Shelf emptiest() {
+    Shelf best = null;
+    int ties = 0;
+    for (Shelf shelf : shelves) {
+      if (!shelf.open) {
+        continue;
+      }
+      if (best == null || shelf.fullnessWithOneMore() < best.fullnessWithOneMore()) {
+        best = shelf;
+        ties = 0;
+      } else if (shelf.fullnessWithOneMore() == best.fullnessWithOneMore()
+          && ties++ < TIES_COMPARED) {
+        best = load(shelf) < load(best) ? shelf : best;
+      }
+    }
+    return best;
+  }
+
+  /** The shelf's nodes in the order for its next partition. Whoever leads least goes first. */
+  List<Integer> lineUp(Shelf shelf) {
+    var lineUp = new ArrayList<>(shelf.nodes);
+    Collections.rotate(lineUp, -shelf.partitions);
+    if (shelf.partitions / replicas % 2 == 1) {
+      // So that one leader's partitions do not all have the same node next in line.
+      Collections.reverse(lineUp.subList(1, replicas));
+    }
+    return ledBy(Collections.min(lineUp, Comparator.comparingInt(this::leads)), lineUp);
+  }
+
+  static List<Integer> ledBy(int leader, List<Integer> nodes) {
+    var lineUp = new ArrayList<>(nodes);
+    Collections.swap(lineUp, 0, lineUp.indexOf(leader));
+    return List.copyOf(lineUp);
+  }
+
+  private static List<Integer> sorted(List<Integer> nodes) {
+    var sorted = new ArrayList<>(nodes);
+    Collections.sort(sorted);
+    return sorted;
+  }
+
+  private int load(Shelf shelf) {
+    int load = 0;
+    for (int node : shelf.nodes) {
+      load += holds.get(node);
+    }
+    return load;
+  }
+
+  /** With a node down in every copyset, takes the best nodes there are, until it can be moved. */
+  private List<Integer> improvise() {
+    var chosen = new ArrayList<Integer>();
+    Comparator<Integer> better =
+        Comparator.comparing((Integer node) -> !canTakeReplicas(node))
+            .thenComparingInt(node -> racks.rackMates(node, chosen))
+            .thenComparingInt(node -> (chosen.isEmpty() ? leads : holds).get(node));
+    while (chosen.size() < replicas) {
+      chosen.add(
+          nodes.stream()
+              .map(Node::id)
+              .filter(id -> !chosen.contains(id))
+              .min(better)
+              .orElseThrow());
+    }
+    return List.copyOf(chosen);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.keelson.cluster.placement;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Change.Copysets;
+import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/** Gives the pure placement code what it needs from the metadata and from gossip. */
+public final class Placer {
+  private final IntPredicate canTakeReplicas;
+
+  /**
+   * By number of replicas. Kept from one draft to the next, as making one visits every partition.
+   */
+  private final Map<Integer, Layout> layouts = new HashMap<>();
+
+  private long surveyedVersion = -1;
+  private long improvisedVersion = -1;
+
+  public Placer(IntPredicate canTakeReplicas) {
+    this.canTakeReplicas = canTakeReplicas;
+  }
+
+  public static List<Node> inService(Metadata metadata) {
+    return metadata.nodes().stream().filter(node -> node.state() != Node.State.DRAINING).toList();
+  }
+
+  public static List<Node> active(Metadata metadata) {
+    return metadata.nodes().stream().filter(node -> node.state() == Node.State.ACTIVE).toList();
+  }
+
+  /** The nodes for a new partition, its preferred leader first. There are enough in service. */
+  public List<Integer> place(int replicas, MetadataDelta delta) {
+    if (surveyedVersion != delta.version()) {
+      surveyedVersion = delta.version();
+      layouts.values().forEach(layout -> layout.survey(canTakeReplicas));
+    }
+    Layout layout = layouts.computeIfAbsent(replicas, _ -> layout(replicas, delta));
+    List<Integer> nodes = layout.place();
+    if (layout.shelfOf(nodes) == null) {
+      improvisedVersion = delta.version();
+    }
+    return nodes;
+  }
+
+  /** Whether a partition of this draft could be put on no copyset, and so has to be moved later. */
+  public boolean improvisedIn(MetadataDelta delta) {
+    return improvisedVersion == delta.version();
+  }
+
+  /** Called when partitions or nodes have changed other than through {@link #place}. */
+  public void forget() {
+    layouts.clear();
+  }
+
+  /** The partitions that have this many replicas, as committed, on up-to-date copysets. */
+  public Layout layout(int replicas, MetadataDelta delta) {
+    var partitions = new ArrayList<Placement>();
+    for (Placement placement : delta.committed().placements()) {
+      if (placement.slots().size() == replicas
+          && placement.partitionId() != Cluster.CONTROLLER_PARTITION) {
+        partitions.add(placement);
+      }
+    }
+    var layout =
+        new Layout(replicas, inService(delta.committed()), copysets(replicas, delta), partitions);
+    layout.survey(canTakeReplicas);
+    return layout;
+  }
+
+  private static List<List<Integer>> copysets(int replicas, MetadataDelta delta) {
+    List<Node> nodes = active(delta.committed());
+    long fingerprint = 0;
+    for (Node node : nodes) {
+      fingerprint ^= Hash.of(node.id(), Hash.of(node.rack()));
+    }
+    Copysets known = delta.copysets(replicas);
+    if (known != null && known.fingerprint() == fingerprint) {
+      return known.sets();
+    }
+    var sets = CopysetDesign.revise(known == null ? List.of() : known.sets(), nodes, replicas);
+    delta.add(new Copysets(replicas, fingerprint, sets));
+    return sets;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.keelson.cluster.recovery;
+
+import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
+
+import dev.keelson.cluster.controller.ControllerLog;
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.MetadataUpdate;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.RecoveryOrder;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.ReplicaRecovery;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Recovers the controller, on the node that has the best of its logs.
+ *
+ * <p>With no controller to decide it, this node makes the next version of the metadata itself: the
+ * newest copy that any node within reach has, plus whatever follows that copy in the log, plus new
+ * slots for the controller. Gossip spreads it like any other version. The new slots start with
+ * empty logs, since the metadata holds all that the old logs said.
+ *
+ * <p>Nodes out of reach may have later versions of the old metadata. So the version, from which
+ * slot generations are taken, and the next partition id both jump ahead by the wall clock's
+ * milliseconds. No old controller can have got that far. And if a recovery dies with this node
+ * before anyone hears of it, a later one on another node jumps further, and so wins.
+ */
+public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery salvage) {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerRecovery.class);
+
+  /** Enough even if the clock has never been set. */
+  private static final long MIN_JUMP = 1L << 30;
+
+  /**
+   * Does nothing, and answers false, unless this node's metadata is at {@code plannedVersion} and
+   * stays there while the log is read. A change shows that a controller or a rival is at work.
+   */
+  void carryOut(long plannedVersion, RecoveryOrder order, Consumer<Boolean> done) {
+    if (cache.version() != plannedVersion
+        || cache.metadata().placement(CONTROLLER_PARTITION) == null) {
+      done.accept(false);
+      return;
+    }
+    var newest = new MetadataCache();
+    newest.replace(MetadataUpdate.Snapshot.of(cache.metadata()).toMetadata());
+    readFrom(
+        ControllerLog.offsetAfter(cache.metadata()),
+        newest,
+        () -> {
+          boolean unchanged = cache.version() == plannedVersion;
+          if (unchanged) {
+            cache.replace(recovered(newest.metadata(), order));
+            LOG.warn(
+                "Recovered the controller from version {} of the metadata, as version {}",
+                newest.version(),
+                cache.version());
+          }
+          done.accept(unchanged);
+        });
+  }
+
+  /** An entry that is not known to be committed may have been, and is applied too. */
+  private void readFrom(long offset, MetadataCache into, Runnable done) {
+    salvage.read(
+        CONTROLLER_PARTITION,
+        offset,
+        batches -> {
+          long next = offset;
+          for (ByteBuffer batch : batches) {
+            next = ControllerLog.apply(batch, into);
+          }
+          long nextOffset = next;
+          loop.schedule(0, batches.isEmpty() ? done : () -> readFrom(nextOffset, into, done));
+        });
+  }
+
+  private Metadata recovered(Metadata newest, RecoveryOrder order) {
+    long jump = Math.max(MIN_JUMP, loop.wallMillis());
+    long version = newest.version() + jump;
+    var metadata =
+        new Metadata(
+            newest.clusterId(), newest.nextPartition() + jump, newest.receiptsForgottenUpTo());
+    metadata.apply(version, newest.asChanges());
+
+    // A leader ignores an assignment that is older than its membership, and a membership may have
+    // followed an assignment that is now lost.
+    for (Placement old : newest.placements()) {
+      Placement next =
+          old.partitionId() == CONTROLLER_PARTITION
+              ? order.placementAt(version, version)
+              : old.at(version);
+      metadata.apply(version, List.of(new Change.Placed(next)));
+    }
+    return metadata;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.keelson.cluster.recovery;
+
+import dev.keelson.cluster.metadata.Decoder;
+import dev.keelson.cluster.metadata.Encoder;
+import dev.keelson.partition.LogSummary;
+import dev.keelson.partition.ReplicaRecovery;
+import dev.keelson.raft.Membership;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One node's answer when a recovery is planned.
+ *
+ * @param led the partitions of which it has a replica that knows a leader
+ * @param leaderless its other replicas
+ */
+record NodeLogs(
+    int node,
+    int incarnation,
+    long metadataVersion,
+    long highestTerm,
+    List<Long> led,
+    List<LogSummary> leaderless) {
+
+  static NodeLogs of(int node, int incarnation, long metadataVersion, ReplicaRecovery salvage) {
+    List<LogSummary> logs = salvage.logs();
+    return new NodeLogs(
+        node,
+        incarnation,
+        metadataVersion,
+        salvage.highestTerm(),
+        logs.stream().filter(LogSummary::hasLeader).map(LogSummary::partitionId).toList(),
+        logs.stream().filter(log -> !log.hasLeader()).toList());
+  }
+
+  ByteBuffer encode() {
+    var out =
+        new Encoder().number(node).number(incarnation).number(metadataVersion).number(highestTerm);
+    return out.list(led, out::number).list(leaderless, log -> write(out, log)).written();
+  }
+
+  static NodeLogs decode(ByteBuffer bytes) {
+    var in = new Decoder(bytes);
+    return new NodeLogs(
+        in.integer(),
+        in.integer(),
+        in.number(),
+        in.number(),
+        in.list(in::number),
+        in.list(() -> readLog(in)));
+  }
+
+  private static void write(Encoder out, LogSummary log) {
+    out.number(log.partitionId()).number(log.generation()).bits(log.member()).flag(log.complete());
+    out.number(log.commitIndex()).number(log.lastIndex()).number(log.lastTerm());
+    out.number(log.endOffset()).number(log.savedOffset());
+    out.number(log.epoch());
+    out.list(log.membership().voters(), out::bits).flag(log.membership().swapping());
+  }
+
+  private static LogSummary readLog(Decoder in) {
+    return new LogSummary(
+        in.number(),
+        in.number(),
+        in.bits(),
+        false,
+        in.flag(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.integer(),
+        readVoters(in));
+  }
+
+  private static Membership readVoters(Decoder in) {
+    List<Long> voters = in.list(in::bits);
+    boolean swapping = in.flag();
+    Decoder.require(!swapping || voters.size() >= 2, "a swap takes two voters");
+    return new Membership(0, 0, voters, List.of(), swapping);
+  }
+}

@@ -1,0 +1,227 @@
+package dev.keelson.cluster.recovery;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.metadata.Decoder;
+import dev.keelson.cluster.metadata.Encoder;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.RecoveryOrder;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.cluster.recovery.RecoveryPlanner.Planned;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.ReplicaRecovery;
+import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.transport.Peers.Service;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Plans and carries out recoveries on the node that the operator has asked, and answers the other
+ * nodes when they do so.
+ *
+ * <p>It stores nothing. A partition is recovered by one change to the metadata, which either
+ * happens or does not, and on which each node then acts by itself. So after a crash a new plan has
+ * just the partitions that are left, and of two operators' orders for a partition one counts.
+ */
+public final class RecoveryCoordinator implements Recoveries {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
+  private static final int FORMAT = 1;
+  private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(5);
+  private static final int ORDERS_PER_COMMAND = 500;
+
+  /** The ordinal is sent. */
+  private enum Kind {
+    LIST_LOGS,
+    RECOVER_CONTROLLER
+  }
+
+  private sealed interface Question {}
+
+  private record ListLogs() implements Question {}
+
+  private record RecoverController(long plannedVersion, RecoveryOrder order) implements Question {}
+
+  private final Peers peers;
+  private final Cluster cluster;
+  private final ReplicaRecovery salvage;
+  private final ControllerRecovery controllerRecovery;
+
+  /** The answers take memory in proportion to the cluster, so one plan is made at a time. */
+  private boolean planning;
+
+  public RecoveryCoordinator(
+      Peers peers,
+      Cluster cluster,
+      ReplicaRecovery salvage,
+      ControllerRecovery controllerRecovery) {
+    this.peers = peers;
+    this.cluster = cluster;
+    this.salvage = salvage;
+    this.controllerRecovery = controllerRecovery;
+    peers
+        .rpc()
+        .respond(
+            Service.RECOVERY,
+            RecoveryCoordinator::decode,
+            (_, question, reply) -> called(question, reply));
+  }
+
+  @Override
+  public void plan(Scope scope, Consumer<Outcome> done) {
+    plan(scope, done, planned -> done.accept(new Done(planned.plan())));
+  }
+
+  @Override
+  public void carryOut(Scope scope, String planId, Consumer<Outcome> done) {
+    plan(
+        scope,
+        done,
+        planned -> {
+          if (!planned.plan().id().equals(planId)) {
+            done.accept(new Outdated());
+          } else if (planned.orders().isEmpty()) {
+            done.accept(new Done(planned.plan()));
+          } else {
+            LOG.warn(
+                "Recovering {} partitions by plan {}, without nodes {}",
+                planned.orders().size(),
+                planId,
+                planned.plan().unreachable());
+            carryOut(
+                planned,
+                finished -> done.accept(finished ? new Done(planned.plan()) : new Interrupted()));
+          }
+        });
+  }
+
+  private void plan(Scope scope, Consumer<Outcome> refused, Consumer<Planned> then) {
+    if (planning) {
+      refused.accept(new NotNow("This node is making another plan."));
+      return;
+    }
+    planning = true;
+    askEveryNode(
+        answers -> {
+          planning = false;
+          Metadata metadata = cluster.metadata();
+          // A controller refuses an order that rests on old metadata, but there may be none.
+          boolean isBehind =
+              answers.stream().anyMatch(answer -> answer.metadataVersion() > metadata.version())
+                  && answers.stream()
+                      .noneMatch(answer -> answer.led().contains(Cluster.CONTROLLER_PARTITION));
+          if (isBehind || metadata.nodes().isEmpty()) {
+            refused.accept(
+                new NotNow("This node has yet to catch up with the cluster's metadata."));
+          } else {
+            then.accept(new RecoveryPlanner(metadata, answers, this::announcedEpoch).plan(scope));
+          }
+        });
+  }
+
+  private int announcedEpoch(long partitionId) {
+    LeaderAndEpoch leader = cluster.leaderOf(partitionId);
+    return leader == null ? 0 : leader.epoch();
+  }
+
+  private void askEveryNode(Consumer<List<NodeLogs>> done) {
+    // A crash may have taken a node's registration from the metadata, and left its replicas.
+    var awaited = new TreeSet<>(peers.up());
+    awaited.add(peers.self());
+    cluster.metadata().nodes().forEach(node -> awaited.add(node.id()));
+    var answers = new ArrayList<NodeLogs>();
+    for (int node : List.copyOf(awaited)) {
+      call(
+          node,
+          request(Kind.LIST_LOGS),
+          NodeLogs::decode,
+          answer -> {
+            if (answer != null) {
+              answers.add(answer);
+            }
+            awaited.remove(node);
+            if (awaited.isEmpty()) {
+              done.accept(answers);
+            }
+          });
+    }
+  }
+
+  private void carryOut(Planned planned, Consumer<Boolean> done) {
+    List<RecoveryOrder> orders = planned.orders();
+    if (orders.getFirst().partitionId() != Cluster.CONTROLLER_PARTITION) {
+      submit(orders, done);
+      return;
+    }
+    Encoder request = request(Kind.RECOVER_CONTROLLER).number(cluster.metadata().version());
+    orders.getFirst().write(request);
+    call(
+        planned.plan().partitions().getFirst().survivor(),
+        request,
+        reply -> new Decoder(reply).flag(),
+        recovered -> {
+          if (Boolean.TRUE.equals(recovered)) {
+            // Even with no further orders, the answer shows that the new controller works.
+            submit(orders.subList(1, orders.size()), done);
+          } else {
+            done.accept(false);
+          }
+        });
+  }
+
+  private void submit(List<RecoveryOrder> orders, Consumer<Boolean> done) {
+    int count = Math.min(orders.size(), ORDERS_PER_COMMAND);
+    cluster.submit(
+        new Command.Recover(orders.subList(0, count)),
+        result -> {
+          boolean allDone =
+              result instanceof CommandResult.Decided(var verdicts)
+                  && verdicts.stream().allMatch(Verdict.DONE::equals);
+          if (allDone && count < orders.size()) {
+            submit(orders.subList(count, orders.size()), done);
+          } else {
+            done.accept(allDone);
+          }
+        });
+  }
+
+  private static Encoder request(Kind kind) {
+    return new Encoder().number(FORMAT).constant(kind);
+  }
+
+  private <T> void call(
+      int node, Encoder request, Function<ByteBuffer, T> decoder, Consumer<@Nullable T> done) {
+    peers.rpc().call(node, Service.RECOVERY, request.written(), CALL_TIMEOUT_NANOS, decoder, done);
+  }
+
+  private static Question decode(ByteBuffer request) {
+    var in = new Decoder(request).format(FORMAT);
+    return switch (in.constant(Kind.values())) {
+      case LIST_LOGS -> new ListLogs();
+      case RECOVER_CONTROLLER -> new RecoverController(in.number(), RecoveryOrder.read(in));
+    };
+  }
+
+  private void called(Question question, Consumer<ByteBuffer> reply) {
+    switch (question) {
+      case ListLogs() ->
+          reply.accept(
+              NodeLogs.of(peers.self(), peers.incarnation(), cluster.metadata().version(), salvage)
+                  .encode());
+      case RecoverController(long plannedVersion, var order) ->
+          controllerRecovery.carryOut(
+              plannedVersion,
+              order,
+              recovered -> reply.accept(new Encoder().flag(recovered).written()));
+    }
+  }
+}

@@ -1,0 +1,307 @@
+package dev.keelson.cluster.recovery;
+
+import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
+import static dev.keelson.partition.LogSummary.UP_TO_DATE;
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.RecoveryPlan;
+import dev.keelson.cluster.RecoveryPlan.Loss;
+import dev.keelson.cluster.RecoveryPlan.Obstacle;
+import dev.keelson.cluster.metadata.Hash;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.RecoveryOrder;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.LogSummary;
+import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.raft.Membership;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongToIntFunction;
+import java.util.stream.Stream;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** Works out from the nodes' answers which partitions need a recovery, and what each keeps. */
+final class RecoveryPlanner {
+  /** Nodes out of reach may have had more leaders, of whom clients and gossip may yet tell. */
+  private static final int EPOCH_GAP = 1_000;
+
+  /** Likewise for terms, which jump by about 2^20 at each restart. */
+  private static final long TERM_GAP = 1 << 24;
+
+  /** The orders are those of the plan's partitions, in the same order. */
+  record Planned(RecoveryPlan plan, List<RecoveryOrder> orders) {}
+
+  private final Metadata metadata;
+  private final LongToIntFunction announcedEpoch;
+  private final Map<Integer, NodeLogs> answers = new TreeMap<>();
+  private final LongHashSet led = new LongHashSet();
+  private final Long2ObjectHashMap<List<LogSummary>> logsByPartition = new Long2ObjectHashMap<>();
+  private final Int2IntCounterMap addedReplicas = new Int2IntCounterMap(0);
+  private final List<RecoveryPlan.Partition> partitions = new ArrayList<>();
+  private final List<RecoveryPlan.Skipped> skipped = new ArrayList<>();
+  private final List<RecoveryOrder> orders = new ArrayList<>();
+  private long highestTerm;
+  private long digest;
+
+  /**
+   * {@code announcedEpoch} gives the highest leader epoch of a partition that gossip has told of.
+   */
+  RecoveryPlanner(Metadata metadata, List<NodeLogs> heard, LongToIntFunction announcedEpoch) {
+    this.metadata = metadata;
+    this.announcedEpoch = announcedEpoch;
+    for (NodeLogs answer : heard) {
+      answers.put(answer.node(), answer);
+      led.addAll(answer.led());
+      highestTerm = Math.max(highestTerm, answer.highestTerm());
+      for (LogSummary log : answer.leaderless()) {
+        logsByPartition.computeIfAbsent(log.partitionId(), _ -> new ArrayList<>(3)).add(log);
+      }
+    }
+  }
+
+  /** The controller is always considered, because every other recovery is one of its decisions. */
+  Planned plan(Recoveries.Scope scope) {
+    consider(CONTROLLER_PARTITION, null, 0);
+    for (Topic topic : metadata.topics()) {
+      for (int partition = 0; partition < topic.partitions(); partition++) {
+        if (scope.includes(topic.name(), partition)) {
+          consider(topic.partitionId(partition), topic.name(), partition);
+        }
+      }
+    }
+    List<Integer> unreachable =
+        metadata.nodes().stream().map(Node::id).filter(id -> !answers.containsKey(id)).toList();
+    String id = HexFormat.of().toHexDigits(digest);
+    return new Planned(new RecoveryPlan(id, unreachable, partitions, skipped), orders);
+  }
+
+  private void consider(long partitionId, @Nullable String topic, int partition) {
+    if (led.contains(partitionId)) {
+      return;
+    }
+    Placement placement = requireNonNull(metadata.placement(partitionId));
+    List<LogSummary> logs = logsInSlots(placement);
+    Obstacle obstacle = obstacleTo(placement, logs);
+    if (obstacle == Obstacle.NO_REPLICA && partitionId == CONTROLLER_PARTITION) {
+      // Every node has a copy of the metadata, which is all that the controller needs.
+      logs =
+          answers.values().stream()
+              .filter(answer -> metadata.node(answer.node()) != null)
+              .limit(1)
+              .map(RecoveryPlanner::emptyControllerLog)
+              .toList();
+      obstacle = logs.isEmpty() ? obstacle : null;
+    }
+    if (obstacle != null) {
+      skipped.add(new RecoveryPlan.Skipped(topic, partition, obstacle));
+    } else {
+      include(placement, logs, topic, partition);
+    }
+  }
+
+  private void include(
+      Placement placement, List<LogSummary> logs, @Nullable String topic, int partition) {
+    // Of equal logs the first survives, so that leaders stay spread as the placements have them.
+    LogSummary survivor =
+        logs.stream().filter(LogSummary::complete).max(UP_TO_DATE).orElse(emptied(logs.getFirst()));
+    RecoveryOrder order = orderFor(placement, logs, survivor);
+    List<Integer> voters =
+        survivor.membership().voters().stream().map(ReplicaSlot::nodeOf).toList();
+    var described =
+        new RecoveryPlan.Partition(
+            topic,
+            partition,
+            survivor.node(),
+            survivor.savedOffset(),
+            survivor.endOffset(),
+            lossOf(survivor, logs),
+            Stream.concat(placement.replicas().stream(), voters.stream())
+                .filter(node -> !answers.containsKey(node))
+                .distinct()
+                .sorted()
+                .toList(),
+            voters.stream()
+                .filter(node -> answers.containsKey(node) && !hasEntries(node, logs))
+                .distinct()
+                .sorted()
+                .toList(),
+            order.nodes(),
+            order.point().minVoters());
+    orders.add(order);
+    partitions.add(described);
+    for (long part :
+        new long[] {
+          placement.partitionId(),
+          survivor.member(),
+          survivor.lastIndex(),
+          survivor.lastTerm(),
+          described.minCopies(),
+          described.unreachable().hashCode(),
+          Hash.of(described.loss().name())
+        }) {
+      digest = Hash.of(digest, part);
+    }
+  }
+
+  /** In the order of the slots. A log of a slot that has been taken away is about to be deleted. */
+  private List<LogSummary> logsInSlots(Placement placement) {
+    var found = new ArrayList<LogSummary>(3);
+    for (ReplicaSlot slot : placement.holders()) {
+      for (LogSummary log : logsByPartition.getOrDefault(placement.partitionId(), List.of())) {
+        if (log.node() == slot.node() && log.generation() == slot.generation()) {
+          found.add(log);
+        }
+      }
+    }
+    return found;
+  }
+
+  private @Nullable Obstacle obstacleTo(Placement placement, List<LogSummary> logs) {
+    long answered =
+        placement.holders().stream().filter(slot -> answers.containsKey(slot.node())).count();
+    if (logs.stream().anyMatch(log -> couldBeElected(log, logs))) {
+      return Obstacle.HAS_MAJORITY;
+    } else if (logs.size() < answered) {
+      return Obstacle.CHANGING;
+    }
+    return logs.isEmpty() ? Obstacle.NO_REPLICA : null;
+  }
+
+  /** Raft's own rule. A replica stands if it takes itself for a voter, or if another does. */
+  private static boolean couldBeElected(LogSummary candidate, List<LogSummary> logs) {
+    return candidate.complete()
+        && logs.stream().anyMatch(log -> log.membership().voters().contains(candidate.member()))
+        && candidate
+            .membership()
+            .isMajority(
+                voter ->
+                    logs.stream()
+                        .anyMatch(
+                            log ->
+                                log.member() == voter && UP_TO_DATE.compare(log, candidate) <= 0));
+  }
+
+  /** A log that was still being filled does not match its state, and is of no use by itself. */
+  private static LogSummary emptied(LogSummary log) {
+    return new LogSummary(
+        log.partitionId(),
+        log.generation(),
+        log.member(),
+        false,
+        true,
+        0,
+        0,
+        0,
+        0,
+        0,
+        log.epoch(),
+        log.membership());
+  }
+
+  private static LogSummary emptyControllerLog(NodeLogs answer) {
+    long member = new ReplicaSlot(answer.node(), 0).member(answer.incarnation());
+    return new LogSummary(
+        CONTROLLER_PARTITION, 0, member, false, true, 0, 0, 0, 0, 0, 0, Membership.NONE);
+  }
+
+  private static Loss lossOf(LogSummary survivor, List<LogSummary> logs) {
+    Membership membership = survivor.membership();
+    if (logs.stream().anyMatch(log -> log.savedOffset() > survivor.endOffset())) {
+      return Loss.CERTAIN;
+    }
+    return survivor.lastIndex() == 0
+            || membership.voters().isEmpty()
+            || membership.isMajority(voter -> !hasEntries(ReplicaSlot.nodeOf(voter), logs))
+        ? Loss.UNKNOWN
+        : Loss.NONE_KNOWN;
+  }
+
+  private static boolean hasEntries(int node, List<LogSummary> logs) {
+    return logs.stream()
+        .anyMatch(log -> log.node() == node && log.complete() && log.lastIndex() > 0);
+  }
+
+  private RecoveryOrder orderFor(Placement placement, List<LogSummary> logs, LogSummary survivor) {
+    List<Integer> nodes = chooseNodes(placement, logs, survivor.node());
+    List<Integer> present = nodes.stream().filter(answers::containsKey).toList();
+    long term = TERM_GAP + Math.max(highestTerm, placement.recovery().term());
+    int epoch =
+        EPOCH_GAP
+            + logs.stream()
+                .mapToInt(LogSummary::epoch)
+                .reduce(
+                    Math.max(
+                        placement.recovery().epoch(),
+                        announcedEpoch.applyAsInt(placement.partitionId())),
+                    Math::max);
+    int minVoters = Math.min(nodes.size() / 2 + 1, present.size());
+
+    // The controller starts again on empty logs, so all its nodes can vote from the start.
+    boolean isController = placement.partitionId() == CONTROLLER_PARTITION;
+    List<Integer> founders = isController ? present : List.of(survivor.node());
+    return new RecoveryOrder(
+        placement.partitionId(),
+        placement.holders(),
+        nodes,
+        founders.stream()
+            .map(
+                node ->
+                    new ReplicaSlot(node, 0)
+                        .member(requireNonNull(answers.get(node)).incarnation()))
+            .toList(),
+        isController
+            ? new RecoveryPoint(0, 0, 0, 0, 0, term, epoch, minVoters)
+            : new RecoveryPoint(
+                0,
+                0,
+                survivor.commitIndex(),
+                survivor.lastIndex(),
+                survivor.lastTerm(),
+                term,
+                epoch,
+                minVoters));
+  }
+
+  /**
+   * Nodes that answered keep their slots, and spare nodes take those of the others. With too few
+   * spare nodes a slot stays where it was, for the node's return or its replacement.
+   */
+  private List<Integer> chooseNodes(Placement placement, List<LogSummary> logs, int survivor) {
+    List<Integer> before = placement.replicas();
+    var chosen = new LinkedHashSet<>(List.of(survivor));
+    logs.forEach(log -> chosen.add(log.node()));
+    while (chosen.size() < before.size()) {
+      List<String> racks =
+          chosen.stream().map(metadata::node).map(node -> node == null ? "" : node.rack()).toList();
+      Node spare =
+          metadata.nodes().stream()
+              .filter(node -> node.state() == Node.State.ACTIVE && answers.containsKey(node.id()))
+              .filter(node -> !chosen.contains(node.id()))
+              .min(
+                  Comparator.<Node, Boolean>comparing(node -> racks.contains(node.rack()))
+                      .thenComparingInt(
+                          node -> metadata.partitionsOn(node.id()) + addedReplicas.get(node.id())))
+              .orElse(null);
+      if (spare == null) {
+        break;
+      }
+      chosen.add(spare.id());
+      addedReplicas.incrementAndGet(spare.id());
+    }
+    chosen.addAll(before);
+    List<Integer> nodes = List.copyOf(chosen).subList(0, before.size());
+    return before.containsAll(nodes) ? before : nodes;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.keelson.core;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.cluster.member.ClusterMember;
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReplicaManager;
+import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.peer.Address;
+import dev.keelson.peer.Network;
+import dev.keelson.peer.PeerSettings;
+import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.transport.Peers;
+import dev.keelson.raft.Raft;
+import dev.keelson.store.Store;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node without its front doors. It is given its time, network and disk, so the server and the
+ * simulator run the same one.
+ */
+public final class Core {
+  /**
+   * What a node is told at start.
+   *
+   * @param account what unanswered publishes borrow from
+   * @param unansweredBytes the memory for publishes that have been taken and not yet answered
+   * @param maxProducers how many producers all its replicas together may remember
+   * @param restartWaitNanos how long a replica waits for absent peers after its volume was mounted
+   *     anew
+   * @param refusal told, in one line, if it turns out that the node must not run
+   */
+  public record Settings(
+      int node,
+      List<Address> seeds,
+      ClusterSettings cluster,
+      HeapAccount account,
+      long unansweredBytes,
+      LongSupplier maxProducers,
+      long restartWaitNanos,
+      Consumer<String> refusal) {}
+
+  private final Links links;
+  private final ReplicaHost replicas;
+  private final Cluster cluster;
+
+  /** Nothing else may have written to the store since it was opened. This may block on the disk. */
+  public Core(Loop loop, Network network, Store store, Settings settings) {
+    var identity =
+        new PeerSettings(
+            settings.node,
+            settings.cluster.peer(),
+            settings.seeds,
+            settings.restartWaitNanos,
+            settings.refusal);
+    links = new Links(loop, network, store, identity);
+    replicas =
+        new ReplicaHost(
+            loop, store, links, settings.account, settings.unansweredBytes, settings.maxProducers);
+    cluster =
+        new ClusterMember(loop, links, replicas.partitions(), replicas, store, settings.cluster);
+  }
+
+  public Peers peers() {
+    return links;
+  }
+
+  public Partitions partitions() {
+    return replicas.partitions();
+  }
+
+  public ReplicaManager replicaManager() {
+    return replicas;
+  }
+
+  public long lastCountedProducers() {
+    return replicas.lastCountedProducers();
+  }
+
+  public Cluster cluster() {
+    return cluster;
+  }
+
+  /** The consensus state of this node's replica of a partition, for checking invariants. */
+  public @Nullable Raft raftOf(long partitionId) {
+    return replicas.raftOf(partitionId);
+  }
+
+  public boolean isWaitingAfterRestart(long partitionId) {
+    return replicas.isWaitingAfterRestart(partitionId);
+  }
+}

@@ -1,0 +1,185 @@
+package dev.keelson.group;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.group.Envelope.Answer;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.transport.Peers.Service;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries this node's requests to one partition's coordinator, wherever it moves. A client that was
+ * told NOT_COORDINATOR would back off for 100 ms, so it is told that only when there is none.
+ *
+ * <p>Requests are addressed to one coordinator, not to a node. Once that coordinator has refused a
+ * request it refuses all later ones, so when they are sent again, in order, to its successor, an
+ * old commit cannot overwrite a newer one that has been acknowledged.
+ */
+final class CoordinatorForwarder {
+
+  private static final int ERRAND_OVERHEAD_BYTES = 256;
+  private static final long PROBE_TIMEOUT_NANOS = Nanos.seconds(1);
+  private static final long GIVE_UP_NANOS = Nanos.seconds(5);
+
+  private record Target(int node, long coordinator) {}
+
+  private static final class Errand {
+    final ByteBuffer message;
+    final long takenAtNanos;
+    final long deadlineNanos;
+    final Function<ByteBuffer, Answer> decoder;
+    final Consumer<Answer> done;
+
+    Errand(
+        ByteBuffer message,
+        long takenAtNanos,
+        long timeoutNanos,
+        Function<ByteBuffer, Answer> decoder,
+        Consumer<Answer> done) {
+      this.message = message;
+      this.takenAtNanos = takenAtNanos;
+      this.deadlineNanos = takenAtNanos + timeoutNanos;
+      this.decoder = decoder;
+      this.done = done;
+    }
+  }
+
+  private final Loop loop;
+  private final Peers peers;
+  private final Cluster cluster;
+  private final long partitionId;
+  private final Set<Errand> errands = new LinkedHashSet<>();
+  private final GroupRequestBudget budget;
+  private @Nullable Target target;
+  private boolean searching;
+
+  /** Counts searches. What was sent before the latest began is no longer listened to. */
+  private long search;
+
+  CoordinatorForwarder(
+      Loop loop, Peers peers, Cluster cluster, long partitionId, GroupRequestBudget budget) {
+    this.budget = budget;
+    this.loop = loop;
+    this.peers = peers;
+    this.cluster = cluster;
+    this.partitionId = partitionId;
+  }
+
+  /** Calls back once, with the coordinator's answer to an {@link Envelope} or with a refusal. */
+  void send(
+      ByteBuffer message,
+      long timeoutNanos,
+      Function<ByteBuffer, Answer> decoder,
+      Consumer<Answer> done) {
+    if (!budget.hasRoomFor(weightBytes(message))) {
+      Errors error =
+          budget.couldEverHold(weightBytes(message))
+              ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+              : Errors.INVALID_REQUEST;
+      done.accept(Answer.refusal(error));
+      return;
+    }
+    var errand = new Errand(message, loop.nanos(), timeoutNanos, decoder, done);
+    errands.add(errand);
+    budget.charge(weightBytes(message));
+    if (target != null) {
+      dispatch(errand, target);
+    } else if (!searching) {
+      beginSearch();
+    }
+  }
+
+  private void dispatch(Errand errand, Target to) {
+    long sentIn = search;
+    peers
+        .rpc()
+        .call(
+            to.node(),
+            Service.GROUPS,
+            Envelope.address(errand.message, partitionId, to.coordinator()),
+            Math.max(1, errand.deadlineNanos - loop.nanos()),
+            errand.decoder,
+            answer -> {
+              if (sentIn != search) {
+                return;
+              }
+              if (answer != null && answer.error() != Errors.NOT_COORDINATOR) {
+                finish(errand, answer);
+              } else if (loop.nanos() >= errand.deadlineNanos) {
+                finish(errand, Answer.refusal(Errors.NOT_COORDINATOR));
+              } else {
+                beginSearch();
+              }
+            });
+  }
+
+  private void beginSearch() {
+    target = null;
+    searching = true;
+    probe(++search, loop.nanos());
+  }
+
+  /** Asks every replica, since they learn of a hand-off sooner than gossip can tell of it. */
+  private void probe(long thisSearch, long beganNanos) {
+    if (thisSearch != search || !searching) {
+      return;
+    }
+    long waitedNanos = loop.nanos() - beganNanos;
+    Placement placement = cluster.metadata().placement(partitionId);
+    if (placement == null || waitedNanos > GIVE_UP_NANOS) {
+      searching = false;
+      List.copyOf(errands).forEach(e -> finish(e, Answer.refusal(Errors.NOT_COORDINATOR)));
+      return;
+    }
+    for (ReplicaSlot slot : placement.holders()) {
+      peers
+          .rpc()
+          .call(
+              slot.node(),
+              Service.GROUPS,
+              Envelope.probe(partitionId),
+              PROBE_TIMEOUT_NANOS,
+              in -> in.hasRemaining() ? OptionalLong.of(in.getLong()) : OptionalLong.empty(),
+              answer -> {
+                if (answer != null && answer.isPresent() && thisSearch == search && searching) {
+                  found(new Target(slot.node(), answer.getAsLong()));
+                }
+              });
+    }
+    long pauseNanos = Math.clamp(waitedNanos / 8, Nanos.millis(1), Nanos.millis(50));
+    loop.schedule(pauseNanos, () -> probe(thisSearch, beganNanos));
+  }
+
+  private void found(Target coordinator) {
+    target = coordinator;
+    searching = false;
+    for (Errand errand : errands) {
+      // A coordinator that is on this node already is found within the cycle.
+      if (loop.nanos() > errand.takenAtNanos) {
+        Envelope.markHeld(errand.message);
+      }
+      dispatch(errand, coordinator);
+    }
+  }
+
+  private void finish(Errand errand, Answer answer) {
+    errands.remove(errand);
+    budget.charge(-weightBytes(errand.message));
+    errand.done.accept(answer);
+  }
+
+  private static int weightBytes(ByteBuffer message) {
+    return ERRAND_OVERHEAD_BYTES + message.remaining();
+  }
+}

@@ -1,0 +1,181 @@
+package dev.keelson.group;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.group.state.CommittedOffset;
+import dev.keelson.group.state.Compaction;
+import dev.keelson.group.state.GroupStateLog;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.LeaderHandle;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Stands in front of a {@link Coordinator} for one leadership, and decides when each request may
+ * start and when its answer may leave. Requests start in order, once the ledger is loaded. An
+ * answer leaves once all that it could reflect is saved. If the leadership ends first, it is
+ * NOT_COORDINATOR.
+ */
+final class CoordinatorRuntime {
+
+  private static final int TICKET_OVERHEAD_BYTES = 256;
+
+  /** Tells this leadership from every other, on this node or another. */
+  final long id;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final LeaderHandle leadership;
+  private final GroupStateLog state;
+  private final Coordinator coordinator;
+  private final Compaction compaction;
+  private final Set<Ticket> open = new LinkedHashSet<>();
+  private final Deque<Ticket> unstarted = new ArrayDeque<>();
+  private final GroupRequestBudget budget;
+  private boolean loaded;
+
+  CoordinatorRuntime(
+      Loop loop,
+      Cluster cluster,
+      LeaderHandle leadership,
+      long stateBytes,
+      GroupRequestBudget budget) {
+    this.budget = budget;
+    this.id = loop.random().nextLong(Envelope.PROBE + 1, Long.MAX_VALUE);
+    this.loop = loop;
+    this.cluster = cluster;
+    this.leadership = leadership;
+    this.state = new GroupStateLog(loop, leadership, stateBytes);
+    this.coordinator = new Coordinator(loop, cluster, leadership, state);
+    this.compaction = new Compaction(state, leadership);
+  }
+
+  void open() {
+    state.load(
+        () -> {
+          loaded = true;
+          startRequests();
+          coordinator.startSweeping();
+        });
+  }
+
+  long stateBytes() {
+    return state.table().weightBytes();
+  }
+
+  void addPositions(List<CommittedOffset> positions, int most) {
+    if (loaded) {
+      state.table().addPositions(positions, most);
+    }
+  }
+
+  void close() {
+    open.stream().toList().forEach(ticket -> ticket.send(Envelope.refusal(Errors.NOT_COORDINATOR)));
+    unstarted.clear();
+  }
+
+  void take(Envelope envelope, int sizeBytes, Consumer<ByteBuffer> reply) {
+    var ticket = new Ticket(TICKET_OVERHEAD_BYTES + sizeBytes, envelope, reply);
+    boolean busy = !budget.hasRoomFor(0) || state.isBacklogged();
+    if (busy && !(loaded && unstarted.isEmpty() && ticket.api() == ApiKeys.HEARTBEAT)) {
+      reply.accept(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+      return;
+    }
+    open.add(ticket);
+    budget.charge(ticket.weightBytes);
+    unstarted.add(ticket);
+    startRequests();
+  }
+
+  void startRequests() {
+    if (!loaded) {
+      return;
+    }
+    while (!unstarted.isEmpty()
+        && unstarted.element().envelope.metadataVersion() <= cluster.metadata().version()) {
+      Ticket ticket = unstarted.remove();
+      if (ticket.mayHaveLongAnswer() && !budget.hasRoomFor(-ticket.weightBytes)) {
+        // Such requests are small, so any number may have been let in while none could start.
+        ticket.send(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+      } else {
+        coordinator.handle(ticket.envelope, ticket);
+      }
+    }
+    compaction.startIfDue();
+  }
+
+  private final class Ticket implements GroupReply<ApiMessage> {
+    private final Envelope envelope;
+    private final Consumer<ByteBuffer> reply;
+    private int weightBytes;
+
+    Ticket(int weightBytes, Envelope envelope, Consumer<ByteBuffer> reply) {
+      this.weightBytes = weightBytes;
+      this.envelope = envelope;
+      this.reply = reply;
+    }
+
+    ApiKeys api() {
+      return ApiKeys.forId(envelope.request().apiKey());
+    }
+
+    boolean mayHaveLongAnswer() {
+      return switch (api()) {
+        case DESCRIBE_GROUPS, LIST_GROUPS, OFFSET_FETCH, SYNC_GROUP, JOIN_GROUP -> true;
+        default -> false;
+      };
+    }
+
+    @Override
+    public void answer(ApiMessage response) {
+      release(envelope.answer(response));
+    }
+
+    @Override
+    public void refuse(Errors error) {
+      release(Envelope.refusal(error));
+    }
+
+    private void release(ByteBuffer answer) {
+      if (!open.contains(this)) {
+        return;
+      }
+      weightBytes += answer.remaining();
+      budget.charge(answer.remaining());
+      if (api() == ApiKeys.HEARTBEAT) {
+        // It promises nothing that must last, so no disk may hold it up.
+        send(answer);
+      } else {
+        // Saving a batch that is appended after now proves that this node still led. If there is
+        // none to come, a majority must be asked, or a deposed leader could give a stale answer.
+        boolean proven = state.hasUnsentChanges();
+        state.whenSaved(proven ? () -> send(answer) : () -> confirmAndSend(answer));
+      }
+    }
+
+    private void confirmAndSend(ByteBuffer answer) {
+      leadership.confirm(
+          leads -> {
+            if (leads) {
+              send(answer);
+            } else if (!leadership.isOver()) {
+              loop.schedule(GroupStateLog.RETRY_NANOS, () -> confirmAndSend(answer));
+            }
+          });
+    }
+
+    void send(ByteBuffer answer) {
+      if (open.remove(this)) {
+        budget.charge(-weightBytes);
+        reply.accept(answer);
+      }
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.keelson.group;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.group.state.GroupLimits;
+import dev.keelson.group.state.GroupRecord;
+import dev.keelson.group.state.GroupRecord.Membership;
+import dev.keelson.group.state.GroupRecord.Offset;
+import dev.keelson.group.state.GroupRecord.Phase;
+import dev.keelson.group.state.GroupRecord.Summary;
+import dev.keelson.group.state.GroupRecordKey;
+import dev.keelson.group.state.GroupStateLog;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.LeaderHandle;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks a ledger once a minute, a little at a time. It removes expired offsets, those of deleted
+ * topics and idle groups, and wakes the groups that have members, who may all be dead.
+ */
+record GroupExpiry(
+    Loop loop,
+    Cluster cluster,
+    LeaderHandle leadership,
+    GroupStateLog state,
+    Consumer<String> wake) {
+  private static final int FACTS_PER_STEP = 256;
+  private static final long STEP_NANOS = Nanos.millis(10);
+  private static final long REST_NANOS = Nanos.seconds(60);
+
+  void start() {
+    stepAfter(null);
+  }
+
+  private void stepAfter(@Nullable GroupRecordKey visited) {
+    if (leadership.isOver()) {
+      return;
+    }
+    GroupRecordKey last = visited;
+    for (int i = 0; i < FACTS_PER_STEP && !state.isBacklogged(); i++) {
+      var next = state.table().after(last);
+      if (next == null) {
+        loop.schedule(REST_NANOS, this::start);
+        return;
+      }
+      last = next.getKey();
+      if (isObsolete(last, next.getValue())) {
+        state.put(last, null);
+      } else if (next.getValue() instanceof Summary summary && summary.phase() != Phase.EMPTY) {
+        wake.accept(last.group());
+      }
+    }
+    GroupRecordKey reached = last;
+    loop.schedule(STEP_NANOS, () -> stepAfter(reached));
+  }
+
+  private boolean isObsolete(GroupRecordKey key, GroupRecord fact) {
+    return switch (fact) {
+      case Membership _ -> false;
+      case Summary _ -> {
+        var next = state.table().after(key);
+        boolean alone = next == null || !next.getKey().group().equals(key.group());
+        yield alone && emptyMillis(key.group()) > GroupLimits.EMPTY_GROUP_MILLIS;
+      }
+      case Offset offset ->
+          cluster.metadata().isDeleted(offset.partitionId())
+              || Math.min(emptyMillis(key.group()), state.nowMillis() - offset.commitMillis())
+                  > GroupLimits.OFFSET_RETENTION_MILLIS;
+    };
+  }
+
+  private long emptyMillis(String group) {
+    Summary summary = state.table().summaries().get(group);
+    return summary != null && summary.phase() == Phase.EMPTY
+        ? state.nowMillis() - summary.sinceMillis()
+        : 0;
+  }
+}

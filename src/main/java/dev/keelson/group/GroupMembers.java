@@ -1,0 +1,136 @@
+package dev.keelson.group;
+
+import dev.keelson.group.state.GroupRecord.Membership;
+import dev.keelson.group.state.GroupRecord.Protocol;
+import dev.keelson.group.state.GroupRecordKey;
+import dev.keelson.group.state.GroupStateLog;
+import dev.keelson.loop.Loop;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.kafka.common.message.ConsumerProtocolSubscription;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Who is in a group, and what they offer and subscribe to. Changes are written to the ledger. */
+final class GroupMembers {
+  private final String group;
+  private final Loop loop;
+  private final GroupStateLog state;
+  private final Map<String, GroupMember> bySlot = new TreeMap<>();
+
+  /** Every session starts afresh: nobody is blamed for what an earlier coordinator did not hear. */
+  GroupMembers(String group, Loop loop, GroupStateLog state) {
+    this.group = group;
+    this.loop = loop;
+    this.state = state;
+    for (Membership saved : state.table().memberships(group)) {
+      bySlot.put(saved.slot(), new GroupMember(saved, loop.nanos()));
+    }
+  }
+
+  Collection<GroupMember> all() {
+    return bySlot.values();
+  }
+
+  boolean isEmpty() {
+    return bySlot.isEmpty();
+  }
+
+  @Nullable GroupMember inSlot(String slot) {
+    return bySlot.get(slot);
+  }
+
+  /** The member that a request names, or null: then {@link #whyNotFound} has the error. */
+  @Nullable GroupMember find(String memberId, @Nullable String instance) {
+    GroupMember member = bySlot.get(Membership.slot(memberId, instance));
+    if (member == null && instance == null) {
+      // Old versions of a request cannot carry a static member's name.
+      return all().stream().filter(m -> m.fact.memberId().equals(memberId)).findAny().orElse(null);
+    }
+    return member != null && member.fact.memberId().equals(memberId) ? member : null;
+  }
+
+  Errors whyNotFound(@Nullable String instance) {
+    return instance != null && bySlot.containsKey(Membership.slot("", instance))
+        ? Errors.FENCED_INSTANCE_ID
+        : Errors.UNKNOWN_MEMBER_ID;
+  }
+
+  /** By how much {@link #put} would change the table's weight. */
+  int growthBytes(Membership fact) {
+    return state.table().growthBytes(GroupRecordKey.membership(group, fact.slot()), fact);
+  }
+
+  /** Adds a member, or updates the one in its slot. */
+  GroupMember put(Membership fact) {
+    GroupMember member = bySlot.get(fact.slot());
+    if (member == null || !member.fact.equals(fact)) {
+      state.put(GroupRecordKey.membership(group, fact.slot()), fact);
+    }
+    if (member == null) {
+      member = new GroupMember(fact, loop.nanos());
+      bySlot.put(fact.slot(), member);
+    }
+    member.fact = fact;
+    return member;
+  }
+
+  void remove(GroupMember member) {
+    bySlot.remove(member.fact.slot());
+    state.put(GroupRecordKey.membership(group, member.fact.slot()), null);
+    member.interrupt(Errors.UNKNOWN_MEMBER_ID, loop.nanos());
+  }
+
+  /** Whether some protocol would be common to all, with {@code applicant} in its slot. */
+  boolean sharesProtocolWith(Membership applicant) {
+    GroupMember replaced = bySlot.get(applicant.slot());
+    return applicant.protocols().stream()
+        .anyMatch(p -> all().stream().allMatch(m -> m == replaced || offers(m, p.name())));
+  }
+
+  /** Of the protocols common to all, the first choice of the most members. */
+  String favouriteProtocol() {
+    Map<String, Integer> votes = new LinkedHashMap<>();
+    for (Protocol protocol : all().iterator().next().fact.protocols()) {
+      if (all().stream().allMatch(member -> offers(member, protocol.name()))) {
+        votes.put(protocol.name(), 0);
+      }
+    }
+    for (GroupMember member : all()) {
+      member.fact.protocols().stream()
+          .filter(protocol -> votes.containsKey(protocol.name()))
+          .findFirst()
+          .ifPresent(protocol -> votes.merge(protocol.name(), 1, Integer::sum));
+    }
+    return votes.entrySet().stream().max(Map.Entry.comparingByValue()).orElseThrow().getKey();
+  }
+
+  /** The topics that any member reads, if the members are consumers. */
+  Set<String> subscribedTopics() {
+    Set<String> topics = new HashSet<>();
+    all().forEach(member -> topics.addAll(topicsOf(member.fact)));
+    return topics;
+  }
+
+  /** Every version of a consumer's subscription starts as version 0 does. */
+  static List<String> topicsOf(Membership consumer) {
+    try {
+      ByteBuffer metadata = consumer.protocols().getFirst().metadata().duplicate();
+      metadata.position(Short.BYTES);
+      return new ConsumerProtocolSubscription(new ByteBufferAccessor(metadata), (short) 0).topics();
+    } catch (RuntimeException notASubscription) {
+      return List.of();
+    }
+  }
+
+  private static boolean offers(GroupMember member, String protocol) {
+    return member.fact.metadataFor(protocol) != null;
+  }
+}

@@ -1,0 +1,15 @@
+package dev.keelson.group.state;
+
+/** The client behind a request, as a description of its group shows it. */
+public record Caller(String clientId, String host) {
+  private static final int MAX_CHARS = 128;
+
+  public Caller {
+    clientId = shortened(clientId);
+    host = shortened(host);
+  }
+
+  private static String shortened(String text) {
+    return text.length() <= MAX_CHARS ? text : text.substring(0, MAX_CHARS);
+  }
+}

@@ -1,0 +1,141 @@
+package dev.keelson.group.state;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thing that is durably known of a group. A fact replaces the last with the same {@link
+ * GroupRecordKey}, so writing it again does no harm: retries and compaction both rest on that.
+ */
+public sealed interface GroupRecord {
+  /** What a fact costs in a table besides its strings, roughly. */
+  int OVERHEAD_BYTES = 160;
+
+  /** The memory to charge for it. */
+  int weightBytes();
+
+  /** The ordinal is stored. */
+  enum Kind {
+    SUMMARY,
+    MEMBERSHIP,
+    OFFSET
+  }
+
+  /** Where a group is in the cycle of a rebalance. The ordinal is stored. */
+  enum Phase {
+    EMPTY("Empty"),
+    /** Waiting for every member to join. */
+    JOINING("PreparingRebalance"),
+    /** Waiting for the leader's assignment. */
+    SYNCING("CompletingRebalance"),
+    STABLE("Stable");
+
+    public final String kafkaName;
+
+    Phase(String kafkaName) {
+      this.kafkaName = kafkaName;
+    }
+  }
+
+  /**
+   * The group as a whole.
+   *
+   * @param leaderSlot the {@link Membership#slot} of the member that assigns the partitions
+   * @param sinceMillis when the phase began, by {@link GroupStateLog#nowMillis}
+   */
+  record Summary(
+      Phase phase,
+      int generation,
+      String protocolType,
+      String protocol,
+      String leaderSlot,
+      long sinceMillis)
+      implements GroupRecord {
+
+    public static Summary ofNewGroup(long nowMillis) {
+      return new Summary(Phase.EMPTY, 0, "", "", "", nowMillis);
+    }
+
+    public Summary entering(Phase next, long nowMillis) {
+      return new Summary(next, generation, protocolType, protocol, leaderSlot, nowMillis);
+    }
+
+    public Summary withProtocolType(String type) {
+      return new Summary(phase, generation, type, protocol, leaderSlot, sinceMillis);
+    }
+
+    @Override
+    public int weightBytes() {
+      return OVERHEAD_BYTES + 2 * (protocolType.length() + protocol.length() + leaderSlot.length());
+    }
+  }
+
+  /** A way of assigning partitions that a member offers, with its subscription. */
+  record Protocol(String name, ByteBuffer metadata) {}
+
+  /**
+   * One member. Its buffers wrap whole arrays, which never change.
+   *
+   * @param instance the name under which a static member outlives its process
+   * @param protocols in order of preference
+   */
+  record Membership(
+      String memberId,
+      @Nullable String instance,
+      Caller caller,
+      int sessionMillis,
+      int rebalanceMillis,
+      List<Protocol> protocols,
+      ByteBuffer assignment)
+      implements GroupRecord {
+
+    /** A static member's slot outlasts its member IDs, so that one write replaces it. */
+    public static String slot(String memberId, @Nullable String instance) {
+      return instance == null ? "m" + memberId : "i" + instance;
+    }
+
+    public String slot() {
+      return slot(memberId, instance);
+    }
+
+    public Membership withAssignment(ByteBuffer given) {
+      return new Membership(
+          memberId, instance, caller, sessionMillis, rebalanceMillis, protocols, given);
+    }
+
+    public @Nullable ByteBuffer metadataFor(String protocol) {
+      for (Protocol offered : protocols) {
+        if (offered.name().equals(protocol)) {
+          return offered.metadata();
+        }
+      }
+      return null;
+    }
+
+    @Override
+    public int weightBytes() {
+      int bytes = 4 * OVERHEAD_BYTES + 2 * memberId.length() + assignment.remaining();
+      bytes += 2 * caller.clientId().length();
+      for (Protocol protocol : protocols) {
+        bytes += OVERHEAD_BYTES + 2 * protocol.name().length() + protocol.metadata().remaining();
+      }
+      return bytes;
+    }
+  }
+
+  /**
+   * A committed offset.
+   *
+   * @param partitionId tells the partition from that of a later topic with the same name
+   * @param via the node that took the commit from its client
+   */
+  record Offset(
+      long partitionId, long offset, int leaderEpoch, String metadata, long commitMillis, int via)
+      implements GroupRecord {
+    @Override
+    public int weightBytes() {
+      return OVERHEAD_BYTES + 2 * metadata.length();
+    }
+  }
+}

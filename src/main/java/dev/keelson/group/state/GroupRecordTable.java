@@ -1,0 +1,121 @@
+package dev.keelson.group.state;
+
+import dev.keelson.group.state.GroupRecord.Kind;
+import dev.keelson.group.state.GroupRecord.Membership;
+import dev.keelson.group.state.GroupRecord.Offset;
+import dev.keelson.group.state.GroupRecord.Summary;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The latest fact for each key in one partition, and what they weigh. */
+public final class GroupRecordTable {
+  private final NavigableMap<GroupRecordKey, GroupRecord> facts = new TreeMap<>();
+  private final NavigableMap<String, Summary> summaries = new TreeMap<>();
+  private final Map<String, Integer> bytesByGroup = new HashMap<>();
+  private final long limitBytes;
+  private long weightBytes;
+  private long latestMillis;
+
+  public GroupRecordTable(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Sets a fact, or with null removes it. */
+  public void apply(GroupRecordKey key, @Nullable GroupRecord fact) {
+    int growthBytes = growthBytes(key, fact);
+    weightBytes += growthBytes;
+    if (bytesByGroup.merge(key.group(), growthBytes, Integer::sum) == 0) {
+      bytesByGroup.remove(key.group());
+    }
+    if (fact == null) {
+      facts.remove(key);
+    } else {
+      facts.put(key, fact);
+    }
+    if (fact instanceof GroupRecord.Offset offset) {
+      latestMillis = Math.max(latestMillis, offset.commitMillis());
+    }
+    if (fact instanceof Summary summary) {
+      latestMillis = Math.max(latestMillis, summary.sinceMillis());
+      summaries.put(key.group(), summary);
+    } else if (key.kind() == Kind.SUMMARY) {
+      summaries.remove(key.group());
+    }
+  }
+
+  /** By how much {@link #apply} would change the weight. */
+  public int growthBytes(GroupRecordKey key, @Nullable GroupRecord fact) {
+    return weightBytes(key, fact) - weightBytes(key, facts.get(key));
+  }
+
+  /** What does not grow always fits, so that a full partition still serves the groups it has. */
+  public boolean hasRoom(String group, long growthBytes) {
+    return growthBytes <= 0
+        || (bytesByGroup.getOrDefault(group, 0) + growthBytes <= GroupLimits.groupBytes(limitBytes)
+            && weightBytes + growthBytes <= limitBytes
+            && (summaries.containsKey(group)
+                || summaries.size() < GroupLimits.GROUPS_PER_PARTITION));
+  }
+
+  /** The latest time in any fact that it has held. */
+  long latestMillis() {
+    return latestMillis;
+  }
+
+  public long weightBytes() {
+    return weightBytes;
+  }
+
+  /** Every group's summary, by name. */
+  public SortedMap<String, Summary> summaries() {
+    return summaries;
+  }
+
+  public @Nullable Offset offset(GroupRecordKey key) {
+    return (Offset) facts.get(key);
+  }
+
+  public List<Membership> memberships(String group) {
+    List<Membership> found = new ArrayList<>();
+    facts
+        .subMap(GroupRecordKey.membership(group, ""), GroupRecordKey.offset(group, "", 0))
+        .values()
+        .forEach(fact -> found.add((Membership) fact));
+    return found;
+  }
+
+  /** In order of topic and partition. */
+  public List<GroupRecordKey> offsetKeys(String group) {
+    return List.copyOf(
+        facts
+            .subMap(GroupRecordKey.offset(group, "", 0), GroupRecordKey.summary(group + '\0'))
+            .keySet());
+  }
+
+  public void addPositions(List<CommittedOffset> positions, int most) {
+    for (var fact : facts.entrySet()) {
+      if (positions.size() >= most) {
+        return;
+      }
+      if (fact.getValue() instanceof Offset at) {
+        var key = fact.getKey();
+        positions.add(new CommittedOffset(key.group(), key.name(), key.partition(), at.offset()));
+      }
+    }
+  }
+
+  /** The next fact, or with null the first: a way to walk the table while it changes. */
+  public Map.@Nullable Entry<GroupRecordKey, GroupRecord> after(@Nullable GroupRecordKey key) {
+    return key == null ? facts.firstEntry() : facts.higherEntry(key);
+  }
+
+  private static int weightBytes(GroupRecordKey key, @Nullable GroupRecord fact) {
+    return fact == null ? 0 : 2 * (key.group().length() + key.name().length()) + fact.weightBytes();
+  }
+}

@@ -1,0 +1,191 @@
+package dev.keelson.http.network;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An admitted request, and the means to answer it: once, or with a stream of events. Answers to a
+ * client that has gone are dropped. An exchange may outlive its connection by half a minute, when
+ * nothing pays for the connection or the request any more, so it lets go of both.
+ */
+public final class Exchange {
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+  private final HttpWorkers workers;
+  private final Route route;
+  private final String user;
+  private final Body body;
+  private @Nullable HttpConnection connection;
+  private @Nullable Request request;
+  private Runnable onAnswer = () -> {};
+  private Runnable onAbandoned = () -> {};
+  private boolean streaming;
+  private boolean answered;
+
+  Exchange(
+      HttpConnection connection, HttpWorkers workers, Request request, String user, Body body) {
+    this.connection = connection;
+    this.workers = workers;
+    this.request = request;
+    this.route = request.route();
+    this.user = user;
+    this.body = body;
+  }
+
+  /** Throws a {@link Problem}, which ends the route's work, once the client has gone. */
+  public Request request() {
+    if (request == null) {
+      throw Problem.clientGone();
+    }
+    return request;
+  }
+
+  public String user() {
+    return user;
+  }
+
+  /** It is dropped with the answer, if not before. */
+  public Body body() {
+    return body;
+  }
+
+  public void whenAnswered(Runnable task) {
+    onAnswer = task;
+  }
+
+  /** For a route that can stop waiting when its client has gone. */
+  public void whenAbandoned(Runnable task) {
+    onAbandoned = task;
+  }
+
+  void abandon() {
+    connection = null;
+    request = null;
+    if (!answered) {
+      attempt(onAbandoned);
+    }
+  }
+
+  public void reply(Response response) {
+    if (end() && connection != null) {
+      connection.reply(response);
+    }
+  }
+
+  /**
+   * Answers with what {@code room} was reserved for, and releases that once the answer has left.
+   */
+  public void reply(Response response, HttpBudget.Reservation room) {
+    if (end() && connection != null) {
+      connection.reply(response, room);
+    } else {
+      room.release();
+    }
+  }
+
+  /** False if the exchange had ended already. */
+  private boolean end() {
+    if (answered) {
+      return false;
+    }
+    answered = true;
+    body.drop();
+    onAnswer.run();
+    return true;
+  }
+
+  /**
+   * Makes the answer to a question off the loop, unless too many are waiting. {@code render} must
+   * use nothing that the loop changes.
+   */
+  public void replyFromWorker(Supplier<Response> render) {
+    if (workers.beginRender()) {
+      offLoop(render, workers::endRender, this::reply);
+    } else {
+      reply(Problem.unavailable("Too many answers are waiting to be written.").response());
+    }
+  }
+
+  public <T> void offLoop(Supplier<T> work, Consumer<T> then) {
+    offLoop(work, () -> {}, then);
+  }
+
+  /** {@code release} runs when the work is over, whether or not it succeeded. */
+  <T> void offLoop(Supplier<T> work, Runnable release, Consumer<T> then) {
+    workers.run(
+        work,
+        result -> {
+          release.run();
+          attempt(() -> then.accept(result));
+        },
+        failure -> {
+          release.run();
+          fail(failure);
+        });
+  }
+
+  /** Runs a step of the route, and answers with whatever it throws. */
+  public void attempt(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  public void fail(RuntimeException failure) {
+    Problem problem;
+    if (failure instanceof Problem expected) {
+      problem = expected;
+    } else {
+      LOG.error("A request for {} failed", String.join("/", route.path()), failure);
+      problem =
+          new Problem(
+              Problem.Kind.INTERNAL, "This is a bug; see the node's log. The outcome is unknown.");
+    }
+    if (!streaming) {
+      reply(problem.response());
+    } else if (end() && connection != null) {
+      String event = "event: problem\ndata: " + new String(problem.json(), UTF_8) + "\n\n";
+      connection.endEvents(event.getBytes(UTF_8));
+    }
+  }
+
+  /** True once the client has gone. A route that holds a body or a place must still answer. */
+  public boolean isAbandoned() {
+    return connection == null || connection.isClosing();
+  }
+
+  /** Asks the gate again, for a request that may have outlasted its permission. */
+  public void ifStillAllowed(Runnable step) {
+    connection().admit(request(), _ -> attempt(step), this::fail);
+  }
+
+  /**
+   * Sends server-sent events. Once they have left, {@code room} is released and {@code next} runs.
+   */
+  public void sendEvents(ByteBuf events, HttpBudget.Reservation room, Runnable next) {
+    if (!streaming && connection != null) {
+      streaming = true;
+      connection.beginEvents();
+    }
+    if (connection == null) {
+      room.release();
+      throw Problem.clientGone();
+    }
+    connection.sendEvents(events, room, () -> attempt(next));
+  }
+
+  private HttpConnection connection() {
+    if (connection == null) {
+      throw Problem.clientGone();
+    }
+    return connection;
+  }
+}

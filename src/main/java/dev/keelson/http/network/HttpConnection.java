@@ -1,0 +1,462 @@
+package dev.keelson.http.network;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's socket. It takes requests one at a time, as RFC 9112 (9.3.2) asks for those that
+ * change something, and begins the next only when the last answer has left. So a client that
+ * pipelines or stops reading holds one read of input and one answer, and those for a limited time.
+ *
+ * <p>Bodies of messages and long answers have reservations in a {@link HttpBudget}. All else that
+ * the connection holds is reported to the node, which closes connections if together they hold too
+ * much.
+ */
+public final class HttpConnection extends ChannelInboundHandlerAdapter {
+  /** What all connections of a node have in common. */
+  public record Shared(
+      Loop loop,
+      Router router,
+      HttpWorkers workers,
+      AdmissionQueue congestion,
+      AdmissionQueue pipelined,
+      HttpBudget bodies,
+      HttpBudget answers,
+      BooleanSupplier keepsAlive) {}
+
+  private sealed interface State {}
+
+  private record AwaitingHead() implements State {}
+
+  private record AwaitingGate(Request request) implements State {}
+
+  /** For the node's publishes to drain, and then for memory for the body. */
+  private record AwaitingRoom(Loop.Timer place) implements State {}
+
+  private record AwaitingBody(Request request, String user, Body body) implements State {}
+
+  /** The route or the socket has the next move. */
+  private record Busy() implements State {}
+
+  private record Closing() implements State {}
+
+  private static final long FIRST_REQUEST_NANOS = Nanos.seconds(10);
+  private static final long IDLE_NANOS = Nanos.seconds(300);
+  public static final long TRANSFER_NANOS = Nanos.seconds(60);
+  private static final long ROOM_NANOS = Nanos.seconds(10);
+  private static final long LINGER_NANOS = Nanos.seconds(2);
+  private static final long DEADLINE_CHECK_NANOS = Nanos.seconds(10);
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  /** Every answer to a change is shorter, so that what was done is never reported as not done. */
+  private static final int ALWAYS_SENT_BYTES = 1024;
+
+  private final Shared shared;
+  private final Channel channel;
+  private final HttpAuthorizer authorizer;
+  private final LongConsumer onHeldBytes;
+  private final RequestParser parser = new RequestParser();
+  private final Runnable evict = this::abort;
+  private State state = new AwaitingHead();
+  private long deadlineNanos;
+  private Loop.Timer deadlineCheck;
+  private boolean advancing;
+
+  // Of the request in hand.
+  private @Nullable Exchange exchange;
+  private boolean keepAlive;
+  private boolean headOnly;
+  private boolean expectsContinue;
+  private boolean openToAnyone;
+  private boolean bodyUnread;
+  private long declaredBytes;
+  private int unreservedBodyBytes;
+  private int unreservedAnswerBytes;
+
+  public HttpConnection(
+      Shared shared, Channel channel, HttpAuthorizer authorizer, LongConsumer onHeldBytes) {
+    this.authorizer = authorizer;
+    this.shared = shared;
+    this.channel = channel;
+    this.onHeldBytes = onHeldBytes;
+    deadlineNanos = shared.loop().nanos() + FIRST_REQUEST_NANOS;
+    deadlineCheck = shared.loop().schedule(DEADLINE_CHECK_NANOS, this::checkDeadline);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    parser.add(context, (ByteBuf) message);
+    advance();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    deadlineCheck.cancel();
+    releaseUnstarted();
+    enter(new Closing(), NO_DEADLINE);
+    advance();
+    if (exchange != null) {
+      exchange.abandon();
+    }
+  }
+
+  /** A reset or a failed handshake is the client's affair, and not worth a line in the log. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof AssertionError) {
+      shared.loop().fail(cause); // A broken invariant, after which Netty would carry on.
+    }
+    close();
+  }
+
+  private void advance() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    try {
+      ChannelHandlerContext context = channel.pipeline().lastContext();
+      for (HttpObject part; wantsInput() && (part = parser.next(context)) != null; ) {
+        take(part);
+      }
+    } finally {
+      advancing = false;
+    }
+    if (isClosing()) {
+      parser.discard();
+    }
+    // Reading goes on while a route works, so that the usual request costs no system call here.
+    boolean reads = wantsInput() || !(parser.hasInput() || state instanceof AwaitingRoom);
+    channel.config().setAutoRead(reads);
+    reportHeldBytes();
+  }
+
+  private boolean wantsInput() {
+    return state instanceof AwaitingHead || state instanceof AwaitingBody;
+  }
+
+  private void reportHeldBytes() {
+    if (!advancing) {
+      onHeldBytes.accept(parser.compact() + unreservedBodyBytes + unreservedAnswerBytes);
+    }
+  }
+
+  private void take(HttpObject part) {
+    try {
+      if (part.decoderResult().isFailure()) {
+        keepAlive = false;
+        throw Problem.badRequest(
+            "This is not HTTP/1.1, or its address or headers are too long or too many.");
+      } else if (state instanceof AwaitingHead && part instanceof HttpRequest head) {
+        begin(head);
+      } else if (state instanceof AwaitingBody awaited && part instanceof HttpContent content) {
+        receive(awaited, content);
+      }
+    } catch (Problem problem) {
+      refuse(problem);
+    } finally {
+      ReferenceCountUtil.release(part);
+    }
+  }
+
+  private void begin(HttpRequest head) {
+    declaredBytes = HttpUtil.getContentLength(head, 0L);
+    keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().equals(HttpVersion.HTTP_1_1);
+    headOnly = head.method().equals(HttpMethod.HEAD);
+    bodyUnread = declaredBytes > 0 || HttpUtil.isTransferEncodingChunked(head);
+    expectsContinue = HttpUtil.is100ContinueExpected(head);
+    Request request = shared.router().match(head);
+    checkSize(request, declaredBytes);
+    openToAnyone = request.needed() instanceof Permission.None;
+    // The request is kept in the state alone, so a slow gate holds none of a closed connection's.
+    enter(new AwaitingGate(request), NO_DEADLINE);
+    admit(request, this::admitted, this::refuse);
+  }
+
+  private void admitted(String user) {
+    if (!(state instanceof AwaitingGate(Request request))) {
+      return;
+    }
+    if (!request.route().carriesMessages()) {
+      awaitBody(request, user, null);
+    } else if (shared.congestion().isOpen()) {
+      reserveBody(request, user);
+    } else {
+      Runnable proceed = () -> reserveBody(request, user);
+      shared.congestion().queue(proceed);
+      awaitRoom(() -> shared.congestion().cancel(proceed));
+    }
+  }
+
+  private void reserveBody(Request request, String user) {
+    HttpBudget.Reservation room = shared.bodies().tryReserve(declaredBytes);
+    if (room != null) {
+      awaitBody(request, user, room);
+    } else {
+      awaitRoom(shared.bodies().await(declaredBytes, later -> awaitBody(request, user, later)));
+    }
+  }
+
+  private void awaitRoom(Loop.Timer place) {
+    enter(new AwaitingRoom(place), ROOM_NANOS);
+    advance();
+  }
+
+  void admit(Request request, Consumer<String> admitted, Consumer<Problem> refused) {
+    Permission needed = request.needed();
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+    Consumer<HttpAuthorizer.Decision> decided =
+        decision -> {
+          switch (decision) {
+            case HttpAuthorizer.Admitted(String user) -> admitted.accept(user);
+            case HttpAuthorizer.Unidentified() -> refused.accept(Problem.unidentified());
+            case HttpAuthorizer.Forbidden(String user) ->
+                refused.accept(Problem.forbidden(user, needed));
+            case HttpAuthorizer.Busy() -> refused.accept(Problem.cannotSignIn());
+          }
+        };
+    authorizer.admit(authorization, needed, decided);
+  }
+
+  private void awaitBody(Request request, String user, HttpBudget.@Nullable Reservation room) {
+    var body = new Body();
+    body.growTo((int) declaredBytes, room);
+    unreservedBodyBytes = body.unreservedBytes();
+    body.awaitClient(evict);
+    enter(new AwaitingBody(request, user, body), TRANSFER_NANOS);
+    if (expectsContinue) {
+      write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    advance();
+  }
+
+  private void receive(AwaitingBody awaited, HttpContent content) {
+    Body body = awaited.body();
+    int neededBytes = body.length() + content.content().readableBytes();
+    if (neededBytes > body.capacity()) {
+      growChunkedBody(awaited.request(), body, neededBytes);
+    }
+    body.append(content.content());
+    if (content instanceof LastHttpContent) {
+      bodyUnread = false;
+      body.end();
+      enter(new Busy(), NO_DEADLINE);
+      var begun = new Exchange(this, shared.workers(), awaited.request(), awaited.user(), body);
+      exchange = begun;
+      begun.attempt(() -> awaited.request().route().handler().accept(begun));
+    }
+  }
+
+  /** It cannot wait for room: bodies that all hold some and wait for more would wait for ever. */
+  private void growChunkedBody(Request request, Body body, int neededBytes) {
+    checkSize(request, neededBytes);
+    int capacity = Math.clamp(2L * body.capacity(), neededBytes, request.route().maxBodyBytes());
+    HttpBudget.Reservation room = null;
+    if (request.route().carriesMessages()) {
+      body.releaseReservation();
+      room = shared.bodies().tryReserve(capacity);
+      if (room == null) {
+        throw Problem.unavailable("This node is receiving too much at once. Nothing was stored.");
+      }
+    }
+    body.growTo(capacity, room);
+    body.awaitClient(evict);
+    unreservedBodyBytes = body.unreservedBytes();
+  }
+
+  private static void checkSize(Request request, long bytes) {
+    int maxBytes = request.route().maxBodyBytes();
+    if (bytes > maxBytes) {
+      throw new Problem(Problem.Kind.TOO_LARGE, "The limit is " + maxBytes + " bytes.")
+          .with("maxBytes", maxBytes);
+    }
+  }
+
+  private void refuse(Problem problem) {
+    reply(problem.response(), null);
+  }
+
+  /** What a stranger can ask for is charged to its connection, so it takes no room from users. */
+  void reply(Response response) {
+    int bytes = response.message().content().readableBytes();
+    if (bytes <= ALWAYS_SENT_BYTES || openToAnyone) {
+      reply(response, null);
+      return;
+    }
+    HttpBudget.Reservation room = shared.answers().tryReserve(bytes);
+    if (room == null) {
+      refuse(Problem.unavailable("This node has too many answers unread."));
+    } else {
+      reply(response, room);
+    }
+  }
+
+  /** Releases {@code room} when the answer has left. */
+  void reply(Response response, HttpBudget.@Nullable Reservation room) {
+    releaseUnstarted();
+    FullHttpResponse message = response.message();
+    if (headOnly) {
+      message = message.replace(Unpooled.EMPTY_BUFFER);
+    }
+    boolean last = !keepAlive || bodyUnread || !shared.keepsAlive().getAsBoolean();
+    HttpUtil.setKeepAlive(message, !last);
+    send(message, room, last ? this::finish : this::awaitHead);
+  }
+
+  /** The end of an event stream is the end of its connection, so it needs no chunks. */
+  void beginEvents() {
+    var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    head.headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream")
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+    HttpUtil.setKeepAlive(head, false);
+    write(head);
+    if (headOnly) {
+      close();
+    }
+  }
+
+  void sendEvents(ByteBuf events, HttpBudget.Reservation room, Runnable whenSent) {
+    send(new DefaultHttpContent(events), room, whenSent);
+  }
+
+  void endEvents(byte[] events) {
+    send(new DefaultLastHttpContent(Unpooled.wrappedBuffer(events)), null, this::close);
+  }
+
+  boolean isClosing() {
+    return state instanceof Closing;
+  }
+
+  /** {@code next} runs when the message has left, or never will. */
+  private void send(HttpContent message, HttpBudget.@Nullable Reservation room, Runnable next) {
+    int bytes = message.content().readableBytes();
+    enter(new Busy(), TRANSFER_NANOS);
+    ChannelFuture written = isClosing() ? null : channel.writeAndFlush(message);
+    if (written == null || written.isDone()) {
+      sent(written != null && written.isSuccess(), room, next);
+      return;
+    }
+    written.addListener(_ -> sent(written.isSuccess(), room, next));
+    if (room != null) {
+      room.markStalled(evict);
+    } else {
+      unreservedAnswerBytes = bytes;
+      reportHeldBytes();
+    }
+  }
+
+  private void sent(boolean left, HttpBudget.@Nullable Reservation room, Runnable next) {
+    if (room != null) {
+      room.release();
+    }
+    unreservedAnswerBytes = 0;
+    enter(left ? new Busy() : new Closing(), NO_DEADLINE);
+    if (!left) {
+      close();
+    }
+    next.run();
+  }
+
+  /** Pipelined requests of all clients take turns, a few in each cycle, or they would fill it. */
+  private void awaitHead() {
+    exchange = null;
+    unreservedBodyBytes = 0;
+    parser.endRequest();
+    if (!parser.hasInput() && !advancing) {
+      enter(new AwaitingHead(), IDLE_NANOS);
+      advance();
+      return;
+    }
+    Runnable next =
+        () -> {
+          enter(new AwaitingHead(), IDLE_NANOS);
+          advance();
+        };
+    if (parser.hasInput()) {
+      shared.pipelined().queue(next);
+    } else {
+      shared.loop().schedule(0, next);
+    }
+  }
+
+  /** Closing a socket that has unread input resets it, and the client might lose the answer. */
+  private void finish() {
+    if (!bodyUnread) {
+      close();
+      return;
+    }
+    enter(new Closing(), NO_DEADLINE);
+    advance();
+    shared.loop().schedule(LINGER_NANOS, this::close);
+  }
+
+  private void enter(State next, long timeoutNanos) {
+    if (!isClosing()) {
+      state = next;
+      deadlineNanos =
+          timeoutNanos == NO_DEADLINE ? NO_DEADLINE : shared.loop().nanos() + timeoutNanos;
+    }
+  }
+
+  /** One coarse timer, rather than a new one at each step of each request. */
+  private void checkDeadline() {
+    deadlineCheck = shared.loop().schedule(DEADLINE_CHECK_NANOS, this::checkDeadline);
+    if (shared.loop().nanos() < deadlineNanos) {
+      return;
+    }
+    if (state instanceof AwaitingRoom) {
+      refuse(Problem.unavailable("This node has too many publishes waiting. Nothing was stored."));
+    } else {
+      close();
+    }
+  }
+
+  /** Gives up what a request holds before it reaches its route. After that, the route holds it. */
+  private void releaseUnstarted() {
+    if (state instanceof AwaitingRoom(Loop.Timer place)) {
+      place.cancel();
+    } else if (state instanceof AwaitingBody awaited) {
+      awaited.body().drop();
+    }
+  }
+
+  private void write(HttpObject message) {
+    channel.writeAndFlush(message);
+  }
+
+  private void close() {
+    channel.close();
+  }
+
+  /** Starts below any TLS handler, which would wait for the client to read its goodbye. */
+  private void abort() {
+    ChannelHandlerContext lowest = channel.pipeline().firstContext();
+    (lowest == null ? channel : lowest).close();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.keelson.http.network;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** An error, in the form of RFC 9457. A route may throw one, and the client gets it. */
+public final class Problem extends RuntimeException {
+  /** What a client may act on. Each name is part of the API. */
+  public enum Kind {
+    BAD_REQUEST(400, "The request is malformed"),
+    UNIDENTIFIED(401, "Sign in"),
+    FORBIDDEN(403, "Not allowed"),
+    NOT_FOUND(404, "No such path"),
+    NO_SUCH_STREAM(404, "No such stream"),
+    NO_SUCH_NODE(404, "No such node"),
+    METHOD_NOT_ALLOWED(405, "Not a method of this path"),
+    SEQUENCE_GAP(409, "A sequence number was skipped"),
+    CONFLICT(409, "The cluster's state does not allow it"),
+    TOO_LARGE(413, "The body is too large"),
+    OUT_OF_RANGE(416, "The offset is not in the stream"),
+    UNREADABLE_BATCH(422, "A stored batch cannot be unpacked"),
+    INTERNAL(500, "The node failed to answer"),
+    UNAVAILABLE(503, "Not done: try again"),
+    OUTCOME_UNKNOWN(504, "It may or may not have been done"),
+    DISK_FULL(507, "Not stored: no disk has room");
+
+    private final int status;
+    private final String title;
+
+    Kind(int status, String title) {
+      this.status = status;
+      this.title = title;
+    }
+
+    public String type() {
+      return "urn:keelson:" + name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  private final Kind kind;
+  private final Map<String, Object> members = new LinkedHashMap<>();
+  private final Map<CharSequence, String> headers = new LinkedHashMap<>();
+
+  public Problem(Kind kind, String detail) {
+    super(detail, null, false, false);
+    this.kind = kind;
+    members.put("type", kind.type());
+    members.put("title", kind.title);
+    members.put("status", kind.status);
+    members.put("detail", detail);
+  }
+
+  public static Problem badRequest(String detail) {
+    return new Problem(Kind.BAD_REQUEST, detail);
+  }
+
+  public static Problem unavailable(String detail) {
+    return new Problem(Kind.UNAVAILABLE, detail).withHeader(HttpHeaderNames.RETRY_AFTER, "1");
+  }
+
+  /** Nobody hears this one. It only ends the work on a request. */
+  public static Problem clientGone() {
+    return unavailable("The client has gone.");
+  }
+
+  static Problem unidentified() {
+    return new Problem(Kind.UNIDENTIFIED, "The user or the password is wrong, or missing.")
+        .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Keelson\", charset=\"UTF-8\"");
+  }
+
+  static Problem cannotSignIn() {
+    return unavailable(
+        "This node cannot check a password now: it has yet to join the cluster (see its log), or"
+            + " too many are signing in. Try again, or ask another.");
+  }
+
+  static Problem forbidden(String user, Permission needed) {
+    String what =
+        switch (needed) {
+          case Permission.None() -> "access";
+          case Permission.OnCluster(var operation) -> operation + " on the cluster";
+          case Permission.OnStream(var operation, String name) -> operation + " on stream " + name;
+        };
+    return new Problem(Kind.FORBIDDEN, "No access rule gives " + user + " " + what + ".");
+  }
+
+  public Problem with(String member, long value) {
+    members.put(member, value);
+    return this;
+  }
+
+  Problem withHeader(CharSequence name, String value) {
+    headers.put(name, value);
+    return this;
+  }
+
+  public byte[] json() {
+    return Json.write(members);
+  }
+
+  public Response response() {
+    var response =
+        new Response(HttpResponseStatus.valueOf(kind.status), "application/problem+json", json());
+    headers.forEach(response::withHeader);
+    return response;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.keelson.http.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's input. Parsed, a request can be thirty times its size, so input stays as bytes
+ * until the connection asks for the next part. In a pipeline, Netty's decoder would parse all of
+ * it.
+ */
+final class RequestParser {
+  /** Headers, trailers and query parameters together. */
+  static final int MAX_FIELDS = 100;
+
+  /** The objects around a field's text. */
+  private static final int FIELD_BYTES = 160;
+
+  /** Netty's limits on the first line, the headers and the trailers add up to this. */
+  private static final int MAX_TEXT_BYTES = 20 << 10;
+
+  /** An ordinary request is part of a connection's fixed cost, so it needs no accounting. */
+  private static final int PREPAID_BYTES = 2 << 10;
+
+  /** The decoder keeps a buffer as long as the longest line that it has seen. */
+  private static final int MAX_KEPT_LINE_BYTES = 512;
+
+  private final List<Object> parts = new ArrayList<>(2);
+  private Decoder decoder = new Decoder();
+  private ByteBuf unread = Unpooled.EMPTY_BUFFER;
+
+  // Of the request in hand.
+  private long textBytes;
+  private int fields;
+
+  /** Takes over {@code arrived}. */
+  void add(ChannelHandlerContext context, ByteBuf arrived) {
+    unread = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), unread, arrived);
+  }
+
+  boolean hasInput() {
+    return unread.isReadable() || !parts.isEmpty();
+  }
+
+  /** A head or a piece of a body, for the caller to release. Null if more input is needed. */
+  @Nullable HttpObject next(ChannelHandlerContext context) {
+    while (parts.isEmpty() && unread.isReadable()) {
+      int beforeBytes = unread.readableBytes();
+      decoder.decodeOnce(context);
+      int usedBytes = beforeBytes - unread.readableBytes();
+      if (usedBytes == 0) {
+        break;
+      }
+      textBytes += usedBytes;
+      if (!parts.isEmpty() && parts.getFirst() instanceof HttpContent piece) {
+        textBytes -= piece.content().readableBytes();
+      }
+    }
+    return parts.isEmpty() ? null : (HttpObject) parts.removeFirst();
+  }
+
+  /** Says that a request has been read to its end and answered, and that nothing keeps its head. */
+  void endRequest() {
+    if (textBytes > MAX_KEPT_LINE_BYTES) {
+      decoder = new Decoder();
+    }
+    textBytes = 0;
+    fields = 0;
+  }
+
+  /** Keeps no more of the socket's read buffer than it needs, and returns all that is held. */
+  long compact() {
+    if (!unread.isReadable()) {
+      unread.release();
+      unread = Unpooled.EMPTY_BUFFER;
+    } else if (unread.capacity() > 2 * unread.readableBytes()) {
+      ByteBuf exact = unread.copy();
+      unread.release();
+      unread = exact;
+    }
+    // The text is in the decoder's buffer, and again in strings.
+    long parsedBytes = 2 * Math.min(textBytes, MAX_TEXT_BYTES) + (long) FIELD_BYTES * fields;
+    return unread.capacity() + Math.max(0, parsedBytes - PREPAID_BYTES);
+  }
+
+  /** Drops all input, and any request that is partly parsed. */
+  void discard() {
+    parts.forEach(ReferenceCountUtil::release);
+    parts.clear();
+    unread.skipBytes(unread.readableBytes());
+    endRequest();
+    compact();
+  }
+
+  private void countField() {
+    if (++fields > MAX_FIELDS) {
+      throw new TooLongHttpHeaderException("more than " + MAX_FIELDS + " fields");
+    }
+  }
+
+  /** What its hooks throw comes out as a part whose decoding has failed. */
+  private final class Decoder extends HttpRequestDecoder {
+    void decodeOnce(ChannelHandlerContext context) {
+      try {
+        decode(context, unread, parts);
+      } catch (Exception e) {
+        throw new DecoderException(e);
+      }
+    }
+
+    @Override
+    protected HttpMessage createMessage(String[] firstLine) throws Exception {
+      String address = firstLine[1];
+      for (int i = 0; i < address.length(); i++) {
+        if (address.charAt(i) == '&' || address.charAt(i) == ';') {
+          countField();
+        }
+      }
+      return super.createMessage(firstLine);
+    }
+
+    @Override
+    protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+      countField();
+      return super.splitHeaderName(line, start, length);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.keelson.http.network;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+
+/** A whole answer. It holds only heap memory, so it can be made on any thread, and be dropped. */
+public final class Response {
+  public static final String JSON = "application/json";
+
+  private final FullHttpResponse message;
+
+  public Response(HttpResponseStatus status, String contentType, byte[] body) {
+    this(status, contentType, Unpooled.wrappedBuffer(body));
+  }
+
+  public Response(HttpResponseStatus status, String contentType, ByteBuf body) {
+    message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
+    message
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes())
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+  }
+
+  public static Response json(Object value) {
+    return json(HttpResponseStatus.OK, value);
+  }
+
+  public static Response json(HttpResponseStatus status, Object value) {
+    return new Response(status, JSON, Json.write(value));
+  }
+
+  public static Response noContent() {
+    var response = new Response(HttpResponseStatus.NO_CONTENT, JSON, new byte[0]);
+    response.message.headers().clear();
+    return response;
+  }
+
+  public static Response text(String text) {
+    return new Response(HttpResponseStatus.OK, "text/plain; charset=utf-8", text.getBytes(UTF_8));
+  }
+
+  public Response withHeader(CharSequence name, String value) {
+    message.headers().set(name, value);
+    return this;
+  }
+
+  FullHttpResponse message() {
+    return message;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.keelson.http.network;
+
+import dev.keelson.partition.Partitions;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.acl.AclOperation;
+
+/**
+ * One operation of the API. There is no way to make one without saying what it needs.
+ *
+ * @param path its segments; a {@code *} stands for a name
+ * @param needs the permission, given that name
+ * @param carriesMessages whether its body may be large, and waits while the node is congested
+ */
+public record Route(
+    HttpMethod method,
+    List<String> path,
+    Function<String, Permission> needs,
+    Consumer<Exchange> handler,
+    boolean carriesMessages) {
+
+  private static final int MAX_SETTINGS_BYTES = 4096;
+
+  /** {@code line} is a method and a path, as in {@code GET /v1/streams/*}. */
+  public static Route of(
+      String line, Function<String, Permission> needs, Consumer<Exchange> handler) {
+    int space = line.indexOf(' ');
+    return new Route(
+        HttpMethod.valueOf(line.substring(0, space)),
+        List.of(line.substring(space + 1).split("/", -1)),
+        needs,
+        handler,
+        false);
+  }
+
+  public Route carryingMessages() {
+    return new Route(method, path, needs, handler, true);
+  }
+
+  int maxBodyBytes() {
+    return carriesMessages ? Partitions.MAX_BATCH_BYTES : MAX_SETTINGS_BYTES;
+  }
+
+  public static Function<String, Permission> anyone() {
+    return name -> new Permission.None();
+  }
+
+  public static Function<String, Permission> onCluster(AclOperation operation) {
+    return name -> new Permission.OnCluster(operation);
+  }
+
+  public static Function<String, Permission> onStream(AclOperation operation) {
+    return name -> new Permission.OnStream(operation, name);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.keelson.http.network;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the route for a request, or the reason why there is none. */
+public final class Router {
+  private final List<Route> routes;
+
+  public Router(List<Route> routes) {
+    this.routes = List.copyOf(routes);
+  }
+
+  Request match(HttpRequest head) {
+    HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+    if (!method.equals(HttpMethod.GET)) {
+      refuseOtherSites(head);
+    }
+    try {
+      return match(method, new QueryStringDecoder(head.uri()), head);
+    } catch (IllegalArgumentException e) {
+      throw Problem.badRequest("The address has a malformed % escape.");
+    }
+  }
+
+  private Request match(HttpMethod method, QueryStringDecoder uri, HttpRequest head) {
+    String[] segments = uri.path().split("/", -1);
+    List<String> allowed = new ArrayList<>();
+    for (Route route : routes) {
+      if (!fits(route.path(), segments)) {
+        continue;
+      }
+      if (route.method().equals(method)) {
+        int star = route.path().indexOf("*");
+        return new Request(route, star < 0 ? "" : segments[star], uri.parameters(), head.headers());
+      }
+      allowed.add(route.method().name());
+    }
+    if (allowed.isEmpty()) {
+      throw new Problem(Problem.Kind.NOT_FOUND, "/openapi.yaml lists the paths that there are.");
+    }
+    throw new Problem(Problem.Kind.METHOD_NOT_ALLOWED, "Use " + String.join(" or ", allowed) + ".")
+        .withHeader(HttpHeaderNames.ALLOW, String.join(", ", allowed));
+  }
+
+  private static boolean fits(List<String> pattern, String[] segments) {
+    if (pattern.size() != segments.length) {
+      return false;
+    }
+    for (int i = 0; i < segments.length; i++) {
+      if (!pattern.get(i).equals("*") && !pattern.get(i).equals(segments[i])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A browser that is signed in to the console would lend its credentials to any site's form. */
+  private static void refuseOtherSites(HttpRequest head) {
+    String origin = head.headers().get(HttpHeaderNames.ORIGIN);
+    if (origin != null && !origin.endsWith("://" + head.headers().get(HttpHeaderNames.HOST))) {
+      throw new Problem(Problem.Kind.FORBIDDEN, "A page from another site may change nothing.");
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.keelson.http.routes;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.http.network.Exchange;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Response;
+import java.util.function.Consumer;
+
+/** Has the controller carry out a request's command, and says in HTTP's terms if it did not. */
+public record Commands(Cluster cluster) {
+  void submit(Exchange exchange, Command command, Consumer<Verdict> decided) {
+    cluster.submit(command, result -> exchange.attempt(() -> decided.accept(verdictOf(result))));
+  }
+
+  /** Answers 204 once it is done. */
+  void carryOut(Exchange exchange, Command command, Problem missing) {
+    submit(
+        exchange,
+        command,
+        verdict -> {
+          expectDone(verdict, missing);
+          exchange.reply(Response.noContent());
+        });
+  }
+
+  private static Verdict verdictOf(CommandResult result) {
+    return switch (result) {
+      case CommandResult.Decided decided -> decided.verdict();
+      case CommandResult.Unavailable() ->
+          throw Problem.unavailable("Nothing changed: the controller has no majority just now.");
+      case CommandResult.Unknown() ->
+          throw new Problem(
+              Problem.Kind.OUTCOME_UNKNOWN,
+              "The controller did not answer in time. Look whether it was done, then ask again.");
+    };
+  }
+
+  /** {@code missing} is the problem if what the command names does not exist. */
+  static void expectDone(Verdict verdict, Problem missing) {
+    switch (verdict) {
+      case DONE -> {}
+      case NOT_FOUND -> throw missing;
+      case ALREADY_EXISTS, NOT_ENOUGH_NODES, NOT_DRAINED, TOO_LARGE, BEING_DELETED, NO_CAPACITY ->
+          throw new Problem(Problem.Kind.CONFLICT, verdict.explanation());
+      case INVALID_NAME, INVALID_PARTITIONS, INVALID_REPLICAS, INVALID_SETTINGS ->
+          throw Problem.badRequest(verdict.explanation());
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.keelson.http.routes;
+
+import static org.apache.kafka.common.acl.AclOperation.ALTER;
+import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.http.network.Exchange;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Request;
+import dev.keelson.http.network.Response;
+import dev.keelson.http.network.Route;
+import dev.keelson.status.NodeSummary;
+import dev.keelson.status.Overview;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/** The cluster's members: listing, draining and removing them. */
+public record NodeRoutes(Commands commands, Overview overview) {
+  public List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/nodes", Route.onCluster(DESCRIBE), this::list),
+        changing("PUT /v1/nodes/*/drain", Command.DrainNode::new),
+        changing("DELETE /v1/nodes/*/drain", Command.ResumeNode::new),
+        changing("DELETE /v1/nodes/*", Command.RemoveNode::new));
+  }
+
+  private void list(Exchange exchange) {
+    List<NodeSummary> members = overview.members();
+    exchange.replyFromWorker(() -> Response.json(Map.of("nodes", members)));
+  }
+
+  private Route changing(String line, IntFunction<Command> command) {
+    return Route.of(line, Route.onCluster(ALTER), exchange -> change(exchange, command));
+  }
+
+  private void change(Exchange exchange, IntFunction<Command> command) {
+    int node = nodeIn(exchange.request());
+    commands.carryOut(exchange, command.apply(node), noSuchNode(node));
+  }
+
+  static int nodeIn(Request request) {
+    return (int) Request.number("The node", request.name(), 0, Integer.MAX_VALUE);
+  }
+
+  static Problem noSuchNode(int node) {
+    return new Problem(Problem.Kind.NO_SUCH_NODE, "There is no node " + node + ".");
+  }
+}

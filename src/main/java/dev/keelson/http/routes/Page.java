@@ -1,0 +1,267 @@
+package dev.keelson.http.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.keelson.http.network.Json;
+import dev.keelson.http.network.Problem;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteBufferInputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive messages from stored batches, each as one line of JSON. Batches may be compressed by
+ * any ratio, so they are unpacked a message at a time, and only until the page is full. A page
+ * allocates no more than the room that it is given. If that is too little, it says what it needs.
+ */
+public final class Page {
+  /** The message that passes this is the last. */
+  private static final int FULL_BYTES = 1 << 20;
+
+  private static final int MAX_HEADERS = 10_000;
+
+  /** More than the JSON around one message, or around a page's messages. */
+  private static final int FRAMING_BYTES = 128;
+
+  private final long fromOffset;
+  private final int limit;
+  private final boolean events;
+  private final long roomBytes;
+  private final PageBuffer out;
+  private int messages;
+  private long unpackedBytes;
+  private int longestUnpackedBytes;
+
+  private Page(long fromOffset, int limit, boolean events, long roomBytes) {
+    this.fromOffset = fromOffset;
+    this.limit = limit;
+    this.events = events;
+    this.roomBytes = roomBytes;
+    out = new PageBuffer(roomBytes);
+  }
+
+  /** Enough unless the batches are compressed, or their messages are tiny. */
+  static long usualRoomFor(int storedBytes) {
+    return 2L * storedBytes + 4 * FRAMING_BYTES;
+  }
+
+  /**
+   * {@code copy} has its batches in one heap buffer. {@code events} asks for server-sent events.
+   */
+  public static Page of(
+      ReadResult.Batches copy, long fromOffset, int limit, boolean events, long roomBytes) {
+    var page = new Page(fromOffset, limit, events, roomBytes);
+    page.write(events ? "" : "{\"messages\":[");
+    ByteBuffer batches = copy.batches().getFirst().slice();
+    int at = 0;
+    for (RecordBatch batch : MemoryRecords.readableRecords(batches).batches()) {
+      ByteBuffer stored = batches.slice(at, batch.sizeInBytes());
+      at += batch.sizeInBytes();
+      if (page.isFull() || !page.add((DefaultRecordBatch) batch, stored)) {
+        break;
+      }
+    }
+    if (!events) {
+      page.write("],\"next\":" + page.nextOffset() + ",\"startOffset\":" + copy.startOffset());
+      page.write(",\"endOffset\":" + copy.endOffset() + "}");
+    } else if (page.messages == 0) {
+      // It still names a position, for a client that reconnects to resume from.
+      page.write("id: " + (fromOffset - 1) + "\n\n");
+    }
+    return page;
+  }
+
+  /** Offsets have no gaps. */
+  public long nextOffset() {
+    return fromOffset + messages;
+  }
+
+  /** If this is more than the room that the page was given, the page has no text. */
+  public long neededBytes() {
+    return out.writtenBytes() + longestUnpackedBytes;
+  }
+
+  public long heldBytes() {
+    return out.allocatedBytes();
+  }
+
+  public ByteBuf text() {
+    return out.content();
+  }
+
+  private boolean isFull() {
+    return messages >= limit || out.writtenBytes() >= FULL_BYTES;
+  }
+
+  /** False if the batch cannot be read: the page ends there, and the next one reports it. */
+  private boolean add(DefaultRecordBatch batch, ByteBuffer stored) {
+    unpackedBytes = 0;
+    ByteBuffer plain =
+        batch.isCompressed() ? null : stored.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    try (InputStream in =
+        plain == null
+            ? batch.recordInputStream(BufferSupplier.NO_CACHING)
+            : new ByteBufferInputStream(plain)) {
+      for (long offset = batch.baseOffset(); offset < batch.nextOffset() && !isFull(); offset++) {
+        if (offset > nextOffset()) {
+          throw new IllegalStateException("Offset " + offset + " came for " + nextOffset());
+        }
+        int at = stored.position();
+        int length = readLength(in);
+        if (offset < nextOffset()) {
+          in.skipNBytes(length);
+        } else if (plain != null) {
+          in.skipNBytes(length);
+          render(parse(plain.slice(at, plain.position() - at), batch));
+        } else {
+          unpack(in, length, batch);
+        }
+      }
+      return true;
+    } catch (IOException | KafkaException e) {
+      if (messages > 0) {
+        return false;
+      }
+      throw new Problem(
+              Problem.Kind.UNREADABLE_BATCH,
+              "The batch at offset %d unpacks to more than this door handles. Read it with a Kafka"
+                      .formatted(batch.baseOffset())
+                  + " client, or go on from the offset after it.")
+          .with("next", batch.nextOffset());
+    }
+  }
+
+  private int readLength(InputStream in) throws IOException {
+    int length = ByteUtils.readVarint(in);
+    unpackedBytes += length;
+    if (length < 0
+        || length > Partitions.MAX_BATCH_BYTES
+        || unpackedBytes > Partitions.MAX_UNPACKED_BYTES) {
+      throw new IOException("too long");
+    }
+    return length;
+  }
+
+  private void unpack(InputStream in, int length, DefaultRecordBatch batch) throws IOException {
+    longestUnpackedBytes = Math.max(longestUnpackedBytes, length);
+    if (neededBytes() > roomBytes) {
+      in.skipNBytes(length);
+      out.skip(2L * length + FRAMING_BYTES);
+      messages++;
+      return;
+    }
+    var record = ByteBuffer.allocate(ByteUtils.sizeOfVarint(length) + length);
+    ByteUtils.writeVarint(length, record);
+    if (in.readNBytes(record.array(), record.position(), length) < length) {
+      throw new IOException("cut short");
+    }
+    render(parse(record.clear(), batch));
+  }
+
+  /** A header can be two bytes stored and hundreds parsed, so they are counted beforehand. */
+  private static Record parse(ByteBuffer record, DefaultRecordBatch batch) throws IOException {
+    ByteBuffer fields = record.duplicate();
+    ByteUtils.readVarint(fields); // The length,
+    fields.get(); // attributes,
+    ByteUtils.readVarlong(fields); // time
+    ByteUtils.readVarint(fields); // and offset.
+    skipBytes(fields);
+    skipBytes(fields);
+    if (ByteUtils.readVarint(fields) > MAX_HEADERS) {
+      throw new IOException("too many headers");
+    }
+    return DefaultRecord.readFrom(record, 0, batch.baseTimestamp(), 0, null);
+  }
+
+  private static void skipBytes(ByteBuffer fields) {
+    int length = Math.max(0, ByteUtils.readVarint(fields));
+    fields.position(fields.position() + length);
+  }
+
+  private void render(Record record) {
+    long offset = nextOffset();
+    write(events ? "id: " + offset + "\ndata: " : messages > 0 ? "," : "");
+    try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
+      json.writeStartObject();
+      json.writeNumberField("offset", offset);
+      json.writeNumberField("timestamp", record.timestamp());
+      if (record.hasKey()) {
+        writeBytes(json, "key", record.key());
+      }
+      writeBytes(json, "value", record.value());
+      if (record.headers().length > 0) {
+        json.writeArrayFieldStart("headers");
+        for (Header header : record.headers()) {
+          json.writeStartObject();
+          json.writeStringField("name", header.key());
+          writeBytes(json, "value", Utils.wrapNullable(header.value()));
+          json.writeEndObject();
+        }
+        json.writeEndArray();
+      }
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    write(events ? "\n\n" : "");
+    messages++;
+  }
+
+  private void write(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    out.write(bytes, 0, bytes.length);
+  }
+
+  private static void writeBytes(JsonGenerator json, String field, @Nullable ByteBuffer bytes)
+      throws IOException {
+    if (bytes == null) {
+      json.writeNullField(field);
+      return;
+    }
+    int start = bytes.arrayOffset() + bytes.position();
+    if (isText(bytes)) {
+      json.writeFieldName(field);
+      json.writeUTF8String(bytes.array(), start, bytes.remaining());
+    } else {
+      json.writeFieldName(field + "Base64");
+      json.writeBinary(bytes.array(), start, bytes.remaining());
+    }
+  }
+
+  /** Control characters are valid UTF-8, but would each take six bytes to escape. */
+  private static boolean isText(ByteBuffer bytes) {
+    for (int i = bytes.position(); i < bytes.limit(); i++) {
+      byte b = bytes.get(i);
+      if (b >= 0 && b < ' ' && b != '\t' && b != '\n' && b != '\r') {
+        return false;
+      }
+    }
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    ByteBuffer rest = bytes.duplicate();
+    var scratch = CharBuffer.allocate(Math.min(bytes.remaining(), 4096));
+    CoderResult result;
+    do {
+      result = decoder.decode(rest, scratch.clear(), true);
+    } while (result.isOverflow());
+    return !result.isError();
+  }
+}

@@ -1,0 +1,336 @@
+package dev.keelson.http.routes;
+
+import static org.apache.kafka.common.acl.AclOperation.READ;
+
+import dev.keelson.http.network.Exchange;
+import dev.keelson.http.network.HttpBudget;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Request;
+import dev.keelson.http.network.Response;
+import dev.keelson.http.network.Route;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reading, on any node: a page by long poll, or server-sent events without end. Only a read tells
+ * how large a page is. So a reader that then finds no room keeps nothing but the size, waits for a
+ * reservation, and reads again.
+ */
+public final class ReadRoutes {
+  private static final int MAX_LIMIT = 10_000;
+  private static final long DEFAULT_WAIT_SECONDS = 20;
+  private static final long MAX_WAIT_SECONDS = 60;
+  private static final long RETRY_NANOS = Nanos.millis(50);
+  private static final long PATIENCE_NANOS = Nanos.seconds(5);
+  private static final long ROOM_NANOS = Nanos.seconds(30);
+  private static final long NOT_FAILING = Long.MAX_VALUE;
+
+  /** Readers outlive their connections by a little, so the limit on those does not bound them. */
+  public static final int MAX_READERS = 20_000;
+
+  private final Loop loop;
+  private final Partitions partitions;
+  private final TopicLookup catalog;
+  private final HttpBudget pages;
+  private final TailWaiters tails;
+  private int readers;
+
+  public ReadRoutes(
+      Loop loop,
+      Partitions partitions,
+      TopicLookup catalog,
+      HttpBudget pages,
+      HttpBudget tailCopies) {
+    this.loop = loop;
+    this.partitions = partitions;
+    this.catalog = catalog;
+    this.pages = pages;
+    tails = new TailWaiters(loop, partitions, tailCopies);
+  }
+
+  public List<Route> routes() {
+    return List.of(Route.of("GET /v1/streams/*/messages", Route.onStream(READ), this::read));
+  }
+
+  private void read(Exchange exchange) {
+    if (readers >= MAX_READERS) {
+      throw Problem.unavailable("This node has too many readers. Try another.");
+    }
+    readers++;
+    exchange.whenAnswered(() -> readers--);
+    catalog.find(
+        exchange,
+        topic -> new Reader(exchange, catalog.partitionOf(topic, exchange.request())).begin());
+  }
+
+  private final class Reader {
+    private final Exchange exchange;
+    private final long partitionId;
+    private final boolean events;
+    private final int limit;
+    private final long waitUntilNanos;
+    private long offset;
+    private long failingSinceNanos = NOT_FAILING;
+    private Loop.Timer waitTimer = () -> {};
+    private final TailWaiters.Waiter waiter = this::woken;
+
+    // For the next page.
+    private HttpBudget.@Nullable Reservation room;
+    private Loop.@Nullable Timer placeInLine;
+    private Runnable releaseTail = () -> {};
+    private int maxReadBytes = TailWaiters.READ_BYTES;
+
+    /** What an attempt to render the page has shown that it needs, or else 0. */
+    private long renderBytes;
+
+    /** Whether the client asked for a place in the stream, rather than for this very offset. */
+    private boolean approximate;
+
+    Reader(Exchange exchange, long partitionId) {
+      Request request = exchange.request();
+      this.exchange = exchange;
+      this.partitionId = partitionId;
+      events = request.headers().getAll("Accept").toString().contains("text/event-stream");
+      limit = (int) request.parameter("limit", 1, MAX_LIMIT, MAX_LIMIT);
+      long waitSeconds = request.parameter("wait", 0, MAX_WAIT_SECONDS, DEFAULT_WAIT_SECONDS);
+      waitUntilNanos = loop.nanos() + Nanos.seconds(waitSeconds);
+    }
+
+    void begin() {
+      exchange.whenAnswered(this::end);
+      exchange.whenAbandoned(this::stopWaiting);
+      String lastEvent = exchange.request().header("Last-Event-ID");
+      String from = exchange.request().parameter("from");
+      if (events && lastEvent != null) {
+        offset = Request.number("Last-Event-ID", lastEvent, -1, Long.MAX_VALUE - 1) + 1;
+        read();
+      } else if (from == null || from.equals("start")) {
+        approximate = true;
+        read();
+      } else if (from.equals("end")) {
+        beginBeforeEnd(0);
+      } else if (from.startsWith("-")) {
+        beginBeforeEnd(-Request.number("from", from, -Long.MAX_VALUE, -1));
+      } else {
+        offset = Request.number("from", from, 0, Long.MAX_VALUE);
+        read();
+      }
+    }
+
+    /** No stream has this offset, and the refusal says which it does have. */
+    private void beginBeforeEnd(long messages) {
+      ask(
+          Long.MAX_VALUE,
+          result -> {
+            if (result instanceof ReadResult.OutOfRange(long start, long end)) {
+              offset = Math.max(start, end - messages);
+              approximate = true;
+              read();
+            } else {
+              retry(() -> beginBeforeEnd(messages));
+            }
+          });
+    }
+
+    private void read() {
+      ask(offset, this::received);
+    }
+
+    private void ask(long at, Consumer<ReadResult> then) {
+      checkStillWanted();
+      if (room != null) {
+        // The stream's disk or leader may be stalled, and other streams' readers need the room.
+        room.markStalled(this::releaseRoom);
+      }
+      partitions.read(
+          partitionId, at, maxReadBytes, 0, result -> exchange.attempt(() -> then.accept(result)));
+    }
+
+    private void awaitMore() {
+      checkStillWanted();
+      if (!events) {
+        Runnable giveUp =
+            () -> {
+              if (tails.cancel(partitionId, offset, waiter)) {
+                exchange.attempt(this::read);
+              }
+            };
+        waitTimer = loop.schedule(waitUntilNanos - loop.nanos(), giveUp);
+      }
+      tails.await(partitionId, offset, waiter);
+    }
+
+    private void woken(ReadResult result, Runnable done) {
+      waitTimer.cancel();
+      releaseTail = done;
+      exchange.attempt(
+          () -> {
+            checkStillWanted();
+            if (!(result instanceof ReadResult.Batches copy)) {
+              leaveTail();
+              retry(this::read);
+            } else if (!pollsOn(copy) && reserveFor(copy, () -> render(copy))) {
+              render(copy);
+            }
+          });
+    }
+
+    private void received(ReadResult result) {
+      switch (result) {
+        case ReadResult.Batches found -> {
+          if (!pollsOn(found) && reserveFor(found, this::read)) {
+            render(TailWaiters.copyOf(found));
+          }
+        }
+        case ReadResult.Unavailable _ -> retry(this::read);
+        case ReadResult.OutOfRange(long start, long _) when approximate && offset < start -> {
+          offset = start;
+          read();
+        }
+        case ReadResult.OutOfRange(long start, long end) ->
+            throw new Problem(
+                    Problem.Kind.OUT_OF_RANGE,
+                    "There is no offset %d. Read from %d to %d.".formatted(offset, start, end))
+                .with("startOffset", start)
+                .with("endOffset", end);
+      }
+    }
+
+    /** A long poll that has found nothing goes on waiting, for as long as it asked to. */
+    private boolean pollsOn(ReadResult.Batches found) {
+      if (events || TailWaiters.sizeOf(found) > 0 || loop.nanos() >= waitUntilNanos) {
+        return false;
+      }
+      failingSinceNanos = NOT_FAILING;
+      leaveTail();
+      releaseRoom();
+      awaitMore();
+      return true;
+    }
+
+    /** False if there is no room yet for the batches and their page. {@code later} then runs. */
+    private boolean reserveFor(ReadResult.Batches found, Runnable later) {
+      int foundBytes = TailWaiters.sizeOf(found);
+      long bytes = foundBytes + Math.max(renderBytes, Page.usualRoomFor(foundBytes));
+      if (room == null || room.bytes() < bytes) {
+        releaseRoom();
+        room = pages.tryReserve(bytes);
+      }
+      if (room != null) {
+        room.markInUse();
+        return true;
+      }
+      // A second read must not bring more than is being reserved.
+      maxReadBytes = Math.clamp(foundBytes, 1, TailWaiters.READ_BYTES);
+      placeInLine =
+          pages.await(
+              bytes,
+              granted -> {
+                room = granted;
+                placeInLine = null;
+                waitTimer.cancel();
+                failingSinceNanos = NOT_FAILING;
+                exchange.attempt(later);
+              });
+      waitTimer =
+          loop.schedule(
+              ROOM_NANOS,
+              () -> exchange.fail(Problem.unavailable("This node has too many pages unread.")));
+      return false;
+    }
+
+    private void render(ReadResult.Batches copy) {
+      leaveTail();
+      long from = offset;
+      long roomBytes = Objects.requireNonNull(room).bytes() - TailWaiters.sizeOf(copy);
+      exchange.offLoop(
+          () -> Page.of(copy, from, limit, events, roomBytes),
+          page -> {
+            if (page.neededBytes() <= roomBytes) {
+              Objects.requireNonNull(room).shrinkTo(page.heldBytes());
+              long endOffset = copy.endOffset();
+              exchange.ifStillAllowed(() -> send(page, endOffset));
+              return;
+            }
+            // A compressed batch can grow a thousandfold.
+            checkStillWanted();
+            renderBytes = page.neededBytes();
+            if (reserveFor(copy, this::read)) {
+              render(copy);
+            }
+          });
+    }
+
+    private void send(Page page, long endOffset) {
+      HttpBudget.Reservation pageRoom = Objects.requireNonNull(room);
+      room = null;
+      if (!events) {
+        exchange.reply(new Response(HttpResponseStatus.OK, Response.JSON, page.text()), pageRoom);
+        return;
+      }
+      offset = page.nextOffset();
+      approximate = false;
+      failingSinceNanos = NOT_FAILING;
+      maxReadBytes = TailWaiters.READ_BYTES;
+      renderBytes = 0;
+      exchange.sendEvents(page.text(), pageRoom, offset < endOffset ? this::read : this::awaitMore);
+    }
+
+    /** Whatever else the reader may be waiting for ends soon, and finds the client gone. */
+    private void stopWaiting() {
+      if (placeInLine != null || tails.cancel(partitionId, offset, waiter)) {
+        throw Problem.clientGone();
+      }
+    }
+
+    private void end() {
+      readers--;
+      waitTimer.cancel();
+      if (placeInLine != null) {
+        placeInLine.cancel();
+      }
+      leaveTail();
+      releaseRoom();
+    }
+
+    private void leaveTail() {
+      releaseTail.run();
+      releaseTail = () -> {};
+    }
+
+    private void releaseRoom() {
+      if (room != null) {
+        room.release();
+        room = null;
+      }
+    }
+
+    private void retry(Runnable step) {
+      if (partitions.isCutOff()) {
+        throw Problem.unavailable("This node can reach none of its peers. Try another.");
+      }
+      failingSinceNanos = Math.min(failingSinceNanos, loop.nanos());
+      if (loop.nanos() - failingSinceNanos > PATIENCE_NANOS) {
+        throw Problem.unavailable("The stream's leader cannot be reached, or is too busy.");
+      }
+      // At random, or a crowd that failed together would come back together.
+      loop.schedule(loop.random().nextLong(2 * RETRY_NANOS), () -> exchange.attempt(step));
+    }
+
+    private void checkStillWanted() {
+      if (exchange.isAbandoned()) {
+        throw Problem.clientGone();
+      }
+      if (!catalog.exists(partitionId)) {
+        throw TopicLookup.noSuchStream(exchange.request().name());
+      }
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.keelson.http.routes;
+
+import static org.apache.kafka.common.acl.AclOperation.ALTER;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.http.network.Exchange;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Request;
+import dev.keelson.http.network.Response;
+import dev.keelson.http.network.Route;
+import java.util.List;
+
+/** Going on with partitions that have lost their majority. It works on a node that is not ready. */
+public record RecoveryRoutes(Cluster cluster) {
+  public List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/recovery", Route.onCluster(ALTER), this::plan),
+        Route.of("POST /v1/recovery", Route.onCluster(ALTER), this::carryOut));
+  }
+
+  private void plan(Exchange exchange) {
+    cluster.recoveries().plan(scopeOf(exchange.request()), outcome -> answer(exchange, outcome));
+  }
+
+  private void carryOut(Exchange exchange) {
+    String plan = exchange.request().parameter("plan");
+    if (plan == null) {
+      throw Problem.badRequest("Read the plan at GET /v1/recovery, and give its id as ?plan=.");
+    }
+    cluster
+        .recoveries()
+        .carryOut(scopeOf(exchange.request()), plan, outcome -> answer(exchange, outcome));
+  }
+
+  private Recoveries.Scope scopeOf(Request request) {
+    String name = request.parameter("stream");
+    String partition = request.parameter("partition");
+    if (name == null) {
+      if (partition != null) {
+        throw Problem.badRequest("A partition needs its stream.");
+      }
+      return Recoveries.Scope.ALL;
+    }
+    Topic topic = cluster.metadata().topic(name);
+    if (topic == null) {
+      throw new Problem(
+          Problem.Kind.NO_SUCH_STREAM, "This node knows no stream named '" + name + "'.");
+    }
+    return new Recoveries.Scope(
+        name,
+        partition == null
+            ? null
+            : (int) Request.number("partition", partition, 0, topic.partitions() - 1));
+  }
+
+  private static void answer(Exchange exchange, Recoveries.Outcome outcome) {
+    switch (outcome) {
+      case Recoveries.Done(var plan) -> exchange.replyFromWorker(() -> Response.json(plan));
+      case Recoveries.NotNow(String why) -> exchange.fail(Problem.unavailable(why));
+      case Recoveries.Outdated() ->
+          exchange.fail(
+              new Problem(
+                  Problem.Kind.CONFLICT,
+                  "Nothing changed: the cluster is no longer as that plan found it. Make a new plan."));
+      case Recoveries.Interrupted() ->
+          exchange.fail(
+              new Problem(
+                  Problem.Kind.OUTCOME_UNKNOWN,
+                  "The recovery was interrupted. Make a new plan, which has whatever is left to do."));
+    }
+  }
+}

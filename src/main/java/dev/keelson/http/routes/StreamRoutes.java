@@ -1,0 +1,183 @@
+package dev.keelson.http.routes;
+
+import static org.apache.kafka.common.acl.AclOperation.ALTER_CONFIGS;
+import static org.apache.kafka.common.acl.AclOperation.CREATE;
+import static org.apache.kafka.common.acl.AclOperation.DELETE;
+import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.http.network.Exchange;
+import dev.keelson.http.network.Json;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Request;
+import dev.keelson.http.network.Response;
+import dev.keelson.http.network.Route;
+import dev.keelson.status.Overview;
+import dev.keelson.status.StreamList;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Creating, listing, describing, changing and deleting streams. */
+public final class StreamRoutes {
+  /** The body of a PUT. What it leaves out takes its default. */
+  record Wanted(
+      @Nullable Integer partitions,
+      @Nullable Integer replicas,
+      @Nullable Long retentionMillis,
+      @Nullable Long retentionBytes,
+      @Nullable Integer maxMessageBytes) {
+
+    NewTopic named(String name) {
+      return new NewTopic(
+          name,
+          Objects.requireNonNullElse(partitions, 1),
+          Objects.requireNonNullElse(replicas, NewTopic.DEFAULT_REPLICAS),
+          over(TopicSettings.DEFAULT));
+    }
+
+    boolean isMetBy(Topic topic, Placement first) {
+      return (partitions == null || partitions == topic.partitions())
+          && (replicas == null || replicas == first.slots().size())
+          && over(topic.settings()).equals(topic.settings());
+    }
+
+    private TopicSettings over(TopicSettings base) {
+      return new TopicSettings(
+          Objects.requireNonNullElse(retentionMillis, base.retentionMillis()),
+          Objects.requireNonNullElse(retentionBytes, base.retentionBytes()),
+          Objects.requireNonNullElse(maxMessageBytes, base.maxMessageBytes()),
+          false);
+    }
+  }
+
+  /** The body of a PATCH. What it leaves out stays as it is. */
+  record Changes(
+      @Nullable Long retentionMillis,
+      @Nullable Long retentionBytes,
+      @Nullable Integer maxMessageBytes) {
+
+    Command to(Topic topic) {
+      return new Command.AlterSettings(
+          topic.id(), retentionMillis, retentionBytes, maxMessageBytes);
+    }
+  }
+
+  record Created(String name, int partitions, int replicas, boolean created) {}
+
+  private final Cluster cluster;
+  private final TopicLookup catalog;
+  private final Commands commands;
+  private final Overview overview;
+
+  public StreamRoutes(Cluster cluster, TopicLookup catalog, Overview overview) {
+    this.cluster = cluster;
+    this.catalog = catalog;
+    this.commands = new Commands(cluster);
+    this.overview = overview;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/streams", Route.onCluster(DESCRIBE), this::list),
+        Route.of("GET /v1/streams/*", Route.onStream(DESCRIBE), this::describe),
+        Route.of("PUT /v1/streams/*", Route.onStream(CREATE), this::create),
+        Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), this::alter),
+        Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), this::delete));
+  }
+
+  private void create(Exchange exchange) {
+    String name = exchange.request().name();
+    if (name.startsWith("__")) {
+      throw Problem.badRequest("Names that begin with two underscores are Keelson's own.");
+    }
+    if (!Topic.isValidName(name)) {
+      throw Problem.badRequest(Verdict.INVALID_NAME.explanation());
+    }
+    exchange.offLoop(
+        () -> Json.read(exchange.body().bytes(), Wanted.class),
+        wanted ->
+            commands.submit(
+                exchange,
+                new Command.CreateTopics(List.of(wanted.named(name))),
+                verdict -> created(exchange, wanted, verdict)));
+  }
+
+  /** A device may send its PUT at every boot, so finding what it asked for is a success. */
+  private void created(Exchange exchange, Wanted wanted, Verdict verdict) {
+    String name = exchange.request().name();
+    if (verdict != Verdict.ALREADY_EXISTS) {
+      Commands.expectDone(verdict, TopicLookup.noSuchStream(name));
+    }
+    Topic topic = cluster.metadata().topic(name);
+    Placement first = topic == null ? null : cluster.metadata().placement(topic.partitionId(0));
+    if (topic == null || first == null) {
+      throw new Problem(Problem.Kind.CONFLICT, "Somebody deleted " + name + " meanwhile.");
+    }
+    boolean isNew = verdict == Verdict.DONE;
+    if (!isNew && !wanted.isMetBy(topic, first)) {
+      throw new Problem(Problem.Kind.CONFLICT, name + " exists already, with other settings.");
+    }
+    var answer = new Created(name, topic.partitions(), first.slots().size(), isNew);
+    exchange.offLoop(
+        () -> Response.json(isNew ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, answer),
+        exchange::reply);
+  }
+
+  private void alter(Exchange exchange) {
+    exchange.offLoop(
+        () -> Json.read(exchange.body().bytes(), Changes.class),
+        changes -> change(exchange, changes::to));
+  }
+
+  private void delete(Exchange exchange) {
+    change(exchange, topic -> new Command.DeleteTopics(List.of(topic.id())));
+  }
+
+  private void change(Exchange exchange, Function<Topic, Command> command) {
+    catalog.find(
+        exchange,
+        topic -> {
+          TopicLookup.refuseInternal(topic);
+          commands.carryOut(exchange, command.apply(topic), TopicLookup.noSuchStream(topic.name()));
+        });
+  }
+
+  private void describe(Exchange exchange) {
+    catalog.find(
+        exchange,
+        topic ->
+            overview.describe(
+                List.of(topic),
+                exchange::isAbandoned,
+                views -> reply(exchange, () -> views.get().getFirst())));
+  }
+
+  private void list(Exchange exchange) {
+    Request request = exchange.request();
+    String prefix = Objects.requireNonNullElse(request.parameter("prefix"), "");
+    String after = Objects.requireNonNullElse(request.parameter("after"), "");
+    int limit = (int) request.parameter("limit", 1, 500, 100);
+    List<Topic> all = overview.topics();
+    exchange.offLoop(
+        () -> StreamList.Selection.of(all, prefix, after, limit),
+        page ->
+            overview.describe(
+                page.topics(),
+                exchange::isAbandoned,
+                views -> reply(exchange, () -> page.listing(views.get()))));
+  }
+
+  private static void reply(Exchange exchange, Supplier<Object> view) {
+    exchange.replyFromWorker(() -> Response.json(view.get()));
+  }
+}

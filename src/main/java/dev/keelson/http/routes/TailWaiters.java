@@ -1,0 +1,93 @@
+package dev.keelson.http.routes;
+
+import dev.keelson.http.network.AdmissionQueue;
+import dev.keelson.http.network.HttpBudget;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.agrona.collections.MutableInteger;
+
+/**
+ * Waits at the ends of streams. All who wait at one place share one read and one copy of what it
+ * brings: otherwise a message would cost its leader its size times the number of listeners.
+ */
+final class TailWaiters {
+  /** Then the waiters get an empty answer, and can see whether their clients are still there. */
+  private static final long WAIT_NANOS = Nanos.seconds(10);
+
+  static final int READ_BYTES = 256 << 10;
+
+  private record Place(long partitionId, long offset) {}
+
+  /** A reader at a stream's end. */
+  interface Waiter {
+    /**
+     * Gets batches, perhaps none, or else Unavailable. It may keep them until it has run {@code
+     * done}, which it must do once.
+     */
+    void woken(ReadResult result, Runnable done);
+  }
+
+  private final Partitions partitions;
+  private final HttpBudget copies;
+  private final AdmissionQueue pace;
+  private final Map<Place, Set<Waiter>> waiting = new HashMap<>();
+
+  TailWaiters(Loop loop, Partitions partitions, HttpBudget copies) {
+    this.partitions = partitions;
+    this.copies = copies;
+    pace = new AdmissionQueue(loop, () -> false);
+  }
+
+  void await(long partitionId, long offset, Waiter waiter) {
+    var place = new Place(partitionId, offset);
+    boolean first = !waiting.containsKey(place);
+    waiting.computeIfAbsent(place, _ -> new LinkedHashSet<>()).add(waiter);
+    if (first) {
+      partitions.read(partitionId, offset, READ_BYTES, WAIT_NANOS, result -> wake(place, result));
+    }
+  }
+
+  /** False if its answer is on the way already. */
+  boolean cancel(long partitionId, long offset, Waiter waiter) {
+    Set<Waiter> waiters = waiting.get(new Place(partitionId, offset));
+    return waiters != null && waiters.remove(waiter);
+  }
+
+  /** The same batches in one buffer, which outlives the callback that was given them. */
+  static ReadResult.Batches copyOf(ReadResult.Batches found) {
+    var joined = ByteBuffer.allocate(sizeOf(found));
+    found.batches().forEach(batch -> joined.put(batch.duplicate()));
+    return new ReadResult.Batches(List.of(joined.flip()), found.startOffset(), found.endOffset());
+  }
+
+  static int sizeOf(ReadResult.Batches found) {
+    return found.batches().stream().mapToInt(ByteBuffer::remaining).sum();
+  }
+
+  private void wake(Place place, ReadResult result) {
+    Set<Waiter> waiters = waiting.remove(place);
+    if (waiters == null || waiters.isEmpty()) {
+      return;
+    }
+    ReadResult.Batches found = result instanceof ReadResult.Batches batches ? batches : null;
+    HttpBudget.Reservation room = found == null ? null : copies.tryReserve(sizeOf(found));
+    ReadResult shared =
+        found == null || room == null ? new ReadResult.Unavailable() : copyOf(found);
+    var users = new MutableInteger(waiters.size());
+    Runnable done =
+        () -> {
+          if (users.decrementAndGet() == 0 && room != null) {
+            room.release();
+          }
+        };
+    waiters.forEach(waiter -> pace.queue(() -> waiter.woken(shared, done)));
+  }
+}

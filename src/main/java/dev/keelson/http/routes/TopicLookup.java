@@ -1,0 +1,81 @@
+package dev.keelson.http.routes;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.http.network.Exchange;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Request;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.function.Consumer;
+
+/** Turns the name in a path into a topic, and a {@code partition} parameter into its stream. */
+public final class TopicLookup {
+  /** A stream that another node has just created takes a moment to be heard of. */
+  private static final long PATIENCE_NANOS = Nanos.seconds(1);
+
+  private static final long RECHECK_NANOS = Nanos.millis(20);
+
+  private final Loop loop;
+  private final Cluster cluster;
+
+  public TopicLookup(Loop loop, Cluster cluster) {
+    this.loop = loop;
+    this.cluster = cluster;
+  }
+
+  /** Passes on the topic that the request names, or answers that there is none. */
+  void find(Exchange exchange, Consumer<Topic> found) {
+    find(exchange, found, loop.nanos() + PATIENCE_NANOS);
+  }
+
+  private void find(Exchange exchange, Consumer<Topic> found, long deadlineNanos) {
+    String name = exchange.request().name();
+    Topic topic = cluster.metadata().topic(name);
+    if (topic != null && (cluster.isChecked() || cluster.isReady())) {
+      exchange.attempt(() -> found.accept(topic));
+    } else if (loop.nanos() < deadlineNanos && !exchange.isAbandoned()) {
+      loop.schedule(
+          RECHECK_NANOS, () -> exchange.attempt(() -> find(exchange, found, deadlineNanos)));
+    } else if (cluster.isChecked() && cluster.isReady()) {
+      exchange.fail(noSuchStream(name));
+    } else {
+      exchange.fail(notCaughtUp());
+    }
+  }
+
+  private static Problem notCaughtUp() {
+    return Problem.unavailable("This node has not yet caught up with the cluster.");
+  }
+
+  boolean exists(long partitionId) {
+    return cluster.metadata().topicOf(partitionId) != null;
+  }
+
+  /**
+   * The door never picks a partition. Sequence numbers count within one, so a choice that changed
+   * when partitions were added would store a retry twice.
+   */
+  long partitionOf(Topic topic, Request request) {
+    int last = topic.partitions() - 1;
+    if (last > 0 && request.parameter("partition") == null) {
+      throw Problem.badRequest(
+          "%s has %d partitions. Say which partition, from 0 to %d."
+              .formatted(topic.name(), topic.partitions(), last));
+    }
+    if (!cluster.isChecked() && request.parameter("partition", 0, Integer.MAX_VALUE, 0) > last) {
+      throw notCaughtUp();
+    }
+    return topic.partitionId((int) request.parameter("partition", 0, last, 0));
+  }
+
+  static void refuseInternal(Topic topic) {
+    if (topic.settings().internal()) {
+      throw new Problem(Problem.Kind.FORBIDDEN, "Keelson keeps " + topic.name() + " for itself.");
+    }
+  }
+
+  static Problem noSuchStream(String name) {
+    return new Problem(Problem.Kind.NO_SUCH_STREAM, "There is no stream named '" + name + "'.");
+  }
+}

@@ -1,0 +1,183 @@
+package dev.keelson.kafka;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.kafka.admin.CreatePartitionsApi;
+import dev.keelson.kafka.admin.CreateTopicsApi;
+import dev.keelson.kafka.admin.DeleteRecordsApi;
+import dev.keelson.kafka.admin.DeleteTopicsApi;
+import dev.keelson.kafka.admin.DescribeClusterApi;
+import dev.keelson.kafka.admin.DescribeConfigsApi;
+import dev.keelson.kafka.admin.IncrementalAlterConfigsApi;
+import dev.keelson.kafka.admin.MetadataApi;
+import dev.keelson.kafka.fetch.FetchApi;
+import dev.keelson.kafka.fetch.ListOffsetsApi;
+import dev.keelson.kafka.fetch.OffsetForLeaderEpochApi;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Dispatcher;
+import dev.keelson.kafka.network.Guard;
+import dev.keelson.kafka.network.KafkaConnection;
+import dev.keelson.kafka.network.ReadSizes;
+import dev.keelson.kafka.network.RequestBudget;
+import dev.keelson.kafka.network.RequestHeap;
+import dev.keelson.kafka.network.RequestThrottle;
+import dev.keelson.kafka.network.ResponseBudget;
+import dev.keelson.kafka.network.ResponseWriters;
+import dev.keelson.kafka.network.SlowResponses;
+import dev.keelson.kafka.produce.InitProducerIdApi;
+import dev.keelson.kafka.produce.ProduceApi;
+import dev.keelson.kafka.produce.PublishListener;
+import dev.keelson.kafka.routing.MetadataWaiters;
+import dev.keelson.kafka.routing.Routing;
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Partitions;
+import dev.keelson.record.BatchValidator;
+import io.netty.channel.Channel;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Speaks Kafka's protocol on the connections that it is given. Use it only on the loop. */
+public final class KafkaListener {
+  public static final int SENDERS = ResponseWriters.THREADS;
+
+  private static final long PATROL_NANOS = Nanos.millis(50);
+
+  private final Loop loop;
+  private final Partitions partitions;
+  private final Cluster cluster;
+
+  private final Dispatcher dispatcher = new Dispatcher();
+  private final RequestBudget requestBudget;
+  private final ResponseBudget responseBudget;
+  private final RequestHeap heap;
+  private final RequestThrottle turns;
+  private final Set<KafkaConnection> connections = new LinkedHashSet<>();
+  private final Consumer<KafkaConnection> onClosed = connections::remove;
+  private final ProduceApi produce;
+  private boolean wasReady;
+
+  /**
+   * Makes a door that serves topics. {@link Codecs#load} must have been called.
+   *
+   * @param limitBytes the size of each of four budgets: for requests that have not fully arrived or
+   *     cannot start yet, for requests in progress, for fetch sessions, and for answers that
+   *     clients have not read. Connections are bounded by the caller.
+   * @param account what requests in progress and fetch sessions borrow from
+   * @param background for large batches and answers. It gets at most one task a connection.
+   * @param senders {@link #SENDERS} threads that help a busy loop to write answers
+   * @param onLoop runs a task on the loop, from any thread
+   */
+  public KafkaListener(
+      Loop loop,
+      Partitions partitions,
+      Cluster cluster,
+      long limitBytes,
+      HeapAccount account,
+      Executor background,
+      Executor senders,
+      Executor onLoop) {
+    this.loop = loop;
+    this.partitions = partitions;
+    this.cluster = cluster;
+
+    this.requestBudget = new RequestBudget(loop, partitions, limitBytes);
+    this.responseBudget = new ResponseBudget(loop, limitBytes, senders);
+
+    this.heap = new RequestHeap(loop, account.share(limitBytes));
+    this.turns = new RequestThrottle(loop);
+    var metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
+    var routing = new Routing(loop, partitions, cluster, metadataWaiters);
+    var unpacker = new BatchValidator(loop, background, onLoop);
+    this.produce = new ProduceApi(loop, partitions, routing, metadataWaiters, unpacker);
+    register(produce);
+    register(new InitProducerIdApi(loop));
+    register(
+        new FetchApi(
+            loop,
+            routing,
+            metadataWaiters,
+            responseBudget,
+            account.lastingShare(limitBytes + limitBytes / 4)));
+    register(new ListOffsetsApi(loop, routing, unpacker));
+    register(new OffsetForLeaderEpochApi(routing));
+    register(new DeleteRecordsApi(routing));
+    register(
+        new MetadataApi(
+            cluster, routing, metadataWaiters, new SlowResponses(loop, background, onLoop)));
+    register(new DescribeClusterApi(cluster, routing));
+    register(new CreateTopicsApi(cluster));
+    register(new DeleteTopicsApi(cluster, routing, metadataWaiters));
+    register(new CreatePartitionsApi(cluster, metadataWaiters));
+    register(new DescribeConfigsApi(cluster, metadataWaiters));
+    register(new IncrementalAlterConfigsApi(cluster, metadataWaiters));
+    loop.every(PATROL_NANOS, this::patrol);
+  }
+
+  public void register(Api<?> api) {
+    dispatcher.register(api);
+  }
+
+  /** Replaces {@link Guard#OPEN}. */
+  public void guard(Guard guard) {
+    dispatcher.guard(guard);
+  }
+
+  public void onPublish(PublishListener listener) {
+    produce.onPublish(listener);
+  }
+
+  /** Takes a new connection, behind whatever handlers (such as TLS) its pipeline already has. */
+  public void serve(Channel channel) {
+    // A node that has yet to catch up would tell clients that their topics do not exist.
+    wasReady = wasReady || cluster.isReady();
+    if (!wasReady || partitions.isCutOff()) {
+      channel.close();
+      return;
+    }
+    var connection =
+        new KafkaConnection(
+            loop, channel, dispatcher, requestBudget, responseBudget, heap, turns, onClosed);
+    connections.add(connection);
+    channel.config().setRecvByteBufAllocator(new ReadSizes(connection, requestBudget));
+    channel.pipeline().addLast(connection);
+  }
+
+  /** For a node that is about to stop: sends producers to their leaders, instead of forwarding. */
+  public void redirectProducers() {
+    produce.redirect();
+  }
+
+  /** For its last moments: stores nothing more, so that no outcome need be left unknown. */
+  public void refusePublishes() {
+    produce.refuseAll();
+  }
+
+  /** Answers what is pending and closes every connection, so that clients look elsewhere. */
+  public void dismissClients() {
+    List.copyOf(connections).forEach(KafkaConnection::dismiss);
+  }
+
+  public KafkaStats stats() {
+    return new KafkaStats(
+        connections.size(),
+        requestBudget.waitingConnections() + heap.waitingConnections(),
+        requestBudget.heldBytes(),
+        heap.heldBytes(),
+        responseBudget.heldBytes(),
+        dispatcher.failures());
+  }
+
+  private void patrol() {
+    if (partitions.isCutOff()) {
+      dismissClients();
+    }
+    requestBudget.evictStalled(connections);
+    heap.resumeThoseThatFit();
+    heap.evictHeaviest(connections);
+    responseBudget.evict(connections);
+  }
+}

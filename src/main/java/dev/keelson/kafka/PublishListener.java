@@ -1,9 +1,0 @@
-package dev.keelson.kafka;
-
-import dev.keelson.stream.Outcome;
-
-/** Hears of every batch that the door has published. It runs on the loop, and must be quick. */
-public interface PublishListener {
-  /** {@code latencyNanos} runs from the start of the request to the batch's outcome. */
-  void published(Outcome outcome, int messages, int bytes, long latencyNanos);
-}

@@ -1,0 +1,86 @@
+package dev.keelson.kafka.admin;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Countdown;
+import dev.keelson.kafka.routing.MetadataWaiters;
+import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.record.Refusal;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+
+/** Adds partitions to topics. */
+public final class CreatePartitionsApi implements Api<CreatePartitionsRequestData> {
+  private final Cluster cluster;
+  private final MetadataWaiters metadataWaiters;
+
+  public CreatePartitionsApi(Cluster cluster, MetadataWaiters metadataWaiters) {
+    this.cluster = cluster;
+    this.metadataWaiters = metadataWaiters;
+  }
+
+  @Override
+  public Signature<CreatePartitionsRequestData> signature() {
+    return new Signature<>(ApiKeys.CREATE_PARTITIONS, 0, 3, CreatePartitionsRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, CreatePartitionsRequestData request) {
+    call.holdLaterRequests();
+    metadataWaiters.awaitTopics(
+        call,
+        () -> request.topics().stream().allMatch(t -> cluster.metadata().topic(t.name()) != null),
+        () -> grow(call, request));
+  }
+
+  private void grow(Call call, CreatePartitionsRequestData request) {
+    var response = new CreatePartitionsResponseData();
+    var commands = new Countdown(() -> call.reply(response));
+    Set<String> seen = new HashSet<>();
+    for (CreatePartitionsTopic asked : request.topics()) {
+      var answer = new CreatePartitionsTopicResult().setName(asked.name());
+      response.results().add(answer);
+      Topic topic = cluster.metadata().topic(asked.name());
+      Refusal refusal = seen.add(asked.name()) ? check(call, asked, topic) : Verdicts.NAMED_TWICE;
+      fill(answer, refusal);
+      if (refusal == null && topic != null && !request.validateOnly()) {
+        commands.begin();
+        cluster.submit(
+            new Command.AddPartitions(topic.id(), asked.count()),
+            result -> {
+              fill(answer, Verdicts.onItem(result, 0));
+              commands.end();
+            });
+      }
+    }
+    commands.seal();
+  }
+
+  private @Nullable Refusal check(Call call, CreatePartitionsTopic asked, @Nullable Topic topic) {
+    Refusal refusal = Verdicts.onChanging(cluster, call, AclOperation.ALTER, asked.name(), topic);
+    if (refusal != null || topic == null) {
+      return refusal;
+    }
+    if (asked.assignments() != null && !asked.assignments().isEmpty()) {
+      return Verdicts.NO_ASSIGNMENTS;
+    }
+    return asked.count() > topic.partitions() ? null : Verdicts.of(Verdict.INVALID_PARTITIONS);
+  }
+
+  private static void fill(CreatePartitionsTopicResult answer, @Nullable Refusal refusal) {
+    if (refusal != null) {
+      answer.setErrorCode(refusal.code()).setErrorMessage(refusal.message());
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.keelson.kafka.admin;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Frames;
+import dev.keelson.kafka.routing.MetadataWaiters;
+import dev.keelson.kafka.routing.Routing;
+import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.record.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Deletes topics, by name or by ID. */
+public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
+  private final Cluster cluster;
+  private final Routing routing;
+  private final MetadataWaiters metadataWaiters;
+
+  public DeleteTopicsApi(Cluster cluster, Routing routing, MetadataWaiters metadataWaiters) {
+    this.cluster = cluster;
+    this.routing = routing;
+    this.metadataWaiters = metadataWaiters;
+  }
+
+  @Override
+  public Signature<DeleteTopicsRequestData> signature() {
+    return new Signature<>(ApiKeys.DELETE_TOPICS, 1, 6, DeleteTopicsRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, DeleteTopicsRequestData request) {
+    List<DeleteTopicState> asked =
+        Stream.concat(
+                request.topics().stream(),
+                request.topicNames().stream().map(name -> new DeleteTopicState().setName(name)))
+            .distinct()
+            .toList();
+    call.holdLaterRequests();
+    metadataWaiters.awaitTopics(
+        call,
+        () -> asked.stream().allMatch(topic -> find(topic) != null),
+        () -> delete(call, asked));
+  }
+
+  private @Nullable Topic find(DeleteTopicState asked) {
+    return routing.topic(asked.name(), asked.topicId());
+  }
+
+  private void delete(Call call, List<DeleteTopicState> asked) {
+    var response = new DeleteTopicsResponseData();
+    Frames.presize(response.responses(), asked.size());
+    List<UUID> doomed = new ArrayList<>();
+    List<DeletableTopicResult> answers = new ArrayList<>();
+    for (DeleteTopicState one : asked) {
+      var answer = new DeletableTopicResult().setName(one.name()).setTopicId(one.topicId());
+      response.responses().add(answer);
+      Topic topic = find(one);
+      String name = topic == null ? Objects.requireNonNullElse(one.name(), "") : topic.name();
+      Refusal refusal =
+          topic == null && !one.topicId().equals(Uuid.ZERO_UUID)
+              ? Verdicts.onMissing(cluster, Errors.UNKNOWN_TOPIC_ID)
+              : Verdicts.onChanging(cluster, call, AclOperation.DELETE, name, topic);
+      fill(answer, refusal);
+      if (refusal == null && topic != null) {
+        doomed.add(topic.id());
+        answers.add(answer);
+      }
+    }
+    if (doomed.isEmpty()) {
+      call.reply(response);
+      return;
+    }
+    cluster.submit(
+        new Command.DeleteTopics(doomed),
+        result -> {
+          for (int item = 0; item < answers.size(); item++) {
+            fill(answers.get(item), Verdicts.onItem(result, item));
+          }
+          call.reply(response);
+        });
+  }
+
+  private static void fill(DeletableTopicResult answer, @Nullable Refusal refusal) {
+    if (refusal != null) {
+      answer.setErrorCode(refusal.code()).setErrorMessage(refusal.message());
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.keelson.kafka.admin;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Frames;
+import dev.keelson.kafka.network.SlowResponses;
+import dev.keelson.kafka.routing.MetadataWaiters;
+import dev.keelson.kafka.routing.Routing;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a client of the live nodes, and of who leads what. It never creates a topic. */
+public final class MetadataApi implements Api<MetadataRequestData> {
+  private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
+
+  private record Wanted(@Nullable String name, Uuid id) {}
+
+  private final Cluster cluster;
+  private final Routing routing;
+  private final MetadataWaiters metadataWaiters;
+  private final SlowResponses answers;
+
+  public MetadataApi(
+      Cluster cluster, Routing routing, MetadataWaiters metadataWaiters, SlowResponses answers) {
+    this.cluster = cluster;
+    this.routing = routing;
+    this.metadataWaiters = metadataWaiters;
+    this.answers = answers;
+  }
+
+  @Override
+  public Signature<MetadataRequestData> signature() {
+    return new Signature<>(ApiKeys.METADATA, 0, 13, MetadataRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, MetadataRequestData request) {
+    if (request.topics() == null || (call.version() == 0 && request.topics().isEmpty())) {
+      answers.answer(
+          call,
+          cluster.metadata().partitionCount(),
+          () -> plan(List.copyOf(cluster.metadata().topics()), topic -> listed(call, topic)));
+      return;
+    }
+    Set<Wanted> wanted = new LinkedHashSet<>();
+    for (var topic : request.topics()) {
+      boolean byId = !topic.topicId().equals(Uuid.ZERO_UUID);
+      wanted.add(new Wanted(byId ? null : topic.name(), topic.topicId()));
+    }
+    metadataWaiters.awaitTopics(
+        call,
+        () -> wanted.stream().allMatch(topic -> routing.topic(topic.name(), topic.id()) != null),
+        () ->
+            answers.answer(
+                call, sizeOf(wanted), () -> plan(wanted, topic -> describe(call, topic))));
+  }
+
+  /** Counts partitions only as far as it matters. */
+  private long sizeOf(Set<Wanted> wanted) {
+    return wanted.stream()
+        .limit(SlowResponses.ITEMS_PER_CYCLE + 1)
+        .map(topic -> routing.topic(topic.name(), topic.id()))
+        .mapToLong(topic -> topic == null ? 1 : topic.partitions())
+        .sum();
+  }
+
+  private <T> SlowResponses.Work plan(
+      Collection<T> topics, Function<T, @Nullable MetadataResponseTopic> describer) {
+    MetadataResponseData response = describeNodes();
+    Frames.presize(response.topics(), topics.size());
+    Function<T, IntSupplier> step =
+        topic ->
+            () -> {
+              MetadataResponseTopic described = describer.apply(topic);
+              if (described == null) {
+                return 1;
+              }
+              response.topics().add(described);
+              return Math.max(1, described.partitions().size());
+            };
+    return new SlowResponses.Work(response, topics.stream().map(step).iterator());
+  }
+
+  /** The topic may have changed or gone since the answer was begun. */
+  private @Nullable MetadataResponseTopic listed(Call call, Topic earlier) {
+    Topic topic = cluster.metadata().topic(earlier.id());
+    return topic != null && call.may(AclOperation.DESCRIBE, ResourceType.TOPIC, topic.name())
+        ? describe(topic)
+        : null;
+  }
+
+  /** Any node can pass a command to the controller, so each names itself as that. */
+  private MetadataResponseData describeNodes() {
+    var response =
+        new MetadataResponseData()
+            .setClusterId(routing.clusterId())
+            .setControllerId(cluster.self());
+    for (Node node : routing.liveNodes()) {
+      response
+          .brokers()
+          .add(
+              new MetadataResponseBroker()
+                  .setNodeId(node.id())
+                  .setHost(node.kafka().host())
+                  .setPort(node.kafka().port())
+                  .setRack(Routing.rackOf(node)));
+    }
+    return response;
+  }
+
+  private MetadataResponseTopic describe(Call call, Wanted wanted) {
+    Topic topic = routing.topic(wanted.name(), wanted.id());
+    String name = topic == null ? wanted.name() : topic.name();
+    Errors error;
+    if (name != null && !call.may(AclOperation.DESCRIBE, ResourceType.TOPIC, name)) {
+      error = Errors.TOPIC_AUTHORIZATION_FAILED;
+    } else if (topic != null) {
+      return describe(topic);
+    } else if (name != null && !Topic.isValidName(name)) {
+      error = Errors.INVALID_TOPIC_EXCEPTION;
+    } else {
+      error = cluster.isChecked() ? routing.unknownTopic(wanted.id()) : Errors.LEADER_NOT_AVAILABLE;
+    }
+    boolean needsName = wanted.name() == null && call.version() < FIRST_VERSION_WITH_NULL_NAMES;
+    return new MetadataResponseTopic()
+        .setName(needsName ? "" : wanted.name())
+        .setTopicId(wanted.id())
+        .setErrorCode(error.code());
+  }
+
+  private MetadataResponseTopic describe(Topic topic) {
+    var described =
+        new MetadataResponseTopic()
+            .setName(topic.name())
+            .setTopicId(Routing.idOf(topic))
+            .setIsInternal(topic.settings().internal());
+    for (int partition = 0; partition < topic.partitions(); partition++) {
+      described
+          .partitions()
+          .add(describe(topic.partitionId(partition)).setPartitionIndex(partition));
+    }
+    return described;
+  }
+
+  private MetadataResponsePartition describe(long partitionId) {
+    Placement placement = Objects.requireNonNull(cluster.metadata().placement(partitionId));
+    LeaderAndEpoch leader = Objects.requireNonNull(routing.leaderOf(partitionId));
+    List<Integer> replicas = placement.replicas();
+    var described =
+        new MetadataResponsePartition().setReplicaNodes(replicas).setLeaderEpoch(leader.epoch());
+    for (Integer node : replicas) {
+      (routing.isUp(node) ? described.isrNodes() : described.offlineReplicas()).add(node);
+    }
+    if (routing.isUp(leader.node())) {
+      return described.setLeaderId(leader.node());
+    }
+    // A live replica is the first to learn of the next leader, and forwards to it.
+    return described.isrNodes().isEmpty()
+        ? described.setLeaderId(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())
+        : described.setLeaderId(described.isrNodes().getFirst());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.keelson.kafka.fetch;
+
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Client;
+import dev.keelson.kafka.network.ResponseBudget;
+import dev.keelson.kafka.routing.MetadataWaiters;
+import dev.keelson.kafka.routing.Routing;
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Loop;
+import io.netty.util.AttributeKey;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Serves consumers. Each connection has one {@link FetchSession}, whether or not its client asks
+ * for one, so there is no cache of sessions to search or evict from.
+ */
+public final class FetchApi implements Api<FetchRequestData> {
+  private static final AttributeKey<FetchSession> SESSION = AttributeKey.valueOf("fetchSession");
+
+  private final FetchSession.Shared shared;
+
+  public FetchApi(
+      Loop loop,
+      Routing routing,
+      MetadataWaiters metadataWaiters,
+      ResponseBudget responseBudget,
+      HeapAccount.Share sessions) {
+    this.shared = new FetchSession.Shared(loop, routing, metadataWaiters, responseBudget, sessions);
+  }
+
+  @Override
+  public Signature<FetchRequestData> signature() {
+    return new Signature<>(ApiKeys.FETCH, 4, 18, FetchRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, FetchRequestData request) {
+    // The session keeps what it needs of the request, and has a budget of its own.
+    call.forgetRequest();
+    Client client = call.client();
+    client.state(SESSION, () -> FetchSession.open(shared, client)).fetch(call, request);
+  }
+}

@@ -1,0 +1,352 @@
+package dev.keelson.kafka.fetch;
+
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.routing.Routing;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.record.RecordBatches;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One consumer's place in one partition, and what has been read for it and not yet sent. It watches
+ * the partition from one fetch to the next, so an idle partition costs a fetch nothing.
+ */
+final class FetchCursor {
+  /** A partition as the client names it: by the topic's name, or by its ID. */
+  record Key(String topic, Uuid topicId, int partition) {}
+
+  private static final long SERVED = -1;
+  private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+  final Key key;
+  private final LongPoll poll;
+  private final FetchSession.Shared shared;
+  private final Runnable watcher = this::streamChanged;
+
+  private long clientOffset = -1;
+  private int clientEpoch = -1;
+  private int maxBytes;
+
+  private long partitionId = -1;
+  private @Nullable LeaderHandle leadership;
+  private String topicName;
+  private long unservedSinceNanos = SERVED;
+  private boolean closed;
+
+  /** Batches from {@link #clientOffset} up to {@link #nextOffset}, before its position. */
+  private ByteBuffer staged = NOTHING;
+
+  private long nextOffset = -1;
+  private boolean reading;
+
+  /** What its place in the outflow's line for large batches is known by. */
+  private @Nullable Runnable whenReserved;
+
+  private boolean cold;
+  private Errors error = Errors.NONE;
+  private @Nullable LeaderAndEpoch hint;
+  private long startOffset = -1;
+  private long endOffset = -1;
+
+  // The bookkeeping of the poll, and of the session.
+  boolean awaitsVisit;
+  boolean awaitsReport;
+  long lastListedIn;
+
+  FetchCursor(Key key, LongPoll poll, FetchSession.Shared shared) {
+    this.key = key;
+    this.poll = poll;
+    this.shared = shared;
+    this.topicName = key.topic();
+  }
+
+  void moveTo(FetchPartition asked) {
+    maxBytes = asked.partitionMaxBytes();
+    if (asked.fetchOffset() != clientOffset
+        || asked.currentLeaderEpoch() != clientEpoch
+        || leadership == null) {
+      if (asked.fetchOffset() != clientOffset) {
+        clientOffset = asked.fetchOffset();
+        unstage();
+      }
+      clientEpoch = asked.currentLeaderEpoch();
+      poll.revisit(this);
+    }
+  }
+
+  /**
+   * A deleted partition's leadership lasts until this node has saved the news, and by then its name
+   * may belong to another.
+   */
+  void leaveIfDeleted() {
+    if (partitionId >= 0 && shared.routing.metadata().isDeleted(partitionId)) {
+      partitionId = -1;
+      unstage();
+      unwatch();
+      poll.revisit(this);
+    }
+  }
+
+  int stagedBytes() {
+    return staged.position();
+  }
+
+  /** Whether the last read had to wait, for the disk or for memory. */
+  boolean isCold() {
+    return cold;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Nullable LeaderAndEpoch hint() {
+    return hint;
+  }
+
+  /** Reads what is new, up to about {@code roomBytes}, or finds out why it cannot. */
+  void visit(Call call, int roomBytes) {
+    if (closed || reading) {
+      return;
+    }
+    LeaderHandle serving = findLeadership(call);
+    if (serving == null) {
+      return;
+    }
+    if (serving.endOffset() != endOffset || serving.startOffset() != startOffset) {
+      endOffset = serving.endOffset();
+      startOffset = serving.startOffset();
+      poll.report(this);
+    }
+    if (nextOffset == endOffset) {
+      unservedSinceNanos = SERVED;
+      cold = false;
+    } else if (stagedBytes() > 0 && stagedBytes() >= maxBytes) {
+      poll.revisit(this);
+    } else {
+      read(serving, Math.clamp(maxBytes - (long) stagedBytes(), 1, roomBytes));
+    }
+  }
+
+  private @Nullable LeaderHandle findLeadership(Call call) {
+    Routing.Route route =
+        leadership != null && !leadership.isOver() && leadership.epoch() >= clientEpoch
+            ? null
+            : reroute();
+    if (!topicName.isEmpty() && !call.may(AclOperation.READ, ResourceType.TOPIC, topicName)) {
+      unstage();
+      fail(Errors.TOPIC_AUTHORIZATION_FAILED);
+      return null;
+    }
+    switch (route) {
+      case null -> {}
+      case Routing.Here here -> {
+        leadership = here.leadership();
+        partitionId = leadership.partitionId();
+        leadership.watch(watcher);
+      }
+      case Routing.Elsewhere(LeaderAndEpoch leader) -> {
+        hint = leader;
+        fail(Errors.NOT_LEADER_OR_FOLLOWER);
+      }
+      case Routing.Unsettled unsettled -> holdOrFail(unsettled.error());
+    }
+    return leadership;
+  }
+
+  private Routing.Route reroute() {
+    unwatch();
+    Topic topic = shared.routing.topic(key.topic(), key.topicId());
+    if (topic == null) {
+      return new Routing.Unsettled(shared.routing.unknownTopic(key.topicId()));
+    }
+    topicName = topic.name();
+    long named = topic.partitionId(key.partition());
+    return named < 0
+        ? new Routing.Unsettled(shared.routing.unknownPartition())
+        : shared.routing.route(named, clientEpoch);
+  }
+
+  private void holdOrFail(Errors ifItLasts) {
+    if (unservedSinceNanos == SERVED) {
+      unservedSinceNanos = shared.loop.nanos();
+    }
+    if (shared.loop.nanos() - unservedSinceNanos < Routing.LEADER_PATIENCE_NANOS) {
+      poll.revisitOnNews(this);
+    } else {
+      fail(ifItLasts);
+    }
+  }
+
+  /** What is staged is saved whatever has happened since, so it goes first and the error later. */
+  private void fail(Errors failure) {
+    if (stagedBytes() == 0) {
+      error = failure;
+      unservedSinceNanos = SERVED;
+      poll.report(this);
+    }
+    poll.answerSoon();
+  }
+
+  private void read(LeaderHandle serving, int bytes) {
+    long offset = nextOffset;
+    reading = true;
+    cold = false;
+    serving.read(offset, bytes, result -> found(serving, offset, result));
+    if (reading) {
+      cold = true;
+      poll.diskReadBegan();
+    }
+  }
+
+  /**
+   * A read returns a whole batch, however little was asked for, so only now is its size known.
+   * Nothing has been copied yet. What there is no room for is let go, and read again later.
+   */
+  private void found(LeaderHandle serving, long offset, ReadResult result) {
+    int bytes = result instanceof ReadResult.Batches read ? sizeOf(read.batches()) : 0;
+    boolean large = bytes > LongPoll.ANSWER_BYTES;
+    if (large && !closed && offset == nextOffset && !shared.responseBudget.mayTakeLarge(bytes)) {
+      whenReserved = () -> readReserved(serving, offset, bytes);
+      shared.responseBudget.reserve(bytes, whenReserved);
+    } else if (bytes > 0 && shared.responseBudget.isFull()) {
+      endRead(offset, null);
+    } else {
+      endRead(offset, result);
+    }
+  }
+
+  private void readReserved(LeaderHandle serving, long offset, int bytes) {
+    whenReserved = null;
+    serving.read(
+        offset,
+        1,
+        result -> {
+          shared.responseBudget.charge(-bytes);
+          endRead(offset, result);
+        });
+  }
+
+  private void endRead(long offset, @Nullable ReadResult result) {
+    reading = false;
+    if (!closed) {
+      poll.revisit(this);
+      if (result != null) {
+        accept(offset, result);
+      }
+    }
+    if (cold) {
+      poll.diskReadEnded();
+    }
+  }
+
+  private static int sizeOf(List<ByteBuffer> batches) {
+    int bytes = 0;
+    for (ByteBuffer batch : batches) {
+      bytes += batch.remaining();
+    }
+    return bytes;
+  }
+
+  private void accept(long offset, ReadResult result) {
+    if (offset != nextOffset || partitionId < 0) {
+      return;
+    }
+    switch (result) {
+      case ReadResult.Batches read -> {
+        unservedSinceNanos = SERVED;
+        startOffset = read.startOffset();
+        endOffset = Math.max(endOffset, read.endOffset());
+        stage(read.batches());
+      }
+      case ReadResult.OutOfRange _ -> fail(Errors.OFFSET_OUT_OF_RANGE);
+      case ReadResult.Unavailable _ -> holdOrFail(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+  }
+
+  private void stage(List<ByteBuffer> batches) {
+    int bytes = sizeOf(batches);
+    if (bytes == 0) {
+      return;
+    }
+    if (bytes > staged.remaining()) {
+      staged = ByteBuffer.allocate(stagedBytes() + stagedBytes() / 2 + bytes).put(staged.flip());
+    }
+    for (ByteBuffer batch : batches) {
+      staged.put(staged.position(), batch, batch.position(), batch.remaining());
+      staged.position(staged.position() + batch.remaining());
+    }
+    nextOffset = RecordBatches.offsetAfter(batches.getLast());
+    poll.staged(bytes);
+    poll.report(this);
+  }
+
+  /** This partition's part of an answer. Whatever it leaves unfinished is visited again. */
+  PartitionData answer(boolean withBatches) {
+    var answer =
+        new PartitionData()
+            .setPartitionIndex(key.partition())
+            .setErrorCode(error.code())
+            .setHighWatermark(-1)
+            .setRecords(MemoryRecords.EMPTY);
+    if (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE) {
+      answer
+          .setHighWatermark(endOffset)
+          .setLastStableOffset(endOffset)
+          .setLogStartOffset(startOffset);
+    }
+    if (error != Errors.NONE || stagedBytes() > 0) {
+      poll.revisit(this);
+    }
+    if (withBatches && stagedBytes() > 0) {
+      answer.setRecords(MemoryRecords.readableRecords(staged.slice(0, stagedBytes())));
+      // The client moves the cursor. If it does not, it gets the same batches again.
+      unstage();
+    }
+    error = Errors.NONE;
+    hint = null;
+    return answer;
+  }
+
+  /** Forgets what has been read, and any error in reading it. */
+  void unstage() {
+    poll.staged(-stagedBytes());
+    staged = NOTHING;
+    nextOffset = clientOffset;
+    error = Errors.NONE;
+  }
+
+  void close() {
+    closed = true;
+    unstage();
+    unwatch();
+  }
+
+  /** Also leaves the line for a large batch, which was to be read from this leadership. */
+  private void unwatch() {
+    if (whenReserved != null && shared.responseBudget.cancel(whenReserved)) {
+      whenReserved = null;
+      endRead(nextOffset, null);
+    }
+    if (leadership != null) {
+      leadership.unwatch(watcher);
+      leadership = null;
+    }
+  }
+
+  private void streamChanged() {
+    poll.revisit(this);
+    poll.wake();
+  }
+}

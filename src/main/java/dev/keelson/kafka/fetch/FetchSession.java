@@ -1,0 +1,219 @@
+package dev.keelson.kafka.fetch;
+
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Client;
+import dev.keelson.kafka.network.ResponseBudget;
+import dev.keelson.kafka.routing.MetadataWaiters;
+import dev.keelson.kafka.routing.Routing;
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** The partitions that one connection consumes, which each fetch replaces or amends (KIP-227). */
+final class FetchSession {
+  /** The heap that a cursor takes, with a topic's name of up to {@link #NAME_CHARS_PER_CURSOR}. */
+  private static final int CURSOR_BYTES = 250;
+
+  private static final int NAME_CHARS_PER_CURSOR = 64;
+  private static final int MOST_CURSORS = 250_000;
+
+  private static final int SMALL_SESSION_CURSORS = 256;
+
+  /** Such a session costs less than its connection, which has a bound of its own. */
+  private static final int TINY_SESSION_CURSORS = 4;
+
+  private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
+  private static final int MAX_TOPIC_NAME_LENGTH = 249;
+
+  /** What all sessions on a node have in common. */
+  static final class Shared {
+    final Loop loop;
+    final Routing routing;
+    final MetadataWaiters metadataWaiters;
+    final ResponseBudget responseBudget;
+
+    private final HeapAccount.Share heap;
+
+    Shared(
+        Loop loop,
+        Routing routing,
+        MetadataWaiters metadataWaiters,
+        ResponseBudget responseBudget,
+        HeapAccount.Share heap) {
+      this.heap = heap;
+      this.loop = loop;
+      this.routing = routing;
+      this.metadataWaiters = metadataWaiters;
+      this.responseBudget = responseBudget;
+    }
+  }
+
+  private final Shared shared;
+  private final LongPoll poll;
+  private final Map<FetchCursor.Key, FetchCursor> cursors = new HashMap<>();
+
+  private int id = FetchMetadata.INVALID_SESSION_ID;
+  private int nextEpoch;
+  private boolean usesTopicIds;
+  private long fetches;
+  private long deletedStreams;
+  private int weight;
+
+  /** The most that its cursors have weighed. That stays charged, as its tables never shrink. */
+  private int chargedWeight;
+
+  private boolean closed;
+
+  private FetchSession(Shared shared) {
+    this.shared = shared;
+    this.poll = new LongPoll(shared);
+  }
+
+  static FetchSession open(Shared shared, Client client) {
+    var session = new FetchSession(shared);
+    client.onClose(session::close);
+    return session;
+  }
+
+  void fetch(Call call, FetchRequestData request) {
+    if (closed) {
+      call.finishSilently();
+      return;
+    }
+    int epoch = request.sessionEpoch();
+    boolean full = epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH;
+    boolean byId = call.version() >= FIRST_VERSION_WITH_TOPIC_IDS;
+    Errors error = full ? restart(epoch, byId) : advance(request.sessionId(), epoch, byId);
+    if (error != Errors.NONE) {
+      call.reply(new FetchResponseData().setErrorCode(error.code()));
+      return;
+    }
+    List<FetchCursor> listed = update(request, full);
+    if (listed == null) {
+      call.disconnect();
+      return;
+    }
+    leaveDeletedStreams();
+    poll.begin(call, request, id, full ? listed : null);
+  }
+
+  private Errors restart(int epoch, boolean byId) {
+    usesTopicIds = byId;
+    id =
+        epoch == FetchMetadata.FINAL_EPOCH
+            ? FetchMetadata.INVALID_SESSION_ID
+            : shared.loop.random().nextInt(1, Integer.MAX_VALUE);
+    nextEpoch = 1;
+    return Errors.NONE;
+  }
+
+  /** An answer by name cannot speak of a partition that was asked for by ID, nor the reverse. */
+  private Errors advance(int sessionId, int epoch, boolean byId) {
+    if (sessionId != id || id == FetchMetadata.INVALID_SESSION_ID) {
+      return Errors.FETCH_SESSION_ID_NOT_FOUND;
+    }
+    if (epoch != nextEpoch) {
+      return Errors.INVALID_FETCH_SESSION_EPOCH;
+    }
+    if (byId != usesTopicIds) {
+      return Errors.FETCH_SESSION_TOPIC_ID_ERROR;
+    }
+    nextEpoch = FetchMetadata.nextEpoch(epoch);
+    return Errors.NONE;
+  }
+
+  /** Returns the cursors that the request lists, or null if the session would be too large. */
+  private @Nullable List<FetchCursor> update(FetchRequestData request, boolean full) {
+    fetches++;
+    boolean anyClosed = false;
+    for (var topic : request.forgottenTopicsData()) {
+      for (int partition : topic.partitions()) {
+        var key = new FetchCursor.Key(topic.topic(), topic.topicId(), partition);
+        anyClosed |= forget(cursors.remove(key));
+      }
+    }
+    List<FetchCursor> listed = new ArrayList<>();
+    for (var topic : request.topics()) {
+      for (var asked : topic.partitions()) {
+        FetchCursor cursor =
+            cursorFor(new FetchCursor.Key(topic.topic(), topic.topicId(), asked.partition()));
+        if (cursor == null) {
+          return null;
+        }
+        if (cursor.lastListedIn != fetches) {
+          cursor.lastListedIn = fetches;
+          cursor.moveTo(asked);
+          listed.add(cursor);
+        }
+      }
+    }
+    if (full && cursors.size() > listed.size()) {
+      anyClosed |= cursors.values().removeIf(c -> c.lastListedIn != fetches && forget(c));
+    }
+    if (anyClosed) {
+      poll.dropClosedCursors();
+    }
+    return listed;
+  }
+
+  private void leaveDeletedStreams() {
+    long deletedNow = shared.routing.metadata().deletedPartitions();
+    if (deletedStreams != deletedNow) {
+      deletedStreams = deletedNow;
+      cursors.values().forEach(FetchCursor::leaveIfDeleted);
+    }
+  }
+
+  private @Nullable FetchCursor cursorFor(FetchCursor.Key key) {
+    FetchCursor cursor = cursors.get(key);
+    if (cursor == null && key.topic().length() <= MAX_TOPIC_NAME_LENGTH && hasRoomFor(key)) {
+      cursor = new FetchCursor(key, poll, shared);
+      cursors.put(key, cursor);
+      weight += weightOf(key);
+      shared.heap.charge((long) CURSOR_BYTES * Math.max(0, weight - chargedWeight));
+      chargedWeight = Math.max(chargedWeight, weight);
+    }
+    return cursor;
+  }
+
+  /** In cursors. A long name, in characters of two bytes, takes as much heap as more of them. */
+  private static int weightOf(FetchCursor.Key key) {
+    return 1 + key.topic().length() / NAME_CHARS_PER_CURSOR;
+  }
+
+  private boolean hasRoomFor(FetchCursor.Key key) {
+    int wanted = weight + weightOf(key);
+    long held = shared.heap.usedBytes() / CURSOR_BYTES;
+    long most = Math.min(MOST_CURSORS, shared.heap.limitBytes() / CURSOR_BYTES);
+    // The last fifth is kept for small sessions.
+    return wanted <= chargedWeight
+        || held < most - most / 5
+        || wanted <= (held >= most ? TINY_SESSION_CURSORS : SMALL_SESSION_CURSORS);
+  }
+
+  private boolean forget(@Nullable FetchCursor cursor) {
+    if (cursor != null) {
+      cursor.close();
+      weight -= weightOf(cursor.key);
+    }
+    return cursor != null;
+  }
+
+  private void close() {
+    closed = true;
+    poll.close();
+    cursors.values().forEach(this::forget);
+    cursors.clear();
+    shared.heap.charge((long) -CURSOR_BYTES * chargedWeight);
+    chargedWeight = 0;
+    poll.dropClosedCursors();
+  }
+}

@@ -1,0 +1,215 @@
+package dev.keelson.kafka.fetch;
+
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Countdown;
+import dev.keelson.kafka.routing.Routing;
+import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.record.BatchValidator;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.record.RecordScan;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/** Finds a partition's start, its end, or its first message at or after a time. */
+public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
+  private static final int FIRST_VERSION_WITH_EPOCHS = 4;
+  private static final int SCAN_BYTES = 256 << 10;
+
+  /** A search by time holds a whole batch in memory, and may have to read the disk for it. */
+  private static final int MAX_SEARCHES = 2;
+
+  private final Loop loop;
+  private final Routing routing;
+  private final BatchValidator unpacker;
+  private final Queue<Listing> waitingToSearch = new ArrayDeque<>();
+  private int searching;
+
+  public ListOffsetsApi(Loop loop, Routing routing, BatchValidator unpacker) {
+    this.loop = loop;
+    this.routing = routing;
+    this.unpacker = unpacker;
+  }
+
+  /** Version 7 would promise the message with the greatest timestamp, which no index holds. */
+  @Override
+  public Signature<ListOffsetsRequestData> signature() {
+    return new Signature<>(ApiKeys.LIST_OFFSETS, 1, 6, ListOffsetsRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, ListOffsetsRequestData request) {
+    call.holdLaterRequests();
+    new Listing(call).start(request);
+  }
+
+  private void startSearches() {
+    while (searching < MAX_SEARCHES && !waitingToSearch.isEmpty()) {
+      searching++;
+      waitingToSearch.remove().searchOnce();
+    }
+  }
+
+  private record Search(
+      LeaderHandle leadership, long timeMillis, ListOffsetsPartitionResponse answer) {}
+
+  /** One request. Its searches by time take turns with those of other requests. */
+  private final class Listing {
+    private final Call call;
+    private final ListOffsetsResponseData response = new ListOffsetsResponseData();
+    private final Countdown confirmations = new Countdown(this::proceed);
+    private final Queue<Search> searches = new ArrayDeque<>();
+
+    Listing(Call call) {
+      this.call = call;
+    }
+
+    void start(ListOffsetsRequestData request) {
+      Set<TopicPartition> seen = new HashSet<>();
+      for (var topic : request.topics()) {
+        var answers = new ListOffsetsTopicResponse().setName(topic.name());
+        response.topics().add(answers);
+        for (ListOffsetsPartition asked : topic.partitions()) {
+          var answer = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
+          answers.partitions().add(answer);
+          if (seen.add(new TopicPartition(topic.name(), asked.partitionIndex()))) {
+            list(topic.name(), asked, answer);
+          } else {
+            answer.setErrorCode(Verdicts.NAMED_TWICE.code());
+          }
+        }
+      }
+      confirmations.seal();
+    }
+
+    private void list(
+        String topic, ListOffsetsPartition asked, ListOffsetsPartitionResponse answer) {
+      confirmations.begin();
+      routing.confirmLeader(
+          call,
+          new Routing.Question(
+              AclOperation.DESCRIBE, topic, asked.partitionIndex(), asked.currentLeaderEpoch()),
+          leadership -> {
+            if (asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
+              found(answer, leadership.endOffset(), leadership.epoch());
+            } else if (asked.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+              found(answer, leadership.startOffset(), leadership.epoch());
+            } else if (asked.timestamp() < 0) {
+              answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
+            } else {
+              searches.add(new Search(leadership, asked.timestamp(), answer));
+            }
+            confirmations.end();
+          },
+          error -> {
+            answer.setErrorCode(error.code());
+            confirmations.end();
+          });
+    }
+
+    private void proceed() {
+      if (searches.isEmpty()) {
+        call.reply(response);
+      } else if (call.isAbandoned()) {
+        call.finishSilently();
+      } else {
+        waitingToSearch.add(this);
+      }
+      startSearches();
+    }
+
+    void searchOnce() {
+      if (call.isAbandoned()) {
+        loop.atCycleEnd(this::endSearch);
+        return;
+      }
+      Search search = searches.remove();
+      search.leadership().findByTime(search.timeMillis(), result -> examine(search, result));
+    }
+
+    private void endSearch() {
+      searching--;
+      proceed();
+    }
+
+    private void examine(Search search, ReadResult result) {
+      if (!(result instanceof ReadResult.Batches read)) {
+        search.answer().setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+      } else if (!read.batches().isEmpty()) {
+        findRecord(search, RecordBatches.copy(read.batches().getFirst()), read.startOffset());
+        return;
+      }
+      loop.atCycleEnd(this::endSearch);
+    }
+
+    private void findRecord(Search search, ByteBuffer bytes, long startOffset) {
+      DefaultRecordBatch batch = RecordBatches.view(bytes);
+      var sought = new RecordScan.Sought(search.timeMillis(), startOffset - batch.baseOffset());
+      unpacker.scanLater(
+          bytes,
+          sought,
+          result -> {
+            if (!(result instanceof RecordScan.Sound sound)) {
+              search.answer().setErrorCode(Errors.KAFKA_STORAGE_ERROR.code());
+            } else if (sound.foundIndex() >= 0) {
+              search.answer().setTimestamp(sound.foundTimeMillis());
+              found(
+                  search.answer(),
+                  batch.baseOffset() + sound.foundIndex(),
+                  batch.partitionLeaderEpoch());
+            } else if (startOffset > batch.baseOffset()) {
+              // The batch's only matches are deleted, so the next batch that matches is wanted.
+              readOn(search, batch.nextOffset());
+              return;
+            }
+            endSearch();
+          });
+    }
+
+    private void readOn(Search search, long offset) {
+      search
+          .leadership()
+          .read(
+              offset,
+              SCAN_BYTES,
+              result -> {
+                if (result instanceof ReadResult.Batches read && !read.batches().isEmpty()) {
+                  for (ByteBuffer batch : read.batches()) {
+                    if (RecordBatches.view(batch).maxTimestamp() >= search.timeMillis()) {
+                      findRecord(search, RecordBatches.copy(batch), read.startOffset());
+                      return;
+                    }
+                  }
+                  long next = RecordBatches.offsetAfter(read.batches().getLast());
+                  loop.schedule(0, () -> readOn(search, next));
+                } else {
+                  examine(search, result);
+                }
+              });
+    }
+
+    private void found(ListOffsetsPartitionResponse answer, long offset, int epoch) {
+      answer.setOffset(offset);
+      if (call.version() >= FIRST_VERSION_WITH_EPOCHS) {
+        answer.setLeaderEpoch(epoch);
+      }
+    }
+  }
+}

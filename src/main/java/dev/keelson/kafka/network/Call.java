@@ -1,0 +1,170 @@
+package dev.keelson.kafka.network;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Objects;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, from its start to its answer. Calls may be answered in any order: the connection
+ * sends the answers in the order of the requests. Only a call's first answer counts.
+ */
+public final class Call {
+  /** Longer than a consumer's may be. The rest is dropped, so that keeping a call costs little. */
+  private static final int MAX_CLIENT_ID_CHARS = 256;
+
+  private final KafkaConnection connection;
+  private final short version;
+  private final int correlationId;
+  private String clientId;
+  private boolean answered;
+  private @Nullable Runnable onInterrupt;
+
+  // The connection's own bookkeeping.
+  final int frameBytes;
+  final boolean isPublish;
+  long weightBytes;
+  @Nullable Call next;
+  @Nullable ByteBuf answer;
+
+  Call(KafkaConnection connection, RequestHeaderData header, int frameBytes) {
+    this.connection = connection;
+    this.version = header.requestApiVersion();
+    this.correlationId = header.correlationId();
+    String name = Objects.requireNonNullElse(header.clientId(), "");
+    this.clientId = name.substring(0, Math.min(name.length(), MAX_CLIENT_ID_CHARS));
+    this.isPublish = header.requestApiKey() == ApiKeys.PRODUCE.id;
+    this.frameBytes = frameBytes;
+  }
+
+  public short version() {
+    return version;
+  }
+
+  /** The name that the client gives itself, which proves nothing. */
+  public String clientId() {
+    return clientId;
+  }
+
+  public Client client() {
+    return connection.client();
+  }
+
+  /** The one place where requests are authorized. */
+  public boolean may(AclOperation operation, ResourceType type, String name) {
+    return connection.guard().allows(client(), operation, type, name);
+  }
+
+  /** Answers. The response is encoded at once, and fields that the version lacks must be unset. */
+  public void reply(ApiMessage response) {
+    reply(response, version());
+  }
+
+  /** Answers, starts no further request, and closes the connection once the answer has gone. */
+  public void replyAndClose(ApiMessage response) {
+    reply(response);
+    connection.closeAfterAnswers();
+  }
+
+  /** Starts no later request on this connection until this one is answered. */
+  public void holdLaterRequests() {
+    if (!answered) {
+      connection.holdFor(this);
+    }
+  }
+
+  /**
+   * Charges for something that the call will keep until it is answered.
+   *
+   * @return false if there is no room for it
+   */
+  public boolean reserve(long bytes) {
+    return !answered && connection.reserve(this, bytes);
+  }
+
+  /** Says that nothing is kept of the request, though the call is yet to be answered. */
+  public void forgetRequest() {
+    clientId = "";
+    onInterrupt = null;
+    connection.refund(this);
+  }
+
+  /**
+   * Sets what runs if the connection ends before the call is answered. If it is the node that is
+   * ending it, a reply made from {@code task} is still sent. The task must let go of the request. A
+   * call with no such task stays charged for until it is answered, even after its client has gone.
+   */
+  public void onInterrupt(Runnable task) {
+    onInterrupt = task;
+  }
+
+  /** Whether the connection has ended, so that no answer can be sent. */
+  public boolean isAbandoned() {
+    return connection.isClosed();
+  }
+
+  public boolean isAnswered() {
+    return answered;
+  }
+
+  void reply(ApiMessage response, short version) {
+    if (!answered) {
+      answered = true;
+      connection.answer(this, response, version);
+    }
+  }
+
+  /** May be called on any thread. The frame must be passed to {@link #reply(ByteBuf)}. */
+  ByteBuf encode(ApiMessage response) {
+    return Frames.encode(connection.allocator()::ioBuffer, correlationId(), response, version());
+  }
+
+  void reply(ByteBuf frame) {
+    answered = true;
+    connection.answer(this, frame);
+  }
+
+  /** Ends a call to which the client expects no answer. */
+  public void finishSilently() {
+    answered = true;
+    connection.finish(this);
+  }
+
+  /** Ends the call by closing its connection, with no answer. */
+  public void disconnect() {
+    finishSilently();
+    client().disconnect();
+  }
+
+  /** Undoes {@link #holdLaterRequests}. */
+  public void releaseLaterRequests() {
+    connection.release(this);
+  }
+
+  /** Says that the client awaits no answer, and so may hang up with requests still to start. */
+  public void expectHangUp() {
+    connection.outliveClient();
+  }
+
+  /** Says how one of the call's batches ended. */
+  public void published(boolean refused) {
+    connection.published(refused);
+  }
+
+  int correlationId() {
+    return correlationId;
+  }
+
+  void interrupt() {
+    Runnable task = onInterrupt;
+    onInterrupt = null;
+    if (task != null && !answered) {
+      task.run();
+      forgetRequest();
+    }
+  }
+}

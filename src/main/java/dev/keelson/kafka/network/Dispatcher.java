@@ -1,0 +1,128 @@
+package dev.keelson.kafka.network;
+
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** Decodes requests, and hands each to its API. */
+public final class Dispatcher {
+  /** A request that the protocol has no way to answer, so that the connection must close. */
+  static final class BadRequestException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    BadRequestException(String reason) {
+      super(reason, null, false, false);
+    }
+  }
+
+  private record Served<R extends ApiMessage>(Api.Signature<R> signature, Api<R> api) {
+    boolean takes(short version) {
+      return version >= signature.oldestVersion() && version <= signature.newestVersion();
+    }
+
+    boolean start(KafkaConnection connection, short version, ByteBuffer frame)
+        throws BadRequestException {
+      int frameBytes = frame.remaining();
+      var in = new MeteredReader(signature.key(), frame, connection.maxRequestWeightBytes());
+      var header = new RequestHeaderData();
+      R request = signature.blank().get();
+      try {
+        header.read(in, signature.key().requestHeaderVersion(version));
+        request.read(in, version);
+      } catch (RuntimeException e) {
+        throw new BadRequestException("malformed " + signature.key().name + " request: " + e);
+      }
+      Call call = connection.begin(header, frameBytes, in.weightBytes());
+      if (call == null) {
+        return false;
+      }
+      try {
+        api.handle(call, request);
+      } catch (RuntimeException e) {
+        // It will never be answered, which is what would have given its memory back.
+        call.forgetRequest();
+        throw e;
+      }
+      return true;
+    }
+  }
+
+  private final Map<ApiKeys, Served<?>> apis = new EnumMap<>(ApiKeys.class);
+  private final ApiVersionsApi versions = new ApiVersionsApi(this::signatures);
+  private Guard guard = Guard.OPEN;
+  private long failures;
+
+  public Dispatcher() {
+    register(versions);
+  }
+
+  public <R extends ApiMessage> void register(Api<R> api) {
+    Api.Signature<R> signature = api.signature();
+    if (apis.put(signature.key(), new Served<>(signature, api)) != null) {
+      throw new IllegalArgumentException(signature.key() + " is registered twice");
+    }
+  }
+
+  Guard guard() {
+    return guard;
+  }
+
+  public void guard(Guard guard) {
+    this.guard = guard;
+  }
+
+  public long failures() {
+    return failures;
+  }
+
+  void countFailure() {
+    failures++;
+  }
+
+  /** Judges a request by its first bytes, and returns its API. */
+  ApiKeys admit(Client client, int length, short apiKey) throws BadRequestException {
+    if (length < 8 || length > Frames.MAX_REQUEST_BYTES) {
+      throw new BadRequestException("a request of " + length + " bytes; is this TLS or HTTP?");
+    }
+    if (!ApiKeys.hasId(apiKey) || !apis.containsKey(ApiKeys.forId(apiKey))) {
+      throw new BadRequestException("API " + apiKey + " is not supported");
+    }
+    ApiKeys api = ApiKeys.forId(apiKey);
+    if (!guard.admits(client, api, length)) {
+      throw new BadRequestException(api.name + " is not admitted");
+    }
+    return api;
+  }
+
+  /**
+   * Starts an admitted request, unless it must wait for memory. Then what was decoded is thrown
+   * away, so that the node holds at most one request that has not been charged for.
+   *
+   * @param frame all that follows the length
+   */
+  boolean start(KafkaConnection connection, ApiKeys api, ByteBuffer frame)
+      throws BadRequestException {
+    Served<?> served = apis.get(api);
+    short version = frame.getShort(frame.position() + 2);
+    if (served != null && served.takes(version)) {
+      return served.start(connection, version, frame);
+    } else if (api == ApiKeys.API_VERSIONS) {
+      // Nothing after the correlation ID can be read, since a later version may have changed it.
+      var header = new RequestHeaderData().setCorrelationId(frame.getInt(frame.position() + 4));
+      versions.refuseVersion(
+          Objects.requireNonNull(connection.begin(header, frame.remaining(), 0)));
+      return true;
+    } else {
+      throw new BadRequestException(api.name + " version " + version + " is not supported");
+    }
+  }
+
+  private Collection<Api.Signature<?>> signatures() {
+    return apis.values().stream().<Api.Signature<?>>map(Served::signature).toList();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.keelson.kafka.network;
+
+import io.netty.buffer.ByteBuf;
+import java.util.function.IntFunction;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
+
+/** Kafka's framing: a length, a header and a message. */
+public final class Frames {
+  static final int LENGTH_BYTES = 4;
+
+  /** The length, API key and version, which are enough to judge a request by. */
+  static final int PREFIX_BYTES = LENGTH_BYTES + 4;
+
+  /** Twice the largest batch, so that one too large gets an error that says so. */
+  static final int MAX_REQUEST_BYTES = 16 << 20;
+
+  private Frames() {}
+
+  /**
+   * For an empty table in an answer whose keys may be equal, as those of topics asked for by ID
+   * are. Growing it would take cubic time, and it grows when it becomes full.
+   */
+  public static void presize(ImplicitLinkedHashCollection<?> table, int entries) {
+    table.clear(entries + 1);
+  }
+
+  /** {@code allocator} is given the frame's length, and may throw if there is no room for it. */
+  static ByteBuf encode(
+      IntFunction<ByteBuf> allocator, int correlationId, ApiMessage response, short version) {
+    short headerVersion = ApiKeys.forId(response.apiKey()).responseHeaderVersion(version);
+    var header = new ResponseHeaderData().setCorrelationId(correlationId);
+    var sizes = new ObjectSerializationCache();
+    int length = header.size(sizes, headerVersion) + response.size(sizes, version);
+    int frameBytes = LENGTH_BYTES + length;
+    ByteBuf frame = allocator.apply(frameBytes);
+    try {
+      var out = new ByteBufferAccessor(frame.internalNioBuffer(0, frameBytes));
+      out.writeInt(length);
+      header.write(out, sizes, headerVersion);
+      response.write(out, sizes, version);
+      return frame.writerIndex(frameBytes);
+    } catch (RuntimeException e) {
+      frame.release();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.keelson.kafka.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+
+/**
+ * The bytes that one connection has read and not yet started. Whole requests are used in the buffer
+ * that they arrived in, so an idle connection holds nothing.
+ */
+final class RequestBuffer {
+  private final RequestBudget requestBudget;
+  private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
+
+  /** Whether {@link #bytes} is the socket's read buffer, which is too large to keep. */
+  private boolean borrowed;
+
+  private int chargedBytes;
+
+  RequestBuffer(RequestBudget requestBudget) {
+    this.requestBudget = requestBudget;
+  }
+
+  /**
+   * Takes over {@code arrived}. It makes room for more than has come only if it {@code mayGrow}.
+   */
+  void add(ByteBuf arrived, boolean mayGrow) {
+    if (bytes.isReadable()) {
+      int needed = bytes.readableBytes() + arrived.readableBytes();
+      if (arrived.readableBytes() > bytes.writableBytes()) {
+        // Room follows the bytes that have really come, never the length that the client claims.
+        int claimed = mayGrow && hasPrefix() ? Frames.LENGTH_BYTES + length() : needed;
+        // Behind a whole request comes only what a client that has hung up left in its socket.
+        int wanted = hasWholeRequest() ? 2 * needed : Math.min(claimed, 2 * needed);
+        moveTo(arrived.alloc().ioBuffer(Math.max(needed, wanted)));
+      }
+      bytes.writeBytes(arrived);
+      arrived.release();
+    } else {
+      bytes.release();
+      bytes = arrived;
+      borrowed = true;
+    }
+  }
+
+  boolean hasPrefix() {
+    return bytes.readableBytes() >= Frames.PREFIX_BYTES;
+  }
+
+  /** The next request's length, not counting the length itself. */
+  int length() {
+    return bytes.getInt(bytes.readerIndex());
+  }
+
+  short apiKey() {
+    return bytes.getShort(bytes.readerIndex() + Frames.LENGTH_BYTES);
+  }
+
+  boolean hasWholeRequest() {
+    return hasPrefix() && bytes.readableBytes() - Frames.LENGTH_BYTES >= length();
+  }
+
+  /** The next request, valid until {@link #settle}. */
+  ByteBuffer peek() {
+    return bytes.nioBuffer(bytes.readerIndex() + Frames.LENGTH_BYTES, length());
+  }
+
+  /** Moves on from a request of this length, which has started. */
+  void skip(int length) {
+    bytes.skipBytes(Frames.LENGTH_BYTES + length);
+  }
+
+  int heldBytes() {
+    return chargedBytes;
+  }
+
+  /** Lets go of the requests that have started, and accounts for the rest. */
+  void settle() {
+    if (!bytes.isReadable()) {
+      bytes.release();
+      bytes = Unpooled.EMPTY_BUFFER;
+    } else if (borrowed || bytes.readerIndex() > bytes.capacity() / 2) {
+      moveTo(bytes.alloc().ioBuffer(bytes.readableBytes()));
+    }
+    requestBudget.chargeInbox(bytes.capacity() - chargedBytes);
+    chargedBytes = bytes.capacity();
+  }
+
+  void discard() {
+    bytes.skipBytes(bytes.readableBytes());
+    settle();
+  }
+
+  private void moveTo(ByteBuf fresh) {
+    fresh.writeBytes(bytes);
+    bytes.release();
+    bytes = fresh;
+    borrowed = false;
+  }
+}

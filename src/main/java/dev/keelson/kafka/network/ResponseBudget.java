@@ -1,0 +1,190 @@
+package dev.keelson.kafka.network;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.concurrent.Executor;
+
+/**
+ * Sends each connection's answers once a cycle, and bounds what has been read or encoded for
+ * clients and has not left yet. A fetch of the usual size goes ahead unless the budget is full, and
+ * then the connections that have been stuck longest are dropped. A batch that is larger waits in
+ * line for a reservation, which leaves a quarter of the budget to the rest.
+ */
+public final class ResponseBudget {
+  /** How long an answer may lie unread, once the memory it holds is wanted. */
+  private static final long UNREAD_NANOS = Nanos.seconds(3);
+
+  private static final long RETRY_NANOS = Nanos.millis(1);
+  private static final int SHORT_ANSWER_BYTES = 8 << 10;
+
+  private final Loop loop;
+  private final long limitBytes;
+  private final ResponseWriters couriers;
+  private final Queue<KafkaConnection> due = new ArrayDeque<>();
+  private final List<ResponseWriters.Letter> letters = new ArrayList<>();
+  private final Runnable flushAll = this::flushAll;
+
+  /** Connections whose sockets are full, and since when. */
+  private final SequencedMap<KafkaConnection, Long> backedUp = new LinkedHashMap<>();
+
+  /**
+   * What to run for each reader of a large batch once its room is reserved, and how much that is.
+   */
+  private final SequencedMap<Runnable, Integer> waitingToReserve = new LinkedHashMap<>();
+
+  private final SequencedSet<KafkaConnection> waitingToAsk = new LinkedHashSet<>();
+  private final Alarm retry;
+  private long heldBytes;
+  private boolean flushScheduled;
+
+  public ResponseBudget(Loop loop, long limitBytes, Executor senders) {
+    this.loop = loop;
+    this.limitBytes = limitBytes;
+    this.retry = new Alarm(loop, this::serveWaiting);
+    this.couriers = new ResponseWriters(senders);
+  }
+
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  public void charge(long bytes) {
+    heldBytes += bytes;
+    if (bytes < 0 && !(waitingToReserve.isEmpty() && waitingToAsk.isEmpty())) {
+      retry.ringBy(loop.nanos() + RETRY_NANOS);
+    }
+  }
+
+  /** Whether a large batch may be taken now, without {@link #reserve}. */
+  public boolean mayTakeLarge(int bytes) {
+    return waitingToReserve.isEmpty() && hasRoomForLarge(bytes);
+  }
+
+  /** Charges {@code bytes} when their turn comes, and then runs {@code granted}. */
+  public void reserve(int bytes, Runnable granted) {
+    waitingToReserve.put(granted, bytes);
+    retry.ringBy(loop.nanos() + RETRY_NANOS);
+  }
+
+  /** Gives up a place in line, and says whether there was one. */
+  public boolean cancel(Runnable granted) {
+    boolean waited = !waitingToReserve.isEmpty() && waitingToReserve.remove(granted) != null;
+    if (waited) {
+      retry.ringBy(loop.nanos() + RETRY_NANOS);
+    }
+    return waited;
+  }
+
+  private boolean hasRoomForLarge(int bytes) {
+    return heldBytes + bytes <= limitBytes - limitBytes / 4 || heldBytes <= limitBytes / 8;
+  }
+
+  /** Whether a request with an answer of any size may start. If not, it will be resumed. */
+  boolean mayAsk(KafkaConnection connection) {
+    if (isFull()) {
+      waitingToAsk.add(connection);
+    }
+    return !isFull();
+  }
+
+  /** Requests that started while there was room may all be answered in one cycle. */
+  boolean mayEncode(int bytes) {
+    return bytes <= SHORT_ANSWER_BYTES || heldBytes <= limitBytes + limitBytes / 2;
+  }
+
+  private void serveWaiting() {
+    while (!waitingToAsk.isEmpty() && !isFull()) {
+      waitingToAsk.removeFirst().resume();
+    }
+    while (!waitingToReserve.isEmpty()
+        && hasRoomForLarge(waitingToReserve.firstEntry().getValue())) {
+      Map.Entry<Runnable, Integer> first = waitingToReserve.pollFirstEntry();
+      heldBytes += first.getValue();
+      first.getKey().run();
+    }
+  }
+
+  /** From here on fetches get small answers, so that slow readers seldom have to be dropped. */
+  public boolean isHalfFull() {
+    return heldBytes > limitBytes / 2;
+  }
+
+  /** Whether others need the memory, so that nobody may sit on it. */
+  public boolean isWanted() {
+    return isHalfFull() || !waitingToReserve.isEmpty();
+  }
+
+  /** From here on fetches wait. */
+  public boolean isFull() {
+    return heldBytes > limitBytes;
+  }
+
+  void flushAtCycleEnd(KafkaConnection connection) {
+    due.add(connection);
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.atCycleEnd(flushAll);
+    }
+  }
+
+  void backedUp(KafkaConnection connection) {
+    backedUp.putIfAbsent(connection, loop.nanos());
+  }
+
+  /** Said when a connection's socket has taken all that was written, or has closed. */
+  void cleared(KafkaConnection connection) {
+    backedUp.remove(connection);
+  }
+
+  void forget(KafkaConnection connection) {
+    cleared(connection);
+    waitingToAsk.remove(connection);
+  }
+
+  private void flushAll() {
+    for (KafkaConnection connection : due) {
+      ResponseWriters.Letter letter = connection.nextLetter();
+      if (letter != null) {
+        letters.add(letter);
+      }
+    }
+    couriers.deliver(letters);
+    letters.clear();
+    for (KafkaConnection connection = due.poll(); connection != null; connection = due.poll()) {
+      connection.flush();
+      evictStalled();
+    }
+    flushScheduled = false;
+  }
+
+  /** Drops stuck clients and then, if that was not enough, those with the most answers waiting. */
+  public void evict(Collection<KafkaConnection> connections) {
+    evictStalled();
+    KafkaConnection.dropHeaviest(
+        connections,
+        KafkaConnection::unsentBytes,
+        heldBytes - limitBytes,
+        "it had the most answers waiting while memory was short");
+  }
+
+  /** Drops the clients that have been stuck longest, for as long as their memory is needed. */
+  private void evictStalled() {
+    while (!backedUp.isEmpty() && needsMemoryStuckSince(backedUp.firstEntry().getValue())) {
+      backedUp.pollFirstEntry().getKey().drop("it left answers unread while memory was short");
+    }
+  }
+
+  private boolean needsMemoryStuckSince(long sinceNanos) {
+    return isFull() || (isWanted() && loop.nanos() - sinceNanos > UNREAD_NANOS);
+  }
+}

@@ -1,0 +1,37 @@
+package dev.keelson.kafka.produce;
+
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.loop.Loop;
+import dev.keelson.record.RecordBatches;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Gives a producer a random ID, which takes no controller and no disk. Two IDs would have to be
+ * equal, with one user and on one partition, to do harm; there are 2^63 of them.
+ */
+public final class InitProducerIdApi implements Api<InitProducerIdRequestData> {
+  private final Loop loop;
+
+  public InitProducerIdApi(Loop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public Signature<InitProducerIdRequestData> signature() {
+    return new Signature<>(ApiKeys.INIT_PRODUCER_ID, 0, 5, InitProducerIdRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, InitProducerIdRequestData request) {
+    var response = new InitProducerIdResponseData();
+    if (request.transactionalId() == null) {
+      response.setProducerId(loop.random().nextLong() >>> 1);
+    } else {
+      response.setErrorCode(RecordBatches.NO_TRANSACTIONS.code()).setProducerEpoch((short) -1);
+    }
+    call.reply(response);
+  }
+}

@@ -1,0 +1,366 @@
+package dev.keelson.kafka.produce;
+
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Countdown;
+import dev.keelson.kafka.routing.MetadataWaiters;
+import dev.keelson.kafka.routing.Routing;
+import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Partitions;
+import dev.keelson.record.BatchValidator;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.record.RecordScan;
+import dev.keelson.record.Refusal;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks batches and publishes them, on whichever node they arrive: {@link Partitions} forwards. An
+ * acknowledgment always means saved, so {@code acks} decides only whether there is an answer.
+ */
+public final class ProduceApi implements Api<ProduceRequestData> {
+  private static final int FIRST_VERSION_WITH_HINTS = 10;
+  private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
+
+  private final Loop loop;
+  private final Partitions partitions;
+  private final Routing routing;
+  private final MetadataWaiters metadataWaiters;
+  private final BatchValidator unpacker;
+  private final MessageDigest sha256;
+  private PublishListener listener = (_, _, _, _) -> {};
+  private boolean redirecting;
+  private boolean refusing;
+
+  public ProduceApi(
+      Loop loop,
+      Partitions partitions,
+      Routing routing,
+      MetadataWaiters metadataWaiters,
+      BatchValidator unpacker) {
+    this.loop = loop;
+    this.partitions = partitions;
+    this.routing = routing;
+    this.metadataWaiters = metadataWaiters;
+    this.unpacker = unpacker;
+    try {
+      this.sha256 = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java runtime has SHA-256", e);
+    }
+  }
+
+  public void redirect() {
+    redirecting = true;
+  }
+
+  public void refuseAll() {
+    refusing = true;
+  }
+
+  public void onPublish(PublishListener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public Signature<ProduceRequestData> signature() {
+    return new Signature<>(ApiKeys.PRODUCE, 3, 13, ProduceRequestData::new);
+  }
+
+  @Override
+  public void handle(Call call, ProduceRequestData request) {
+    new Publication(call, request).start(request);
+  }
+
+  /** One request. Its parts are published in order, and all before any of the next request. */
+  private final class Publication {
+    private final Call call;
+    private final short acks;
+    private final boolean transactional;
+    private final ProducerSession producer;
+    private final long startNanos = loop.nanos();
+    private ProduceResponseData response = new ProduceResponseData();
+    private List<Part> parts = new ArrayList<>(1);
+    private final Countdown outcomes = new Countdown(this::reply);
+    private int nextPart;
+    private boolean ownsBatches;
+    private boolean failed;
+    private Runnable abandonScan = () -> {};
+
+    Publication(Call call, ProduceRequestData request) {
+      this.call = call;
+      this.acks = request.acks();
+      this.transactional = request.transactionalId() != null;
+      this.producer = call.client().producer;
+    }
+
+    void start(ProduceRequestData request) {
+      for (TopicProduceData topic : request.topicData()) {
+        var answers = new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
+        response.responses().add(answers);
+        for (PartitionProduceData partition : topic.partitionData()) {
+          var part = new Part(topic, partition);
+          answers.partitionResponses().add(part.answer);
+          parts.add(part);
+        }
+      }
+      if (acks == 0) {
+        call.expectHangUp();
+      }
+      call.onInterrupt(this::interrupt);
+      if (findStreams()) {
+        publishRest();
+      } else {
+        keepRest();
+        metadataWaiters.awaitTopics(call, this::findStreams, this::publishRest);
+      }
+    }
+
+    private boolean findStreams() {
+      boolean all = true;
+      for (Part part : parts) {
+        all &= part.findStream();
+      }
+      return all;
+    }
+
+    /** Prepares to go on after {@link #handle} has returned. */
+    private void keepRest() {
+      call.holdLaterRequests();
+      if (!ownsBatches) {
+        ownsBatches = true;
+        parts.subList(nextPart, parts.size()).forEach(Part::keepBatch);
+      }
+    }
+
+    private void publishRest() {
+      for (; nextPart < parts.size() && !call.isAnswered(); nextPart++) {
+        Part part = parts.get(nextPart);
+        if (!part.tryToPublish()) {
+          keepRest();
+          abandonScan = unpacker.scanLater(part.bytes, RecordScan.Sought.NOTHING, this::scanned);
+          return;
+        }
+      }
+      call.releaseLaterRequests();
+      if (acks == 0) {
+        call.finishSilently();
+        forgetParts();
+      }
+      outcomes.seal();
+    }
+
+    private void scanned(RecordScan.Result result) {
+      if (nextPart < parts.size()) {
+        Part part = parts.get(nextPart++);
+        part.publish(RecordBatches.view(part.bytes), result);
+      }
+      publishRest();
+    }
+
+    private void interrupt() {
+      abandonScan.run();
+      reply();
+      forgetParts();
+    }
+
+    /** A part that awaits its outcome must not keep the others, which are charged for no more. */
+    private void forgetParts() {
+      parts = List.of();
+      nextPart = 0;
+      abandonScan = () -> {};
+      response = new ProduceResponseData();
+    }
+
+    private void reply() {
+      if (acks != 0) {
+        call.reply(response);
+      } else if (failed || !parts.isEmpty()) {
+        // The only way to tell a client that reads no answers.
+        call.disconnect();
+      }
+    }
+
+    private void hintAtLeader(long partitionId, PartitionProduceResponse answer) {
+      LeaderAndEpoch leader = routing.otherLeaderOf(partitionId);
+      Node node = leader == null ? null : routing.node(leader.node());
+      if (leader == null || node == null || call.version() < FIRST_VERSION_WITH_HINTS) {
+        return;
+      }
+      answer.currentLeader().setLeaderId(leader.node()).setLeaderEpoch(leader.epoch());
+      if (response.nodeEndpoints().find(node.id()) == null) {
+        response
+            .nodeEndpoints()
+            .add(
+                new NodeEndpoint()
+                    .setNodeId(node.id())
+                    .setHost(node.kafka().host())
+                    .setPort(node.kafka().port())
+                    .setRack(Routing.rackOf(node)));
+      }
+    }
+
+    /** One partition's batch. */
+    private final class Part implements Consumer<Outcome> {
+      private final String topicName;
+      private final Uuid topicId;
+      private final PartitionProduceResponse answer;
+      private final int sizeBytes;
+      private ByteBuffer bytes;
+      private @Nullable Topic topic;
+      private long partitionId = -1;
+      private int messages;
+      private long position;
+      private boolean isResent;
+
+      Part(TopicProduceData named, PartitionProduceData partition) {
+        this.topicName = named.name();
+        this.topicId = named.topicId();
+        this.bytes =
+            (partition.records() instanceof MemoryRecords records ? records : MemoryRecords.EMPTY)
+                .buffer();
+        this.sizeBytes = bytes.remaining();
+        // This error stands if the connection is dismissed before the outcome is known.
+        this.answer =
+            new PartitionProduceResponse()
+                .setIndex(partition.index())
+                .setBaseOffset(-1)
+                .setErrorCode(producer.maybeSaved().code());
+        partition.setRecords(null);
+      }
+
+      boolean findStream() {
+        topic = routing.topic(topicName, topicId);
+        partitionId = topic == null ? -1 : topic.partitionId(answer.index());
+        return partitionId >= 0;
+      }
+
+      void keepBatch() {
+        bytes = RecordBatches.copy(bytes);
+      }
+
+      /** False if the records must first be scanned off the loop. */
+      boolean tryToPublish() {
+        Refusal refusal = checkRequest();
+        if (refusal != null) {
+          refuse(refusal);
+          return true;
+        }
+        DefaultRecordBatch batch = RecordBatches.view(bytes);
+        refusal = RecordBatches.checkHeader(batch);
+        RecordScan.Result scan =
+            refusal == null ? unpacker.scanNow(bytes, batch) : new RecordScan.Unsound(refusal);
+        if (scan != null) {
+          publish(batch, scan);
+        }
+        return scan != null;
+      }
+
+      private @Nullable Refusal checkRequest() {
+        if (acks < -1 || acks > 1) {
+          return Refusal.of(Errors.INVALID_REQUIRED_ACKS);
+        }
+        if (transactional) {
+          return RecordBatches.NO_TRANSACTIONS;
+        }
+        String name = topic == null ? topicName : topic.name();
+        if (!name.isEmpty() && !call.may(AclOperation.WRITE, ResourceType.TOPIC, name)) {
+          return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
+        }
+        if (topic == null) {
+          return Refusal.of(routing.unknownTopic(topicId));
+        }
+        if (partitionId < 0) {
+          return Refusal.of(routing.unknownPartition());
+        }
+        if (topic.settings().internal()) {
+          return Verdicts.INTERNAL_TOPIC;
+        }
+        return RecordBatches.checkFraming(bytes, topic.settings().maxMessageBytes());
+      }
+
+      void publish(DefaultRecordBatch batch, RecordScan.Result scan) {
+        switch (scan) {
+          case RecordScan.Unsound(Refusal refusal) -> refuse(refusal);
+          case RecordScan.Sound _ when refusing || shouldGoElsewhere(batch) -> {
+            refuse(Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER));
+            hintAtLeader(partitionId, answer);
+          }
+          case RecordScan.Sound sound -> {
+            // The search by time trusts this field, and some clients leave it unset.
+            batch.setMaxTimestamp(TimestampType.CREATE_TIME, sound.maxTimeMillis());
+            messages = batch.countOrNull();
+            position = Resends.position(batch.producerEpoch(), batch.baseSequence());
+            isResent = producer.arrived(partitionId, position);
+            outcomes.begin();
+            partitions.publish(
+                partitionId, producer.keyOf(batch.producerId(), sha256), bytes, this);
+            bytes = NO_BYTES;
+          }
+        }
+      }
+
+      /**
+       * An idempotent producer is sure to retry, and in order. With a hint it does so at once,
+       * whereas a closed connection would make it back off.
+       */
+      private boolean shouldGoElsewhere(DefaultRecordBatch batch) {
+        return redirecting
+            && batch.hasProducerId()
+            && partitions.leadership(partitionId) == null
+            && routing.otherLeaderOf(partitionId) != null;
+      }
+
+      private void refuse(Refusal refusal) {
+        failed = true;
+        call.published(true);
+        answer.setErrorCode(refusal.code()).setErrorMessage(refusal.message());
+        bytes = NO_BYTES;
+      }
+
+      @Override
+      public void accept(Outcome outcome) {
+        Errors error = producer.errorFor(outcome, partitionId, position, isResent, loop.nanos());
+        failed |= error != Errors.NONE;
+        call.published(outcome instanceof Outcome.Refused);
+        answer.setErrorCode(error.code());
+        if (outcome instanceof Outcome.Saved(long offset)) {
+          answer.setBaseOffset(offset);
+        } else if (outcome instanceof Outcome.Duplicate(long offset, _)) {
+          answer.setBaseOffset(offset);
+        } else if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
+          hintAtLeader(partitionId, answer);
+        } else if (error == Errors.KAFKA_STORAGE_ERROR) {
+          answer.setErrorMessage("The stream's disks are full. Shorten retention, or add a node.");
+        }
+        listener.published(outcome, messages, sizeBytes, loop.nanos() - startNanos);
+        outcomes.end();
+      }
+    }
+  }
+}

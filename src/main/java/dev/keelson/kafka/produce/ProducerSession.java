@@ -1,0 +1,102 @@
+package dev.keelson.kafka.produce;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.kafka.network.Client;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Partitions;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/** A client as a producer: whose sequence numbers it uses, and which errors it understands. */
+public final class ProducerSession {
+  /** Every client takes this to mean "not stored", and sends the batch again as it is. */
+  private static final Errors TRY_AGAIN = Errors.NOT_ENOUGH_REPLICAS;
+
+  private final Client client;
+  private final Resends resends = new Resends();
+  private long id = RecordBatch.NO_PRODUCER_ID;
+  private String user = Client.ANONYMOUS;
+  private long key;
+  private boolean everFailed;
+
+  public ProducerSession(Client client) {
+    this.client = client;
+  }
+
+  /** A one-way hash, so that no choice of ID lets one user reach the key of another. */
+  public long keyOf(long producerId, MessageDigest sha256) {
+    if (producerId == RecordBatch.NO_PRODUCER_ID) {
+      return Partitions.NO_PRODUCER;
+    }
+    if (producerId != id || !client.user().equals(user)) {
+      id = producerId;
+      user = client.user();
+      sha256.update("kafka\0".getBytes(UTF_8));
+      sha256.update(ByteBuffer.allocate(Long.BYTES).putLong(0, producerId));
+      key = ByteBuffer.wrap(sha256.digest(user.getBytes(UTF_8))).getLong() >>> 1;
+    }
+    return key;
+  }
+
+  /**
+   * The error for a batch that may or may not be saved. Both are retried. Only the first makes the
+   * Java client look for the leader again, but librdkafka would take it as final.
+   */
+  Errors maybeSaved() {
+    return client.isJava() ? Errors.NETWORK_EXCEPTION : Errors.REQUEST_TIMED_OUT;
+  }
+
+  /** See {@link Resends#arrived}. To be called as each batch is published, in their order. */
+  boolean arrived(long partitionId, long position) {
+    return resends.arrived(partitionId, position);
+  }
+
+  Errors errorFor(
+      Outcome outcome, long partitionId, long position, boolean isResent, long nowNanos) {
+    Errors error =
+        switch (outcome) {
+          case Outcome.Saved _ -> Errors.NONE;
+          case Outcome.Duplicate(long offset, _) ->
+              offset < 0 ? Errors.DUPLICATE_SEQUENCE_NUMBER : Errors.NONE;
+          case Outcome.OutOfSequence(int expected) ->
+              outOfSequence(expected, partitionId, position, isResent, nowNanos);
+          case Outcome.Unknown _ -> maybeSaved();
+          case Outcome.Refused(Outcome.Reason reason) ->
+              switch (reason) {
+                case NO_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
+                case OVERLOADED -> TRY_AGAIN;
+                case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
+                // The Java client raises its epoch without waiting for the batches on their way.
+                // It has renumbered them, but would fail one that was told of its old epoch.
+                case FENCED -> client.isJava() ? TRY_AGAIN : Errors.INVALID_PRODUCER_EPOCH;
+              };
+        };
+    if (error == Errors.NONE) {
+      resends.saved(partitionId);
+    } else {
+      everFailed = true;
+    }
+    return error;
+  }
+
+  /**
+   * A client that is told of a gap raises its epoch and renumbers its batches, after which the
+   * partition cannot recognize a duplicate of them. So it is not told while the missing batch may
+   * yet be saved: the Java client may have sent it through another node, and any client retries one
+   * that has failed.
+   */
+  private Errors outOfSequence(
+      int expected, long partitionId, long position, boolean isResent, long nowNanos) {
+    if (!client.isJava() && !everFailed) {
+      // A partition that expects 0 has forgotten the producer. librdkafka survives only this error.
+      return expected == 0 ? Errors.UNKNOWN_PRODUCER_ID : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+    } else if (isResent) {
+      return Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+    }
+    resends.foundGap(partitionId, position, nowNanos);
+    return TRY_AGAIN;
+  }
+}

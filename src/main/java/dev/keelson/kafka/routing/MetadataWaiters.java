@@ -1,0 +1,89 @@
+package dev.keelson.kafka.routing;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.kafka.network.Alarm;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Partitions;
+import io.netty.util.AttributeKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Lets a request wait for word of a new topic or leader. A client may hear of one a moment before
+ * this node does, and an error would cost it 100 ms or more of back-off.
+ */
+public final class MetadataWaiters {
+  private static final long GATHER_NANOS = Nanos.millis(1);
+  private static final long QUIET_NANOS = Nanos.millis(25);
+  private static final long TOPIC_PATIENCE_NANOS = Nanos.millis(250);
+  private static final long DISAPPOINTMENT_NANOS = Nanos.seconds(30);
+
+  /** A client that keeps asking for a topic that does not exist is not held up each time. */
+  private static final class Disappointment {
+    private long untilNanos;
+  }
+
+  private static final AttributeKey<Disappointment> DISAPPOINTMENT =
+      AttributeKey.valueOf("disappointment");
+
+  private final Loop loop;
+  private final Alarm alarm;
+  private List<Runnable> waiting = new ArrayList<>();
+
+  public MetadataWaiters(Loop loop, Partitions partitions, Cluster cluster) {
+    this.loop = loop;
+    this.alarm = new Alarm(loop, this::tell);
+    cluster.onChange(this::heard);
+    cluster.onLeaderChange(_ -> heard());
+    partitions.onLeadership(_ -> heard());
+  }
+
+  /** Runs {@code task} once: at the next news, or soon if there is none. */
+  public void next(Runnable task) {
+    waiting.add(task);
+    alarm.ringBy(loop.nanos() + QUIET_NANOS);
+  }
+
+  /** Runs {@code then} once {@code known}, or after a short wait. Later requests wait with it. */
+  public void awaitTopics(Call call, BooleanSupplier known, Runnable then) {
+    if (known.getAsBoolean()) {
+      then.run();
+      return;
+    }
+    var disappointment = call.client().state(DISAPPOINTMENT, Disappointment::new);
+    long patienceNanos = loop.nanos() < disappointment.untilNanos ? 0 : TOPIC_PATIENCE_NANOS;
+    call.holdLaterRequests();
+    await(
+        known,
+        loop.nanos() + patienceNanos,
+        () -> {
+          if (!known.getAsBoolean()) {
+            disappointment.untilNanos = loop.nanos() + DISAPPOINTMENT_NANOS;
+          }
+          then.run();
+        });
+  }
+
+  private void await(BooleanSupplier condition, long deadlineNanos, Runnable then) {
+    if (loop.nanos() >= deadlineNanos || condition.getAsBoolean()) {
+      then.run();
+    } else {
+      next(() -> await(condition, deadlineNanos, then));
+    }
+  }
+
+  private void heard() {
+    if (!waiting.isEmpty()) {
+      alarm.ringBy(loop.nanos() + GATHER_NANOS);
+    }
+  }
+
+  private void tell() {
+    List<Runnable> told = waiting;
+    waiting = new ArrayList<>();
+    told.forEach(Runnable::run);
+  }
+}

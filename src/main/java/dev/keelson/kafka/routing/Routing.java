@@ -1,0 +1,185 @@
+package dev.keelson.kafka.routing;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the partition behind a topic's partition, and the node that should serve it. */
+public final class Routing {
+  /** How long a request waits for a change of leader to end. Elections are quicker than this. */
+  public static final long LEADER_PATIENCE_NANOS = Nanos.millis(500);
+
+  /** Where a request that only a partition's leader can answer should go. */
+  public sealed interface Route {}
+
+  public record Here(LeaderHandle leadership) implements Route {}
+
+  /** To a leader that the client has not heard of. */
+  public record Elsewhere(LeaderAndEpoch leader) implements Route {}
+
+  /** Not yet known. {@code error} is for when the client has waited long enough. */
+  public record Unsettled(Errors error) implements Route {}
+
+  private final Loop loop;
+  private final Partitions partitions;
+  private final Cluster cluster;
+  private final MetadataWaiters metadataWaiters;
+
+  public Routing(
+      Loop loop, Partitions partitions, Cluster cluster, MetadataWaiters metadataWaiters) {
+    this.loop = loop;
+    this.partitions = partitions;
+    this.cluster = cluster;
+    this.metadataWaiters = metadataWaiters;
+  }
+
+  public static Uuid idOf(Topic topic) {
+    return new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
+  }
+
+  public static @Nullable String rackOf(Node node) {
+    return node.rack().isEmpty() ? null : node.rack();
+  }
+
+  public String clusterId() {
+    return "%016x".formatted(metadata().clusterId());
+  }
+
+  /** For a topic that the metadata lacks, which proves nothing until that has been checked. */
+  public Errors unknownTopic(Uuid id) {
+    if (!cluster.isChecked()) {
+      return Errors.NOT_LEADER_OR_FOLLOWER;
+    }
+    return id.equals(Uuid.ZERO_UUID) ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID;
+  }
+
+  public Errors unknownPartition() {
+    return unknownTopic(Uuid.ZERO_UUID);
+  }
+
+  public @Nullable Topic topic(String name) {
+    return metadata().topic(name);
+  }
+
+  /** Newer requests give a topic's ID, and older ones its name. */
+  public @Nullable Topic topic(@Nullable String name, Uuid id) {
+    if (id.equals(Uuid.ZERO_UUID)) {
+      return name == null ? null : topic(name);
+    }
+    return metadata().topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()));
+  }
+
+  public Metadata metadata() {
+    return cluster.metadata();
+  }
+
+  public List<Node> liveNodes() {
+    return metadata().nodes().stream().filter(node -> isUp(node.id())).toList();
+  }
+
+  public @Nullable Node node(int id) {
+    return metadata().node(id);
+  }
+
+  public boolean isUp(int node) {
+    return node == cluster.self() || (cluster.isUp(node) && node(node) != null);
+  }
+
+  /** The newest leader known here, which may be down. */
+  public @Nullable LeaderAndEpoch leaderOf(long partitionId) {
+    LeaderAndEpoch heard = cluster.leaderOf(partitionId);
+    LeaderHandle leadership = partitions.leadership(partitionId);
+    return leadership != null && (heard == null || leadership.epoch() > heard.epoch())
+        ? new LeaderAndEpoch(cluster.self(), leadership.epoch())
+        : heard;
+  }
+
+  /** The leader, if that is another node and worth sending a client to. */
+  public @Nullable LeaderAndEpoch otherLeaderOf(long partitionId) {
+    LeaderAndEpoch leader = leaderOf(partitionId);
+    return leader != null && leader.node() != cluster.self() && isUp(leader.node()) ? leader : null;
+  }
+
+  /**
+   * Routes a request from a client that knows of {@code clientEpoch}, or -1. An old epoch is no
+   * error, since what an earlier leader served is never taken back.
+   */
+  public Route route(long partitionId, int clientEpoch) {
+    LeaderHandle leadership = partitions.leadership(partitionId);
+    if (leadership != null && leadership.epoch() >= clientEpoch) {
+      return new Here(leadership);
+    }
+    LeaderAndEpoch leader = otherLeaderOf(partitionId);
+    if (leader != null && leader.epoch() > clientEpoch) {
+      return new Elsewhere(leader);
+    }
+    return new Unsettled(
+        leadership == null ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.UNKNOWN_LEADER_EPOCH);
+  }
+
+  /**
+   * A question about one partition that a deposed leader could get wrong.
+   *
+   * @param clientEpoch the leader epoch that the client knows of, or -1
+   */
+  public record Question(AclOperation operation, String topic, int partition, int clientEpoch) {}
+
+  /** Calls {@code answer} once a majority has confirmed that this node leads, or {@code refuse}. */
+  public void confirmLeader(
+      Call call, Question question, Consumer<LeaderHandle> answer, Consumer<Errors> refuse) {
+    if (call.may(question.operation(), ResourceType.TOPIC, question.topic())) {
+      confirmBy(loop.nanos() + LEADER_PATIENCE_NANOS, question, answer, refuse);
+    } else {
+      refuse.accept(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+  }
+
+  private void confirmBy(
+      long deadlineNanos,
+      Question question,
+      Consumer<LeaderHandle> answer,
+      Consumer<Errors> refuse) {
+    Consumer<Errors> retry =
+        error -> {
+          if (loop.nanos() < deadlineNanos) {
+            metadataWaiters.next(() -> confirmBy(deadlineNanos, question, answer, refuse));
+          } else {
+            refuse.accept(error);
+          }
+        };
+    Topic topic = topic(question.topic());
+    long partitionId = topic == null ? -1 : topic.partitionId(question.partition());
+    Route route =
+        partitionId < 0
+            ? new Unsettled(unknownPartition())
+            : route(partitionId, question.clientEpoch());
+    switch (route) {
+      case Elsewhere _ -> refuse.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+      case Unsettled(Errors error) -> retry.accept(error);
+      case Here(LeaderHandle leadership) ->
+          leadership.confirm(
+              leads -> {
+                if (leads && !leadership.isOver()) {
+                  answer.accept(leadership);
+                } else {
+                  retry.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.keelson.kafka.routing;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.record.Refusal;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/** Decisions on changes to topics, in Kafka's terms. Null means that nothing is refused. */
+public final class Verdicts {
+  public static final Refusal INTERNAL_TOPIC =
+      new Refusal(Errors.INVALID_TOPIC_EXCEPTION, "Keelson keeps this topic for its own use.");
+  public static final Refusal NO_ASSIGNMENTS =
+      new Refusal(
+          Errors.INVALID_REPLICA_ASSIGNMENT,
+          "Keelson places replicas itself. Give a number of partitions and of replicas instead.");
+  public static final Refusal NAMED_TWICE =
+      new Refusal(Errors.INVALID_REQUEST, "The request names this more than once.");
+
+  private Verdicts() {}
+
+  /** Whether a client may change the topic of this name, which is null if there is none. */
+  public static @Nullable Refusal onChanging(
+      Cluster cluster, Call call, AclOperation operation, String name, @Nullable Topic topic) {
+    if (!call.may(operation, ResourceType.TOPIC, name)) {
+      return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+    if (topic == null) {
+      return onMissing(cluster, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    }
+    return topic.settings().internal() ? INTERNAL_TOPIC : null;
+  }
+
+  /** {@code error}, unless the topic may be missing only from this node's metadata. */
+  public static Refusal onMissing(Cluster cluster, Errors error) {
+    return cluster.isChecked()
+        ? Refusal.of(error)
+        : new Refusal(
+            Errors.REQUEST_TIMED_OUT,
+            "This node has not reached the controller since it started. Try again.");
+  }
+
+  /** What the controller said of one item of a command. */
+  public static @Nullable Refusal onItem(CommandResult result, int item) {
+    return switch (result) {
+      case CommandResult.Decided decided -> of(decided.verdicts().get(item));
+      case CommandResult.Unavailable _ ->
+          new Refusal(Errors.NOT_CONTROLLER, "No controller can be reached. Nothing was changed.");
+      case CommandResult.Unknown _ ->
+          new Refusal(Errors.REQUEST_TIMED_OUT, "The change may yet be made. Look, and try again.");
+    };
+  }
+
+  public static @Nullable Refusal of(Verdict verdict) {
+    Errors error =
+        switch (verdict) {
+          case DONE -> Errors.NONE;
+          case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
+          case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+          case INVALID_NAME -> Errors.INVALID_TOPIC_EXCEPTION;
+          case INVALID_PARTITIONS -> Errors.INVALID_PARTITIONS;
+          case INVALID_REPLICAS, NOT_ENOUGH_NODES -> Errors.INVALID_REPLICATION_FACTOR;
+          case INVALID_SETTINGS -> Errors.INVALID_CONFIG;
+          case NOT_DRAINED -> Errors.INVALID_REQUEST;
+          case TOO_LARGE, BEING_DELETED, NO_CAPACITY -> Errors.POLICY_VIOLATION;
+        };
+    return error == Errors.NONE ? null : new Refusal(error, verdict.explanation());
+  }
+}

@@ -1,0 +1,35 @@
+package dev.keelson.loop;
+
+/** A task that runs in the cycle in which it is asked for, unless it ran too recently. */
+public final class CoalescedTask {
+  private final Loop loop;
+  private final long gapNanos;
+  private final Runnable task;
+  private long notBeforeNanos;
+  private boolean asked;
+
+  public CoalescedTask(Loop loop, long gapNanos, Runnable task) {
+    this.loop = loop;
+    this.gapNanos = gapNanos;
+    this.task = task;
+  }
+
+  public void ask() {
+    if (asked) {
+      return;
+    }
+    asked = true;
+    long waitNanos = notBeforeNanos - loop.nanos();
+    if (waitNanos > 0) {
+      loop.schedule(waitNanos, this::run);
+    } else {
+      loop.atCycleEnd(this::run);
+    }
+  }
+
+  private void run() {
+    asked = false;
+    notBeforeNanos = loop.nanos() + gapNanos;
+    task.run();
+  }
+}

@@ -1,0 +1,62 @@
+package dev.keelson.metrics;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.group.Groups;
+import dev.keelson.group.state.CommittedOffset;
+import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.status.Monitor;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The two halves of consumer lag. A group's coordinator knows where the group is and a stream's
+ * leader where the stream ends; Prometheus subtracts, so that no node has to ask all the others.
+ */
+public final class LagMetrics {
+  /** Bounds the loop's work for a scrape. */
+  private static final int MAX_POSITIONS = 10_000;
+
+  private record End(Topic topic, ReplicaStatus led) {
+    /** A topic's streams are numbered in the order of their creation. */
+    int partition() {
+      return Collections.binarySearch(topic.partitionIds(), led.partitionId());
+    }
+  }
+
+  private LagMetrics() {}
+
+  public static void register(Metrics metrics, Monitor monitor, Cluster cluster, Groups groups) {
+    metrics.<End>gauges(
+        "stream_end_offset",
+        "The offset after the last saved message, of each partition led here.",
+        () -> ends(monitor, cluster),
+        end ->
+            new Metrics.Series(
+                labels(end.topic().name(), end.partition()), (double) end.led().endOffset()));
+    metrics.<CommittedOffset>gauges(
+        "group_committed_offset",
+        "The offset that a group coordinated here will read next.",
+        () -> groups.positions(MAX_POSITIONS),
+        at ->
+            new Metrics.Series(
+                labels(at.topic(), at.partition()).add("group", at.group()), (double) at.offset()));
+  }
+
+  private static List<End> ends(Monitor monitor, Cluster cluster) {
+    var ends = new ArrayList<End>();
+    for (ReplicaStatus replica : monitor.replicas()) {
+      Topic topic = cluster.metadata().topicOf(replica.partitionId());
+      if (topic != null && replica.leader() == cluster.self()) {
+        ends.add(new End(topic, replica));
+      }
+    }
+    return ends;
+  }
+
+  private static Labels labels(String topic, int partition) {
+    return Labels.of("stream", topic, "partition", Integer.toString(partition));
+  }
+}

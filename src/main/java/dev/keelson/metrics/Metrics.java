@@ -1,0 +1,157 @@
+package dev.keelson.metrics;
+
+import dev.keelson.status.Latencies;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * The node's metrics. Nothing is recorded here: each is read from its owner when it is scraped, on
+ * the loop, so the figures are of one moment and no hot path pays for an atomic. Names get the
+ * prefix {@code keelson_}.
+ */
+public final class Metrics {
+  public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  /** Reads a metric on the loop, and leaves the rest of the work to whoever takes the result. */
+  private interface Meter {
+    Supplier<MetricSnapshot> read();
+  }
+
+  record Series(Labels labels, double value) {}
+
+  private final List<Meter> meters = new ArrayList<>();
+  private final Map<String, LongSupplier> bufferUse = new LinkedHashMap<>();
+  private final Map<String, Long> bufferCapacity = new LinkedHashMap<>();
+
+  public Metrics() {
+    gauge("buffer_used_bytes", "What each bounded buffer holds.", "buffer", this::bufferUse);
+    gauge(
+        "buffer_capacity_bytes",
+        "What each bounded buffer may hold.",
+        "buffer",
+        () -> Map.copyOf(bufferCapacity));
+  }
+
+  public void buffer(String name, LongSupplier usedBytes, long capacityBytes) {
+    bufferUse.put(name, usedBytes);
+    bufferCapacity.put(name, capacityBytes);
+  }
+
+  public void gauge(String name, String help, DoubleSupplier value) {
+    gauge(name, help, "", () -> Map.of("", value.getAsDouble()));
+  }
+
+  /** A series for each key. The map must not change after it is supplied. */
+  void gauge(String name, String help, String label, Supplier<Map<?, ? extends Number>> values) {
+    gauges(
+        name,
+        help,
+        () -> values.get().entrySet(),
+        entry -> new Series(labels(label, entry.getKey()), entry.getValue().doubleValue()));
+  }
+
+  /** {@code rows} is called on the loop, and {@code series} off it. */
+  <T> void gauges(
+      String name,
+      String help,
+      Supplier<Collection<? extends T>> rows,
+      Function<T, Series> series) {
+    meters.add(
+        () -> {
+          Collection<? extends T> now = rows.get();
+          return () -> {
+            var gauge = GaugeSnapshot.builder().name("keelson_" + name).help(help);
+            for (T row : now) {
+              Series one = series.apply(row);
+              gauge.dataPoint(new GaugeDataPointSnapshot(one.value(), one.labels(), null));
+            }
+            return gauge.build();
+          };
+        });
+  }
+
+  /** The name gets the suffix {@code _total}. */
+  public void counter(String name, String help, LongSupplier value) {
+    counter(name, help, "", () -> Map.of("", value.getAsLong()));
+  }
+
+  void counter(String name, String help, String label, Supplier<Map<String, Long>> values) {
+    meters.add(
+        () -> {
+          Map<String, Long> now = values.get();
+          return () -> {
+            var counter = CounterSnapshot.builder().name("keelson_" + name).help(help);
+            now.forEach(
+                (key, value) ->
+                    counter.dataPoint(
+                        new CounterDataPointSnapshot(
+                            value.doubleValue(), labels(label, key), null, 0)));
+            return counter.build();
+          };
+        });
+  }
+
+  void histogram(String name, String help, Supplier<Latencies> copy) {
+    meters.add(
+        () -> {
+          Latencies now = copy.get();
+          return () ->
+              HistogramSnapshot.builder()
+                  .name("keelson_" + name)
+                  .help(help)
+                  .dataPoint(
+                      HistogramDataPointSnapshot.builder()
+                          .classicHistogramBuckets(
+                              ClassicHistogramBuckets.of(now.boundsSeconds(), now.counts()))
+                          .sum(now.sumSeconds())
+                          .build())
+                  .build();
+        });
+  }
+
+  /** Reads every metric now. The result writes them in Prometheus's text format. */
+  public Supplier<byte[]> sample() {
+    List<Supplier<MetricSnapshot>> readings = meters.stream().map(Meter::read).toList();
+    return () -> {
+      var out = new ByteArrayOutputStream(16 << 10);
+      try {
+        var snapshots = new MetricSnapshots(readings.stream().map(Supplier::get).toList());
+        PrometheusTextFormatWriter.create().write(out, snapshots);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return out.toByteArray();
+    };
+  }
+
+  private Map<String, Long> bufferUse() {
+    var used = new LinkedHashMap<String, Long>();
+    bufferUse.forEach((name, bytes) -> used.put(name, bytes.getAsLong()));
+    return used;
+  }
+
+  private static Labels labels(String label, Object value) {
+    return label.isEmpty() ? Labels.EMPTY : Labels.of(label, value.toString());
+  }
+}

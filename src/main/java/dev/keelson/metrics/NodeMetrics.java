@@ -1,0 +1,152 @@
+package dev.keelson.metrics;
+
+import dev.keelson.partition.PartitionEvent.Kind;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.status.Monitor;
+import dev.keelson.status.Publishes;
+import dev.keelson.status.Timeline;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** The metrics that come from a node's {@link Monitor}. */
+public final class NodeMetrics {
+  private NodeMetrics() {}
+
+  public static void register(Metrics metrics, Monitor monitor) {
+    metrics.gauge(
+        "node_id", "The id of this node, which is its broker id.", () -> monitor.status().node());
+    metrics.gauge(
+        "ready", "1 if /readyz would say so.", () -> monitor.whyNotReady() == null ? 1 : 0);
+    metrics.gauge(
+        "controller_leader",
+        "1 if this node leads the controller.",
+        () -> monitor.status().leadsController() ? 1 : 0);
+    publishes(metrics, monitor.publishes());
+    disk(metrics, monitor);
+    streams(metrics, monitor);
+    racks(metrics, monitor);
+    events(metrics, monitor.timeline());
+  }
+
+  private static void publishes(Metrics metrics, Publishes publishes) {
+    metrics.histogram(
+        "publish_duration_seconds",
+        "From a publish's arrival at either door to its answer.",
+        publishes::sinceStart);
+    metrics.counter(
+        "publishes", "Batches published through this node.", "outcome", publishes::byOutcome);
+    metrics.counter("saved_messages", "Messages saved through this node.", publishes::messages);
+    metrics.counter("saved_bytes", "The size of their batches.", publishes::bytes);
+  }
+
+  private static void disk(Metrics metrics, Monitor monitor) {
+    metrics.histogram(
+        "fsync_duration_seconds", "Each finished write and fsync of the log.", monitor::syncs);
+    metrics.gauge(
+        "disk_pending_seconds",
+        "The age of the oldest write that is not yet durable. Only this shows a frozen disk.",
+        () -> monitor.status().disk().pendingMillis() / 1e3);
+    metrics.gauge(
+        "disk_free_bytes",
+        "Free space under the data folder.",
+        () -> (double) monitor.status().disk().freeBytes());
+    metrics.gauge(
+        "disk_fitness",
+        "1 for what this node tells its peers of its disk.",
+        "fitness",
+        () -> {
+          var states = new HashMap<String, Integer>();
+          for (Fitness fitness : Fitness.values()) {
+            boolean holds = fitness == monitor.status().disk().fitness();
+            states.put(fitness.name().toLowerCase(Locale.ROOT), holds ? 1 : 0);
+          }
+          return states;
+        });
+  }
+
+  private static void streams(Metrics metrics, Monitor monitor) {
+    metrics.gauge("streams_led", "Streams that this node leads.", () -> monitor.status().leads());
+    metrics.gauge(
+        "streams_followed", "Other streams with a replica here.", () -> monitor.status().follows());
+    metrics.gauge(
+        "streams_leaderless",
+        "Replicas here that know of no leader.",
+        () -> monitor.status().leaderless());
+    metrics.gauge(
+        "streams_offline",
+        "Streams whose every replica is down. Only the controller's leader counts them.",
+        () -> (double) monitor.offlineStreams());
+    metrics.gauge(
+        "streams_under_replicated",
+        "Streams led here that have a voter down or missing, or damaged here.",
+        () -> monitor.status().underReplicated());
+    metrics.gauge(
+        "streams_slowed",
+        "Streams led here that have no majority without a slow disk.",
+        () -> monitor.status().holdups().slowed());
+    metrics.gauge(
+        "streams_stuck",
+        "Streams led here that have messages to save, and have saved none for five seconds.",
+        () -> monitor.status().holdups().stuck());
+    metrics.gauge(
+        "streams_diverged",
+        "Replicas here that disagree with their leader on what is committed.",
+        monitor::divergedStreams);
+    metrics.gauge(
+        "replica_lag_entries",
+        "Saved entries of streams led here that are not yet durable on a follower.",
+        "follower",
+        () -> monitor.status().lagByFollower());
+  }
+
+  private static void racks(Metrics metrics, Monitor monitor) {
+    metrics.gauges(
+        "streams_misplaced",
+        "Streams, the controller's included, that could be spread over the racks better than they"
+            + " are. Only the controller's leader counts them.",
+        () -> List.of(monitor.rackAudit()),
+        audit -> new Metrics.Series(Labels.EMPTY, audit.get().misplaced().total()));
+    metrics.gauges(
+        "streams_exposed_to_rack_loss",
+        "Streams, the controller's included, that would lose their majority with one rack. Only the"
+            + " controller's leader counts them.",
+        () -> List.of(monitor.rackAudit()),
+        audit -> new Metrics.Series(Labels.EMPTY, audit.get().exposed().total()));
+  }
+
+  private static void events(Metrics metrics, Timeline timeline) {
+    metrics.counter(
+        "leader_changes",
+        "Elections won here, and streams given away from here.",
+        "cause",
+        () ->
+            Map.of(
+                "election", timeline.total(Kind.ELECTED),
+                "hand_off", timeline.total(Kind.HANDED_OFF),
+                "hand_back", timeline.total(Kind.HANDED_BACK),
+                "hand_over", timeline.total(Kind.HANDED_OVER)));
+    metrics.counter(
+        "lost_quorums",
+        "Times that this node stopped leading a stream for want of a majority.",
+        () -> timeline.total(Kind.LOST_QUORUM));
+    metrics.counter(
+        "catch_ups",
+        "Times that this node began to feed a follower from disk.",
+        () -> timeline.total(Kind.CATCH_UP_BEGAN));
+    metrics.counter(
+        "damage_found",
+        "Times that stored entries failed their checksum.",
+        () -> timeline.total(Kind.DAMAGE_FOUND));
+    metrics.counter(
+        "commit_conflicts",
+        "Times that a replica here ignored a leader that differs on a committed entry.",
+        () -> timeline.total(Kind.CONFLICT));
+    metrics.counter(
+        "repairs",
+        "Times that damaged entries were replaced from a peer.",
+        () -> timeline.total(Kind.REPAIRED));
+  }
+}

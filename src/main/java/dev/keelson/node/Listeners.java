@@ -1,0 +1,196 @@
+package dev.keelson.node;
+
+import dev.keelson.core.Core;
+import dev.keelson.group.Groups;
+import dev.keelson.http.HttpListener;
+import dev.keelson.http.PasswordAuthorizer;
+import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.kafka.KafkaListener;
+import dev.keelson.kafka.groups.GroupApis;
+import dev.keelson.kafka.security.SecureGuard;
+import dev.keelson.logging.LogQueue;
+import dev.keelson.loop.Nanos;
+import dev.keelson.metrics.LagMetrics;
+import dev.keelson.metrics.Metrics;
+import dev.keelson.node.net.ClientPorts;
+import dev.keelson.node.net.ConnectionBudget;
+import dev.keelson.node.net.EventLoop;
+import dev.keelson.node.net.Memory;
+import dev.keelson.peer.transport.Peers;
+import dev.keelson.security.Accounts;
+import dev.keelson.security.Passwords;
+import dev.keelson.store.Store;
+import dev.keelson.store.disk.FaultyDisk;
+import dev.keelson.store.engine.DiskStore;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** The Kafka and HTTP doors, wired to a node's core. */
+final class Listeners {
+  private static final long RECOUNT_NANOS = Nanos.millis(100);
+
+  private final KafkaListener kafka;
+  private final HttpListener http;
+  private final HttpAuthorizer authorizer;
+
+  /** {@code accounts} is null on a node that asks nobody to sign in. */
+  Listeners(
+      EventLoop loop,
+      DiskStore store,
+      Core core,
+      Memory memory,
+      HeapDivision heap,
+      @Nullable Accounts accounts,
+      @Nullable FaultyDisk faults) {
+    // Apart from the HTTP door's, whose readers could otherwise delay a large publish.
+    Executor workers = threads("keelson-work-", 2);
+    Executor senders = threads("keelson-send-", KafkaListener.SENDERS);
+    long kafkaBytes = memory.kafkaDoorBytes();
+    kafka =
+        new KafkaListener(
+            loop,
+            core.partitions(),
+            core.cluster(),
+            kafkaBytes,
+            heap.account(),
+            workers,
+            senders,
+            loop);
+    var groups =
+        new Groups(
+            loop,
+            core.peers(),
+            core.partitions(),
+            core.cluster(),
+            heap.account(),
+            memory.groupBytes());
+    loop.every(
+        RECOUNT_NANOS,
+        () ->
+            heap.update(
+                store.logs().size(),
+                core.lastCountedProducers(),
+                groups.stateBytes() + store.heapBytes()));
+    GroupApis.register(kafka, groups);
+
+    if (accounts == null) {
+      authorizer = HttpAuthorizer.OPEN;
+    } else {
+      SecureGuard.install(kafka, core.cluster(), accounts);
+      authorizer =
+          new PasswordAuthorizer(
+              accounts, new Passwords(accounts, threads("keelson-hash-", 1), loop));
+    }
+    var parts =
+        new HttpListener.Parts(
+            loop, store, core.peers(), core.partitions(), core.replicaManager(), core.cluster());
+    http =
+        new HttpListener(
+            parts,
+            memory.httpDoorBytes(),
+            heap.account(),
+            faults,
+            threads("keelson-http-", 2),
+            loop);
+    kafka.onPublish(http.monitor()::published);
+
+    LagMetrics.register(http.metrics(), http.monitor(), core.cluster(), groups);
+    measure(loop, store, core, memory, heap);
+    http.rehearse();
+  }
+
+  private void measure(EventLoop loop, Store store, Core core, Memory memory, HeapDivision heap) {
+    Metrics metrics = http.metrics();
+    var cycles = new LongestCycle(loop);
+    metrics.gauge(
+        "loop_longest_cycle_seconds",
+        "The longest that the event loop has been busy at a stretch, in the last minute.",
+        () -> cycles.nanos() / 1e9);
+    metrics.gauge(
+        "kafka_connections",
+        "Open connections to the Kafka port.",
+        () -> kafka.stats().connections());
+    long kafkaBytes = memory.kafkaDoorBytes();
+    metrics.buffer("kafka_requests", () -> kafka.stats().requestBytes(), kafkaBytes);
+    metrics.buffer("kafka_requests_in_progress", () -> kafka.stats().decodedBytes(), kafkaBytes);
+    metrics.buffer("kafka_responses", () -> kafka.stats().responseBytes(), kafkaBytes);
+    metrics.buffer(
+        "unanswered_publishes", core.replicaManager()::unansweredBytes, memory.unansweredBytes());
+    metrics.buffer("store", () -> store.capacityBytes() - store.roomBytes(), store.capacityBytes());
+    metrics.gauge(
+        "heap_lendable_bytes",
+        "The heap that the node's state leaves for clients' budgets, beyond their floors.",
+        heap.account()::lendableBytes);
+    metrics.gauge(
+        "heap_borrowed_bytes",
+        "How much of that the budgets hold. When they hold it all, each counts as full.",
+        heap.account()::borrowedBytes);
+    metrics.buffer("fullest_peer_link", core.peers()::longestQueueBytes, Peers.MAX_QUEUED_BYTES);
+    metrics.gauge(
+        "producer_memory_used_ratio",
+        "How much of the memory for recognizing producers' retries is in use. At 1, the least recent are forgotten.",
+        () -> (double) core.replicaManager().producers() / heap.maxProducers());
+    metrics.gauge(
+        "log_queue_used_ratio",
+        "How full the queue of lines for the log is. At 1, lines are dropped.",
+        LogQueue.STANDARD_ERROR::fullness);
+  }
+
+  void open(ClientPorts ports, NodeSettings.Listen listen) {
+    ports.open(
+        listen.kafka(),
+        "--listen",
+        Memory.KAFKA_CONNECTION_BYTES,
+        (channel, onSignIn, _) -> {
+          SecureGuard.onSignIn(channel, onSignIn);
+          kafka.serve(channel);
+        });
+    ports.open(
+        listen.http(),
+        "--http-listen",
+        Memory.HTTP_CONNECTION_BYTES,
+        (channel, onSignIn, onHeldBytes) ->
+            http.serve(channel, authorizer.telling(onSignIn), onHeldBytes));
+  }
+
+  /** Adds the budgets of the node's three ports to its metrics. */
+  void measureConnections(ClientPorts ports, ConnectionBudget peers) {
+    Metrics metrics = http.metrics();
+    metrics.buffer("connections", ports.served()::usedBytes, ports.served().capacityBytes());
+    Map<String, ConnectionBudget> budgets =
+        Map.of(
+            "connection_buffers", ports.authenticated(),
+            "unauthenticated_clients", ports.unauthenticated(),
+            "unauthenticated_peers", peers);
+    budgets.forEach((name, each) -> metrics.buffer(name, each::usedBytes, each.capacityBytes()));
+    metrics.counter(
+        "connections_evicted_total",
+        "Connections that were closed because their budget of memory was full.",
+        () -> budgets.values().stream().mapToLong(ConnectionBudget::evictions).sum());
+  }
+
+  void redirectClients() {
+    kafka.redirectProducers();
+  }
+
+  void stopKeepingAlive() {
+    http.stopKeepingAlive();
+  }
+
+  /** The HTTP door needs no telling: each of its connections ends with its next answer. */
+  void refusePublishes() {
+    kafka.refusePublishes();
+  }
+
+  void dismissClients() {
+    kafka.dismissClients();
+  }
+
+  /** Whoever is given these bounds what it queues. */
+  private static Executor threads(String name, int count) {
+    return Executors.newFixedThreadPool(
+        count, Thread.ofPlatform().name(name, 0).daemon().factory());
+  }
+}

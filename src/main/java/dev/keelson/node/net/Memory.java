@@ -1,0 +1,128 @@
+package dev.keelson.node.net;
+
+import dev.keelson.loop.HeapAccount;
+
+/**
+ * The shares of a node's one memory budget. bin/keelson gives half of it to the heap. The shares on
+ * the heap are ceilings that add up to more than that, so they borrow from a {@link HeapAccount}.
+ * docs/operations.md lists every share, and MemoryTest holds the sums.
+ */
+public record Memory(long totalBytes) {
+  public static final long MIN_BYTES = 256L << 20;
+
+  private static final int REPLICAS_PER_MIB = 80;
+  private static final long MIN_PRODUCERS = 5_000;
+  public static final long REPLICA_BYTES = 3_250;
+  public static final long PRODUCER_BYTES = 400;
+
+  /**
+   * An idle node's 21 MiB, and 27 for large messages in passing: the one that overdraws the
+   * account, and those that are being read from disk, unpacked or copied.
+   */
+  public static final long UNCOUNTED_HEAP_BYTES = 48L << 20;
+
+  /** However much state there is, enough for a request or session that names many partitions. */
+  static final long MIN_LENDABLE_BYTES = 8L << 20;
+
+  // What an idle connection holds on the heap. For HTTP that includes one ordinary request.
+  public static final long KAFKA_CONNECTION_BYTES = 3 << 10;
+  public static final long HTTP_CONNECTION_BYTES = 5 << 10;
+  static final long PEER_CONNECTION_BYTES = 2 << 10;
+  static final long TLS_BYTES = 4 << 10;
+
+  public long heapBytes() {
+    return totalBytes / 2;
+  }
+
+  /** The heap that replicas, consumer groups and producers may take together. */
+  long stateBytes() {
+    return heapBytes() - heapBytes() / 16 - UNCOUNTED_HEAP_BYTES - floorBytes();
+  }
+
+  /**
+   * What clients' budgets may borrow beside this much state. Their memory turns over quickly, so
+   * they leave the collector a quarter of the heap, where state leaves it a sixteenth.
+   */
+  public long lendableBytes(long stateBytes) {
+    long leftBytes = heapBytes() - heapBytes() / 4 - UNCOUNTED_HEAP_BYTES - floorBytes();
+    return Math.max(MIN_LENDABLE_BYTES, leftBytes - stateBytes);
+  }
+
+  /** The sum of the floors of all budgets that borrow from the heap's account. */
+  long floorBytes() {
+    long ceilingBytes =
+        unansweredBytes() * 3 / 2
+            + kafkaDoorBytes() * 9 / 4
+            + httpDoorBytes() * 5 / 2
+            + groupBytes() / 2
+            + connectionBytes()
+            + connectionBufferBytes()
+            + unauthenticatedClientBytes()
+            + unauthenticatedPeerBytes();
+    return ceilingBytes / HeapAccount.CEILING_PER_FLOOR;
+  }
+
+  /**
+   * As many replicas as fit beside full consumer groups, and in half the heap. Nothing else sets a
+   * lower limit: a replica keeps no file open, and an idle one takes no time.
+   */
+  public int maxReplicas() {
+    long roomBytes = stateBytes() - groupBytes() - MIN_PRODUCERS * PRODUCER_BYTES;
+    long fitting = Math.min((totalBytes >> 20) * REPLICAS_PER_MIB, roomBytes / REPLICA_BYTES);
+    return (int) Math.min(Integer.MAX_VALUE, fitting);
+  }
+
+  /** Direct: the newest entries of all logs. */
+  public long storeBytes() {
+    return totalBytes / 4;
+  }
+
+  /** Publishes that have been taken and not yet answered. */
+  public long unansweredBytes() {
+    return totalBytes / 20;
+  }
+
+  /** Heap: as many remembered producers as fit in a tenth, and beside the other state. */
+  public long maxProducers(long otherStateBytes) {
+    long roomBytes = Math.min(totalBytes / 10, stateBytes() - otherStateBytes);
+    return Math.max(MIN_PRODUCERS, roomBytes / PRODUCER_BYTES);
+  }
+
+  /** Heap: consumer groups' members and offsets. Their requests may take half as much again. */
+  public long groupBytes() {
+    return totalBytes / 10;
+  }
+
+  /**
+   * Direct: once for requests and once for answers. Heap: once for requests in progress and once
+   * for fetch sessions.
+   */
+  public long kafkaDoorBytes() {
+    return totalBytes / 20;
+  }
+
+  /** Heap, for bodies. Answers have half as much again, and are direct once they are written. */
+  public long httpDoorBytes() {
+    return totalBytes / 20;
+  }
+
+  /** Heap: the fixed cost of the clients that are being served. */
+  public long connectionBytes() {
+    return totalBytes / 7;
+  }
+
+  /** Mostly direct: what those clients hold beyond that, and outside the doors' own budgets. */
+  public long connectionBufferBytes() {
+    return totalBytes / 40;
+  }
+
+  /** Mostly heap: all that clients hold before they have signed in. */
+  public long unauthenticatedClientBytes() {
+    return totalBytes / 25;
+  }
+
+  /** Mostly heap: all that callers on the peer port hold before they have a link. */
+  public long unauthenticatedPeerBytes() {
+    return totalBytes / 64;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.keelson.node.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.handler.ssl.SslHandler;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.LongConsumer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * TLS on an accepted connection, which charges the connection for what the other end can make it
+ * hold. That is part of a record, and whatever came of records with no data in them: the engine
+ * keeps and parses handshake messages, and queues an answer to every request for a new key. The
+ * engine does not tell what it holds, so that is estimated from the size of those records.
+ */
+final class MeteredTls extends SslHandler {
+  /** Several times a handshake with a chain of certificates. Any more closes the connection. */
+  static final int MAX_CONTROL_BYTES = 16 << 10;
+
+  /** The keys and hashes of a handshake that is under way. */
+  private static final int HANDSHAKE_BYTES = 8 << 10;
+
+  /** A handshake message is copied twice, and its lists of short items are parsed into objects. */
+  private static final int EXPANSION = 8;
+
+  /** The buffer for an answer costs as much, however short the record that asked for it. */
+  private static final int MIN_CONTROL_RECORD_BYTES = 64;
+
+  private final ConnectionBudget.Account account;
+  private final LongConsumer meter;
+  private int controlBytes;
+  private boolean established;
+  private boolean recordHadData;
+
+  private MeteredTls(SSLEngine engine, Executor tasks, ConnectionBudget.Account account) {
+    super(engine, tasks);
+    this.account = account;
+    meter = account.newMeter();
+    // The lobby keeps the time.
+    setHandshakeTimeoutMillis(0);
+  }
+
+  static void install(
+      Channel channel,
+      SSLEngine engine,
+      ThreadPoolExecutor handshakes,
+      ConnectionBudget.Account account) {
+    var tasks = new HandshakeTasks(handshakes);
+    var tls = new MeteredTls(engine, tasks, account);
+    channel.closeFuture().addListener(_ -> tasks.cancel());
+    channel.pipeline().addLast(tls, tls.new DataWatcher());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    super.channelRead(context, message);
+    if (!account.isCharged()) {
+      return;
+    }
+    // One byte of a record would otherwise keep the whole buffer that it was read into.
+    ByteBuf partial = internalBuffer();
+    if (partial.capacity() > 2 * partial.readableBytes()) {
+      partial.discardReadBytes().capacity(partial.readableBytes());
+    }
+    boolean handshaking = !established && controlBytes > 0;
+    meter.accept(
+        partial.capacity() + (handshaking ? HANDSHAKE_BYTES : 0) + (long) EXPANSION * controlBytes);
+  }
+
+  /** Netty decodes one record in each call. */
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+      throws SSLException {
+    if (controlBytes > MAX_CONTROL_BYTES) {
+      in.skipBytes(in.readableBytes());
+      return;
+    }
+    int beforeBytes = in.readableBytes();
+    recordHadData = false;
+    super.decode(context, in, out);
+    int recordBytes = beforeBytes - in.readableBytes();
+    if (recordBytes > 0 && !recordHadData) {
+      controlBytes += Math.max(recordBytes, MIN_CONTROL_RECORD_BYTES);
+      if (controlBytes > MAX_CONTROL_BYTES) {
+        context.close();
+      }
+    }
+  }
+
+  /** The engine takes data only between handshake messages, so then it keeps no part of one. */
+  private final class DataWatcher extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object data) {
+      recordHadData = true;
+      if (controlBytes > 0 && (!established || hasSentAll(context.channel()))) {
+        controlBytes = 0;
+      }
+      if (!established) {
+        established = true;
+        // Before the data is acted on, which may move the account to a budget with no room for
+        // this.
+        meter.accept(0);
+      }
+      context.fireChannelRead(data);
+    }
+
+    private static boolean hasSentAll(Channel channel) {
+      ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+      return unsent == null || unsent.isEmpty();
+    }
+  }
+
+  /** A queued task keeps its engine, so that of a closed connection is taken out of the queue. */
+  private static final class HandshakeTasks implements Executor {
+    private final ThreadPoolExecutor threads;
+    private volatile @Nullable Runnable queued;
+
+    HandshakeTasks(ThreadPoolExecutor threads) {
+      this.threads = threads;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      Runnable step =
+          () -> {
+            queued = null;
+            task.run();
+          };
+      queued = step;
+      threads.execute(step);
+    }
+
+    void cancel() {
+      Runnable step = queued;
+      if (step != null) {
+        threads.remove(step);
+      }
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package dev.keelson.node.net;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.peer.Address;
+import dev.keelson.peer.Network;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The real network between nodes. */
+public final class TcpNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int RESOLVER_THREADS = 4;
+  private static final int MAX_WAITING_LOOKUPS = 1_024;
+
+  private final EventLoop loop;
+  private final Wire wire;
+  private final UnauthenticatedConnections lobby;
+  private final ConnectionBudget callers;
+  private final RareWarning mistrust;
+  private final Executor resolver = resolver();
+  private final Set<Channel> channels = new HashSet<>();
+  private @Nullable Function<Connection, Handler> acceptor;
+  private boolean closed;
+
+  /**
+   * Takes the port at once, so that a node which cannot have it does not start. Connections that it
+   * accepts are charged to {@code callers} until they are trusted.
+   */
+  public TcpNetwork(EventLoop loop, Address listenAddress, Wire wire, ConnectionBudget callers) {
+    this.callers = callers;
+    this.loop = loop;
+    this.wire = wire;
+    this.lobby = new UnauthenticatedConnections(loop, FileTable.MAX_PEER_STRANGERS);
+    this.mistrust =
+        new RareWarning(
+            loop,
+            LOG,
+            "TLS with {} failed ({}). Every node needs a folder from the same `keelson secure`.");
+    Channel listener = ServerSockets.bind(loop, listenAddress, "--peer-listen", this::accept);
+    if (wire instanceof Wire.Encrypted encrypted) {
+      AcceptThrottle.impose(loop, listener, encrypted.forPeers());
+    }
+    track(listener);
+  }
+
+  @Override
+  public void listen(Function<Connection, Handler> acceptor) {
+    this.acceptor = acceptor;
+  }
+
+  private void accept(Channel channel) {
+    if (acceptor == null) {
+      channel.close();
+      return;
+    }
+    configure(channel);
+    ConnectionBudget.Account account = callers.open(channel);
+    account.charge(Memory.PEER_CONNECTION_BYTES + wire.connectionBytes());
+    wire.acceptPeer(channel, account);
+    lobby.enter(channel);
+    var caller = new PeerSocket.Caller(account, () -> lobby.leave(channel));
+    var socket = new PeerSocket(loop, channel, mistrust, caller);
+    socket.attach(acceptor.apply(socket));
+  }
+
+  @Override
+  public Connection dial(Address address, Handler handler) {
+    if (closed) {
+      return new FailedConnection(loop, handler);
+    }
+    Channel channel;
+    try {
+      channel = loop.newSocket();
+    } catch (IOException e) {
+      LOG.warn("Cannot open a socket to {}: {}", address, e.getMessage());
+      return new FailedConnection(loop, handler);
+    }
+    configure(channel);
+    channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    wire.dialPeer(channel);
+    var socket = new PeerSocket(loop, channel, mistrust, null);
+    socket.attach(handler);
+    connect(channel, address);
+    return socket;
+  }
+
+  /** Resets every connection. Exiting would not, while a thread is stuck in a frozen disk. */
+  public void close() {
+    closed = true;
+    List.copyOf(channels).forEach(Channel::close);
+  }
+
+  private void connect(Channel channel, Address address) {
+    Runnable lookUp =
+        () -> {
+          var resolved = new InetSocketAddress(address.host(), address.port());
+          loop.execute(() -> connect(channel, resolved));
+        };
+    if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
+      lookUp.run();
+      return;
+    }
+    try {
+      resolver.execute(lookUp);
+    } catch (RejectedExecutionException tooMany) {
+      channel.close();
+    }
+  }
+
+  private static void connect(Channel channel, InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      LOG.debug("Cannot find the address of {}", address.getHostString());
+      channel.close();
+    } else if (channel.isOpen()) {
+      channel
+          .connect(address)
+          .addListener(
+              attempt -> {
+                if (!attempt.isSuccess()) {
+                  channel.close();
+                }
+              });
+    }
+  }
+
+  private void configure(Channel channel) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    // Closing, or dying, sends a reset: the other end hears at once, however much is unsent.
+    channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, MAX_READ_BYTES));
+    track(channel);
+  }
+
+  private void track(Channel channel) {
+    channels.add(channel);
+    channel.closeFuture().addListener(_ -> channels.remove(channel));
+  }
+
+  private static Executor resolver() {
+    var pool =
+        new ThreadPoolExecutor(
+            RESOLVER_THREADS,
+            RESOLVER_THREADS,
+            1,
+            TimeUnit.MINUTES,
+            new ArrayBlockingQueue<>(MAX_WAITING_LOOKUPS),
+            Thread.ofPlatform().name("keelson-dns-", 0).daemon().factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  /** A dial that got no socket, as when the process has too many files open. */
+  private static final class FailedConnection implements Connection {
+    private final Loop.Timer report;
+
+    FailedConnection(Loop loop, Handler handler) {
+      report = loop.schedule(0, handler::closed);
+    }
+
+    @Override
+    public void send(ByteBuffer frame) {}
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public long arrivedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void close() {
+      report.cancel();
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.keelson.node.net;
+
+import dev.keelson.security.Tls;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** How a node's connections are carried. */
+public sealed interface Wire {
+  void acceptClient(Channel channel, ConnectionBudget.Account account);
+
+  void acceptPeer(Channel channel, ConnectionBudget.Account account);
+
+  void dialPeer(Channel channel);
+
+  /** What each connection holds for as long as it is open, on top of its protocol's own cost. */
+  long connectionBytes();
+
+  /** Closes at once. It starts below any TLS handler, which would first try to say goodbye. */
+  static void abort(Channel channel) {
+    ChannelHandlerContext lowest = channel.pipeline().firstContext();
+    (lowest == null ? channel : lowest).close();
+  }
+
+  /** In the clear. */
+  record Plain() implements Wire {
+    @Override
+    public void acceptClient(Channel channel, ConnectionBudget.Account account) {}
+
+    @Override
+    public void acceptPeer(Channel channel, ConnectionBudget.Account account) {}
+
+    @Override
+    public void dialPeer(Channel channel) {}
+
+    @Override
+    public long connectionBytes() {
+      return 0;
+    }
+  }
+
+  /**
+   * Under TLS. A handshake's arithmetic runs off the loop, and that of peers never waits behind a
+   * crowd of clients. A connection has one task at a time, so AcceptPace and the lobbies bound the
+   * queues.
+   */
+  record Encrypted(Tls tls, ThreadPoolExecutor forClients, ThreadPoolExecutor forPeers)
+      implements Wire {
+
+    public Encrypted(Tls tls) {
+      this(tls, threads("keelson-tls-", 2), threads("keelson-peer-tls-", 1));
+    }
+
+    @Override
+    public void acceptClient(Channel channel, ConnectionBudget.Account account) {
+      MeteredTls.install(channel, tls.acceptClient(), forClients, account);
+    }
+
+    @Override
+    public void acceptPeer(Channel channel, ConnectionBudget.Account account) {
+      MeteredTls.install(channel, tls.acceptPeer(), forPeers, account);
+    }
+
+    @Override
+    public void dialPeer(Channel channel) {
+      var handler = new SslHandler(tls.dialPeer(), forPeers);
+      // The links keep their own time.
+      handler.setHandshakeTimeoutMillis(0);
+      channel.pipeline().addLast(handler);
+    }
+
+    @Override
+    public long connectionBytes() {
+      return Memory.TLS_BYTES;
+    }
+
+    private static ThreadPoolExecutor threads(String name, int count) {
+      var factory = Thread.ofPlatform().name(name, 0).daemon().factory();
+      return new ThreadPoolExecutor(
+          count, count, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+    }
+  }
+}

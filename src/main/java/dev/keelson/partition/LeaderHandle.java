@@ -1,0 +1,60 @@
+package dev.keelson.partition;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/**
+ * One unbroken spell as a partition's leader. It begins once the leader has committed an entry of
+ * its own, so it knows of every message saved before. A callback may run inside the call that
+ * passed it.
+ */
+public interface LeaderHandle {
+  /** The end of a leader epoch, as Kafka's OffsetForLeaderEpoch defines it. */
+  record EpochEnd(int epoch, long endOffset) {}
+
+  long partitionId();
+
+  /** Counts changes of leader, from 1. */
+  int epoch();
+
+  boolean isOver();
+
+  long startOffset();
+
+  /** The offset after the last saved message. See {@link #confirm} before reporting it as final. */
+  long endOffset();
+
+  /**
+   * Reads from the batch that holds {@code offset}: one batch at least, then up to {@code
+   * maxBytes}. Recent messages are in memory, and for those {@code done} runs at once.
+   */
+  void read(long offset, int maxBytes, Consumer<ReadResult> done);
+
+  /** Reads the first batch that has a timestamp of {@code timeMillis} or later, if there is one. */
+  void findByTime(long timeMillis, Consumer<ReadResult> done);
+
+  /** The last epoch that is not after {@code epoch}, and the offset at which the next one began. */
+  EpochEnd endOfEpoch(int epoch);
+
+  /**
+   * Asks a majority whether this node still leads. If so, nothing that was saved before the call
+   * lies beyond {@link #endOffset()}.
+   */
+  void confirm(Consumer<Boolean> done);
+
+  /**
+   * Saves a batch with no producer, within this leadership: it is never forwarded. If one such
+   * batch is saved, so is every earlier one that was not refused.
+   */
+  void append(ByteBuffer batch, Consumer<Outcome> done);
+
+  /** Moves the start offset forward, on every replica. */
+  void trimBefore(long offset, Consumer<Outcome> done);
+
+  /**
+   * Runs {@code watcher} whenever the end offset grows, and a last time when the leadership ends.
+   */
+  void watch(Runnable watcher);
+
+  void unwatch(Runnable watcher);
+}

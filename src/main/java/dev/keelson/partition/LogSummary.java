@@ -1,0 +1,53 @@
+package dev.keelson.partition;
+
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.raft.Membership;
+import java.util.Comparator;
+
+/**
+ * What one replica could bring to a recovery.
+ *
+ * @param member its name in Raft now. It need not be in {@code membership}.
+ * @param complete false while its state is ahead of its log, which is still being filled
+ * @param endOffset the end of its log, committed or not
+ * @param savedOffset how far it knows the partition to have been committed
+ */
+public record LogSummary(
+    long partitionId,
+    long generation,
+    long member,
+    boolean hasLeader,
+    boolean complete,
+    long commitIndex,
+    long lastIndex,
+    long lastTerm,
+    long endOffset,
+    long savedOffset,
+    int epoch,
+    Membership membership) {
+
+  /** Raft's order of logs: the greater one is the more up to date (thesis 3.6.1). */
+  public static final Comparator<LogSummary> UP_TO_DATE =
+      Comparator.comparingLong(LogSummary::lastTerm).thenComparingLong(LogSummary::lastIndex);
+
+  public int node() {
+    return Assignment.ReplicaSlot.nodeOf(member);
+  }
+
+  public static LogSummary of(Replica replica) {
+    long lastIndex = replica.log.lastIndex();
+    return new LogSummary(
+        replica.partitionId,
+        replica.log.generation(),
+        replica.member(),
+        replica.leaderNode() >= 0,
+        replica.stateIndex() <= lastIndex,
+        replica.log.commitIndex(),
+        lastIndex,
+        replica.log.termAt(lastIndex),
+        replica.state.logEndOffset(),
+        replica.state.endOffset(),
+        replica.state.logEpoch().number(),
+        replica.raft.membership());
+  }
+}

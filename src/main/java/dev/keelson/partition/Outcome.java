@@ -1,0 +1,43 @@
+package dev.keelson.partition;
+
+/** What became of a published batch. */
+public sealed interface Outcome {
+  /** Fsynced on a majority. {@code offset} is that of the first record. */
+  record Saved(long offset) implements Outcome {}
+
+  /**
+   * Saved earlier, all of it.
+   *
+   * @param offset -1 if that was too many batches ago to recall
+   * @param perhapsOfItself this node had to send the batch on twice, so this very call may be what
+   *     stored it
+   */
+  record Duplicate(long offset, boolean perhapsOfItself) implements Outcome {
+    public Duplicate(long offset) {
+      this(offset, false);
+    }
+  }
+
+  /**
+   * Not stored: it does not start at the producer's next sequence number. All before {@code
+   * expected} are saved; it is 0 for a producer, or an epoch, that the partition does not know.
+   */
+  record OutOfSequence(int expected) implements Outcome {}
+
+  /** Certainly not stored by this attempt. */
+  record Refused(Reason reason) implements Outcome {}
+
+  /** It may or may not be stored, now or later. Only a retry with the same sequence is safe. */
+  record Unknown() implements Outcome {}
+
+  /** The ordinal is sent between nodes. */
+  enum Reason {
+    /** No leader could be reached in time. */
+    NO_LEADER,
+    /** This partition has too much waiting, as when it has no healthy majority. */
+    OVERLOADED,
+    DISK_FULL,
+    /** The producer has since used a higher epoch. */
+    FENCED
+  }
+}

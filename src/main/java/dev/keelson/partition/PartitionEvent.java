@@ -1,0 +1,32 @@
+package dev.keelson.partition;
+
+/**
+ * Something that an operator may want to know of.
+ *
+ * @param node the other node concerned, or -1
+ */
+public record PartitionEvent(Kind kind, long partitionId, int node) {
+  public enum Kind {
+    /** This node won an election, because the partition was new or had lost its leader. */
+    ELECTED,
+    /** This node gave the partition to {@code node} because its own disk is slow or full. */
+    HANDED_OFF,
+    /** This node gave the partition back to {@code node}, its preferred leader. */
+    HANDED_BACK,
+    /** This node gave the partition to {@code node} because it is stopping or losing its slot. */
+    HANDED_OVER,
+    /** This node stopped leading because it could not reach a majority. */
+    LOST_QUORUM,
+    /** The follower on {@code node} is being fed from disk. */
+    CATCH_UP_BEGAN,
+    CATCH_UP_ENDED,
+    /** The leader on {@code node} differs on a committed entry. It may be a deposed leader. */
+    CONFLICT,
+    /** That leader is not just a deposed one: the replicas disagree on what is committed. */
+    DIVERGED,
+    /** Entries here failed their checksum. */
+    DAMAGE_FOUND,
+    /** Damaged entries were replaced with copies from {@code node}. */
+    REPAIRED
+  }
+}

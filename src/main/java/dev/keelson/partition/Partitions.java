@@ -1,0 +1,45 @@
+package dev.keelson.partition;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the front doors can do with partitions. A callback may run inside the call that passed it.
+ */
+public interface Partitions {
+  /** The producer key of a batch that is not checked for duplicates. */
+  long NO_PRODUCER = -1;
+
+  /** No batch may be longer, whatever a partition's settings say. */
+  int MAX_BATCH_BYTES = 8 << 20;
+
+  /** Nor may its records unpack to more: the doors check that, and rely on it when they read. */
+  int MAX_UNPACKED_BYTES = 64 << 20;
+
+  /**
+   * Saves a batch, here or by forwarding it to the leader. Calls for one partition keep their
+   * order.
+   *
+   * @param producerKey whose sequence numbers the batch carries. The caller derives it from the
+   *     user and the producer ID, so that one user cannot continue another's sequence.
+   * @param batch one valid Kafka record batch (magic 2), from position to limit. It is copied.
+   * @param done called once, within half a minute
+   */
+  void publish(long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done);
+
+  /** This node's leadership as the partition's leader, or null if it is not now serving as that. */
+  @Nullable LeaderHandle leadership(long partitionId);
+
+  /** Reads at the leader, wherever it is. At the partition's end, waits a while for a message. */
+  void read(long partitionId, long offset, int maxBytes, long waitNanos, Consumer<ReadResult> done);
+
+  /** True while unanswered publishes fill their share of memory. Doors then stop reading. */
+  boolean isCongested();
+
+  /** True while this node can reach none of its peers, so that clients should go elsewhere. */
+  boolean isCutOff();
+
+  /** Tells of each leadership on this node as it begins. */
+  void onLeadership(Consumer<LeaderHandle> listener);
+}

@@ -1,0 +1,23 @@
+package dev.keelson.partition;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The answer to a read. */
+public sealed interface ReadResult {
+  /**
+   * Whole, saved Kafka record batches with their offsets and leader epochs stamped. The first holds
+   * the offset asked for; there are none at the partition's end. The buffers are valid only until
+   * the callback returns.
+   */
+  record Batches(List<ByteBuffer> batches, long startOffset, long endOffset)
+      implements ReadResult {}
+
+  /** The offset is certainly not in the partition. */
+  record OutOfRange(long startOffset, long endOffset) implements ReadResult {}
+
+  /**
+   * Not now: the leader has changed, its disk is frozen, or the data is being repaired. Try again.
+   */
+  record Unavailable() implements ReadResult {}
+}

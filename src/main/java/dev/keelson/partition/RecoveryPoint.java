@@ -1,0 +1,68 @@
+package dev.keelson.partition;
+
+import dev.keelson.store.StoredLog;
+
+/**
+ * Where a partition went on from, when an operator last recovered it without its majority.
+ *
+ * <p>A recovery gives every slot a new generation, and so every replica a new name in Raft.
+ * Messages carry both names, so no replica from before the recovery can talk to one from after it.
+ * Each node decides for itself, by {@link #keptIndex}, whether its old log may take the new name.
+ *
+ * @param version the metadata version of the recovery. Logs of lower generations are from before.
+ * @param previousVersion that of the recovery before. Logs of lower generations missed that one
+ *     too, so what they call committed may not be in the survivor's log.
+ * @param commitIndex of the survivor's log when the plan was made, and so too {@code lastIndex} and
+ *     {@code lastTerm}
+ * @param term elections are held above this term
+ * @param epoch the lowest leader epoch from now on
+ * @param minVoters how many voters the partition needs before it takes messages
+ */
+public record RecoveryPoint(
+    long version,
+    long previousVersion,
+    long commitIndex,
+    long lastIndex,
+    long lastTerm,
+    long term,
+    int epoch,
+    int minVoters) {
+
+  /** Of a partition that has never been recovered. */
+  public static final RecoveryPoint NONE = new RecoveryPoint(0, 0, 0, 0, 0, 0, 0, 0);
+
+  public static final long NOTHING = -1;
+
+  public RecoveryPoint at(long newVersion, long newPreviousVersion) {
+    return new RecoveryPoint(
+        newVersion, newPreviousVersion, commitIndex, lastIndex, lastTerm, term, epoch, minVoters);
+  }
+
+  /**
+   * How much of a log from before the recovery is certain to be in the survivor's too. Applied
+   * entries cannot be taken back, so it is {@link #NOTHING} unless all of those are.
+   *
+   * @param stateIndex the last entry that the replica has applied
+   */
+  public long keptIndex(StoredLog log, long stateIndex, boolean isSurvivor) {
+    long end = Math.min(log.lastIndex(), lastIndex);
+    if (log.generation() < previousVersion) {
+      return NOTHING;
+    } else if (isSurvivor && stateIndex <= log.lastIndex()) {
+      return log.lastIndex();
+    } else if (stateIndex <= end && log.termAt(end) == lastTerm) {
+      return end; // One leader wrote the last entry of both logs (the log matching property).
+    }
+    return stateIndex <= commitIndex ? log.commitIndex() : NOTHING;
+  }
+
+  /**
+   * Whether a log still has all that the survivor had when the plan was made. A survivor that has
+   * lost some since must not lead, because the other replicas may have kept what it lost.
+   */
+  public boolean isHeldBy(StoredLog log) {
+    return log.baseIndex() <= lastIndex
+        && lastIndex <= log.lastIndex()
+        && log.termAt(lastIndex) == lastTerm;
+  }
+}

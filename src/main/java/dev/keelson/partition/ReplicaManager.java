@@ -1,0 +1,91 @@
+package dev.keelson.partition;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.health.DiskReport;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** How the cluster layer tells a node which replicas to hold, and learns how they are doing. */
+public interface ReplicaManager {
+  long LEAVE_WITHIN_NANOS = Nanos.seconds(3);
+
+  /** The partition in which the cluster layer keeps its own decisions. */
+  long CONTROLLER_PARTITION = 0;
+
+  /** What the cluster layer knows, and wants to know. */
+  interface Directory {
+    /** The node last known to lead the partition, or else any that has a replica; -1 if none. */
+    int leaderOf(long partitionId);
+
+    /** The nodes that the metadata gives a replica of the partition. */
+    List<Integer> replicasOf(long partitionId);
+
+    /**
+     * Whether the cluster believes the node to be running, whether or not this one can reach it.
+     */
+    boolean isUp(int node);
+
+    /** Whether the controller is known to have made a version after this process started. */
+    boolean isAfterStart(long version);
+
+    /** Whether all that a peer knew when this process started has been assigned. */
+    boolean hasCaughtUpWith(int node);
+
+    /**
+     * Said by a partition's leader, about once a second while its assignment has leaving slots,
+     * when the voters are committed to be exactly the slots of {@code version}.
+     */
+    void settled(long partitionId, long version);
+  }
+
+  /**
+   * A replica here that disagrees with the leader on node {@code leader} about what is committed.
+   */
+  record Divergence(long partitionId, int leader) {}
+
+  void consult(Directory directory);
+
+  /**
+   * Creates or updates a replica. This node is among the slots or the leaving. It does nothing
+   * while the partition's replica is that of another slot: call again once that has been deleted.
+   */
+  void assign(Assignment assignment);
+
+  /**
+   * Deletes the replicas whose slots had been taken away by {@code version}, and returns their
+   * partitions. That metadata must be durable here first, or a restart could bring a slot back with
+   * an empty log.
+   *
+   * @param generations by partition, of the slots that this node has at that version
+   */
+  List<Long> deleteUnassigned(long version, Map<Long, Long> generations);
+
+  ReplicaRecovery salvage();
+
+  /** Hands off every partition and takes no more. Calls back by {@link #LEAVE_WITHIN_NANOS}. */
+  void leave(Runnable done);
+
+  /** What this node tells its peers of its disk. */
+  DiskReport disk();
+
+  List<ReplicaStatus> replicas();
+
+  /** As {@link #replicas()}, but on a crowded node it takes several cycles, and holds up none. */
+  void describeReplicas(Consumer<List<ReplicaStatus>> done);
+
+  /** How many of them are known to be damaged on this disk, and are not yet repaired. */
+  int damagedReplicas();
+
+  List<Divergence> divergences();
+
+  WaitingPartitions holdups();
+
+  /** Bytes of publishes that this node has taken and not yet answered. */
+  long unansweredBytes();
+
+  /** How many producers its replicas remember, together. */
+  long producers();
+
+  void onEvent(Consumer<PartitionEvent> listener);
+}

@@ -1,0 +1,26 @@
+package dev.keelson.partition;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What the cluster layer needs from a node's replicas in order to recover partitions. */
+public interface ReplicaRecovery {
+  List<LogSummary> logs();
+
+  /** The highest that this node has heard of, in any partition. */
+  long highestTerm();
+
+  /**
+   * Reads some record batches from the local log, whether or not they are committed, starting at
+   * {@code offset} or at the log's start if that is later. There are none at the end of the log,
+   * and none if the log is missing or damaged. The batches are valid until {@code done} returns.
+   */
+  void read(long partitionId, long offset, Consumer<List<ByteBuffer>> done);
+
+  /** Stops the partition's replica at once, if it is from before the recovery at that version. */
+  void fence(long partitionId, long recoveryVersion);
+
+  /** Makes this node a stranger to every partition, because it has forgotten some promise. */
+  void renewIncarnation();
+}

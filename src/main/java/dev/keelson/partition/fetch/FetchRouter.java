@@ -1,0 +1,161 @@
+package dev.keelson.partition.fetch;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.ReadResult.Batches;
+import dev.keelson.partition.ReadResult.OutOfRange;
+import dev.keelson.partition.ReadResult.Unavailable;
+import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.partition.produce.ProduceService;
+import dev.keelson.partition.replica.RaftCodec;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.peer.transport.Peers.Service;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads for clients that cannot be sent to the leader: long polls, carried there if need be. */
+public final class FetchRouter {
+  private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
+  private static final long LONGEST_WAIT_NANOS = Nanos.seconds(120);
+  private static final int MAX_REMOTE_BYTES = 1 << 20;
+  private static final long ALLOWANCE_BYTES = 4 << 20;
+  private static final long ALLOWANCE_NANOS = Nanos.millis(50);
+
+  public record Request(long partitionId, long offset, int maxBytes, long waitNanos) {}
+
+  private final ReplicaHost node;
+  private final ProduceService gateway;
+  private long allowedBytes;
+  private long allowanceEndsNanos;
+
+  public FetchRouter(ReplicaHost node, ProduceService gateway) {
+    this.node = node;
+    this.gateway = gateway;
+    node.links
+        .rpc()
+        .respond(
+            Service.READ,
+            in -> new Request(in.getLong(), in.getLong(), in.getInt(), in.getLong()),
+            (from, request, reply) ->
+                here(request, result -> reply.accept(encode(withinAllowance(from, result)))));
+  }
+
+  /**
+   * One message can end the waits of a whole fleet's readers, and each reply is a copy of it.
+   * Replies must not pile up in a link either, where they would delay entries and hold memory.
+   */
+  private ReadResult withinAllowance(int reader, ReadResult result) {
+    if (!(result instanceof Batches found) || found.batches().isEmpty()) {
+      return result;
+    }
+    if (node.loop.nanos() >= allowanceEndsNanos) {
+      allowanceEndsNanos = node.loop.nanos() + ALLOWANCE_NANOS;
+      allowedBytes = ALLOWANCE_BYTES;
+    }
+    if (allowedBytes <= 0 || node.links.rpc().queuedBytes(reader) > ALLOWANCE_BYTES) {
+      return new Unavailable();
+    }
+    allowedBytes -= found.batches().stream().mapToLong(ByteBuffer::remaining).sum();
+    return result;
+  }
+
+  public void atLeader(Request request, Consumer<ReadResult> done) {
+    Replica replica = node.replica(request.partitionId);
+    int leader = replica == null ? -1 : replica.leaderNode();
+    leader = leader >= 0 ? leader : node.directory.leaderOf(request.partitionId);
+    boolean outOfReach = gateway.isCutOff() && !node.links.isUp(leader);
+    if (leader < 0 || leader == node.links.self() || outOfReach) {
+      here(request, done);
+      return;
+    }
+    var out = ByteBuffer.allocate(28).putLong(request.partitionId).putLong(request.offset);
+    out.putInt(Math.min(request.maxBytes, MAX_REMOTE_BYTES)).putLong(request.waitNanos).flip();
+    long timeoutNanos = request.waitNanos + REPLY_WITHIN_NANOS;
+    node.links
+        .rpc()
+        .call(
+            leader,
+            Service.READ,
+            out,
+            timeoutNanos,
+            FetchRouter::decode,
+            result -> done.accept(result == null ? new Unavailable() : result));
+  }
+
+  private void here(Request request, Consumer<ReadResult> done) {
+    LeaderHandle leadership = gateway.leadership(request.partitionId);
+    if (leadership == null) {
+      done.accept(new Unavailable());
+    } else if (request.offset == leadership.endOffset() && request.waitNanos > 0) {
+      new Poll(leadership, request, done).start();
+    } else {
+      leadership.read(request.offset, request.maxBytes, done);
+    }
+  }
+
+  /**
+   * Reads when the partition grows, the leadership ends or the wait is over, whichever is first.
+   */
+  private final class Poll implements Runnable {
+    private final LeaderHandle leadership;
+    private final Request request;
+    private final Consumer<ReadResult> done;
+    private Loop.@Nullable Timer timer;
+
+    Poll(LeaderHandle leadership, Request request, Consumer<ReadResult> done) {
+      this.leadership = leadership;
+      this.request = request;
+      this.done = done;
+    }
+
+    void start() {
+      timer = node.loop.schedule(Math.min(request.waitNanos, LONGEST_WAIT_NANOS), this);
+      leadership.watch(this);
+    }
+
+    @Override
+    public void run() {
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+        leadership.unwatch(this);
+        leadership.read(request.offset, request.maxBytes, done);
+      }
+    }
+  }
+
+  private static ByteBuffer encode(ReadResult result) {
+    return switch (result) {
+      case Batches(var batches, long start, long end) -> {
+        int bytes = batches.stream().mapToInt(batch -> 4 + batch.remaining()).sum();
+        var out = ByteBuffer.allocate(17 + bytes).put((byte) 0).putLong(start).putLong(end);
+        batches.forEach(batch -> out.putInt(batch.remaining()).put(batch.duplicate()));
+        yield out.flip();
+      }
+      case OutOfRange(long start, long end) ->
+          ByteBuffer.allocate(17).put((byte) 1).putLong(start).putLong(end).flip();
+      case Unavailable _ -> ByteBuffer.allocate(0);
+    };
+  }
+
+  private static ReadResult decode(ByteBuffer in) {
+    if (!in.hasRemaining()) {
+      return new Unavailable();
+    }
+    if (in.get() != 0) {
+      return new OutOfRange(in.getLong(), in.getLong());
+    }
+    var result = new Batches(new ArrayList<>(), in.getLong(), in.getLong());
+    while (in.hasRemaining()) {
+      ByteBuffer batch = RaftCodec.sized(in);
+      Payload.requireValidBatch(batch);
+      result.batches().add(batch);
+    }
+    return result;
+  }
+}

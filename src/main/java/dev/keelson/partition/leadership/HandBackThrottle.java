@@ -1,0 +1,24 @@
+package dev.keelson.partition.leadership;
+
+import dev.keelson.loop.Nanos;
+
+/**
+ * Spaces the partitions that go back to one node, widely at first. A node that has just started
+ * leads slowly until its JVM has linked and compiled that code, and only the partitions it leads
+ * notice.
+ */
+final class HandBackThrottle {
+  private static final long SHORTEST_GAP_NANOS = Nanos.millis(1);
+
+  private long gapNanos = Nanos.millis(500);
+  private long nextAtNanos;
+
+  boolean tryStep(long nowNanos) {
+    if (nowNanos < nextAtNanos) {
+      return false;
+    }
+    nextAtNanos = nowNanos + gapNanos;
+    gapNanos = gapNanos < SHORTEST_GAP_NANOS ? 0 : gapNanos - gapNanos / 4;
+    return true;
+  }
+}

@@ -1,0 +1,284 @@
+package dev.keelson.partition.leadership;
+
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.PartitionEvent.Kind;
+import dev.keelson.partition.host.ElectionThrottle;
+import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.transport.Links;
+import dev.keelson.raft.Membership;
+import dev.keelson.raft.Progress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Who should lead: who stands first when a leader is lost, and when a leader gives way. */
+public final class LeaderBalancer {
+  private static final long PER_RANK_NANOS = Nanos.millis(60);
+  private static final long UNFIT_NANOS = Nanos.millis(200);
+  private static final long WAIT_FOR_FIRST_LEADER_NANOS = Nanos.seconds(1);
+  private static final long RETRY_HAND_OFF_NANOS = Nanos.millis(500);
+  private static final long RETRY_HAND_BACK_NANOS = Nanos.seconds(5);
+  private static final long STEADY_LINK_NANOS = Nanos.seconds(5);
+  private static final long STUCK_NANOS = Nanos.seconds(2);
+  private static final long STUCK_WHILE_BUSY_NANOS = Nanos.seconds(15);
+  private static final long BETWEEN_YIELDS_NANOS = Nanos.seconds(5);
+  private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
+  private static final long FEWEST_TICKS_TO_HAND_OFF = 8;
+
+  /** Partitions go back one a tick, and one more for each so many that are waiting to. */
+  private static final int WAITING_PER_HAND_BACK = 200;
+
+  /** The first hand-off runs code for the first time on both nodes, so few should wait for it. */
+  private static final Comparator<Replica> QUIETEST_FIRST =
+      Comparator.comparingLong(replica -> replica.log.lastIndex());
+
+  private final ReplicaHost node;
+  private final Links links;
+  private final Map<Integer, Long> linkedAtNanos = new HashMap<>();
+  private final Map<Integer, Integer> handedTo = new HashMap<>();
+  private final Map<Integer, HandBackThrottle> handBacks = new HashMap<>();
+  private final Map<Long, Long> yieldAgainAtNanos = new HashMap<>();
+  private long couldLeadAtNanos;
+
+  public LeaderBalancer(ReplicaHost node) {
+    this.node = node;
+    this.links = node.links;
+  }
+
+  public void onLinkUp(int peer) {
+    linkedAtNanos.put(peer, node.loop.nanos());
+    handBacks.remove(peer);
+  }
+
+  /** Replicas stand in the order of their slots, so that a dead node's votes do not split. */
+  public long electionDelayNanos(Replica replica) {
+    List<Integer> order = preferenceOrder(replica);
+    boolean fit = links.health().fitness().canLead();
+    long delayNanos = fit ? 0 : UNFIT_NANOS;
+    for (int other : order) {
+      if (other == links.self()) {
+        break;
+      }
+      DiskReport disk = links.diskOf(other);
+      if (replica.log.lastIndex() == 0 && (disk == null || disk.fitness().canLead())) {
+        return WAIT_FOR_FIRST_LEADER_NANOS + PER_RANK_NANOS * order.indexOf(links.self());
+      }
+      delayNanos += disk != null && disk.fitness().canLead() ? PER_RANK_NANOS : 0;
+    }
+    return delayNanos;
+  }
+
+  /**
+   * Starts the hand-offs that are due. Each pauses one partition for a round trip, so they are
+   * paced.
+   */
+  public void tick(List<Replica> led) {
+    Fitness own = links.health().fitness();
+    if (own.canLead()) {
+      handedTo.clear();
+      couldLeadAtNanos = node.loop.nanos();
+    }
+    var movable = new ArrayList<Replica>(0);
+    for (Replica replica : led) {
+      if (isInTheWay(replica) || yieldsToOthersOutOfReach(replica)) {
+        node.emit(Kind.LOST_QUORUM, replica.partitionId, -1);
+        replica.raft.abdicate();
+      } else if (node.loop.nanos() >= replica.handOffAfterNanos
+          && (!own.canLead() || belongsElsewhere(replica))) {
+        movable.add(replica);
+      }
+    }
+    movable.sort(QUIETEST_FIRST);
+    long allowance =
+        own.canLead()
+            ? 1 + (long) movable.size() * node.rota.ticksPerRound() / WAITING_PER_HAND_BACK
+            : Math.ceilDiv((long) led.size() * node.rota.ticksPerRound(), ticksLeftToHandOff());
+    allowance = Math.min(allowance, ElectionThrottle.MAX_UNDER_WAY);
+    for (int i = 0; i < movable.size() && allowance > 0; i++) {
+      allowance -= giveWay(movable.get(i), own) ? 1 : 0;
+    }
+  }
+
+  private boolean belongsElsewhere(Replica replica) {
+    return replica.raft.isEstablished()
+        && !slotsOf(replica).isEmpty()
+        && slotsOf(replica).getFirst().node() != links.self();
+  }
+
+  private static List<ReplicaSlot> slotsOf(Replica replica) {
+    return replica.assignment == null ? List.of() : replica.assignment.slots();
+  }
+
+  /** Commits do not need this disk, so there is no hurry while there is memory to write into. */
+  private long ticksLeftToHandOff() {
+    long leftNanos = couldLeadAtNanos + HAND_OFF_WITHIN_NANOS - node.loop.nanos();
+    return Math.max(
+        FEWEST_TICKS_TO_HAND_OFF,
+        links.health().isMemoryShort() ? 0 : leftNanos / Links.TICK_NANOS);
+  }
+
+  /**
+   * Whether this leader is getting nowhere, while the other voters may be a healthy majority that
+   * only its heartbeats keep from electing. One of them may need entries that are on a frozen disk
+   * here, or a term above this node's ceiling, or may be out of this node's reach alone.
+   */
+  private boolean isInTheWay(Replica replica) {
+    long stuckNanos = replica.raft.stuckNanos();
+    return stuckNanos > (links.health().fitness() == Fitness.SLOW ? STUCK_NANOS / 2 : STUCK_NANOS)
+        && (stuckNanos > STUCK_WHILE_BUSY_NANOS || !seemsOnlyBusy(replica))
+        && replica.raft.membership().isMajority(m -> m != replica.raft.self() && mayBeWell(m));
+  }
+
+  /**
+   * A leader whose only majority takes a full or a slow disk refuses or crawls, and so never looks
+   * stuck. Voters that are up, but out of its reach, may make a better one. They get a chance now
+   * and then, since they may be unable to take it.
+   */
+  private boolean yieldsToOthersOutOfReach(Replica replica) {
+    Membership membership = replica.raft.membership();
+    if (node.loop.nanos() < yieldAgainAtNanos.getOrDefault(replica.partitionId, 0L)
+        || membership.isMajority(voter -> isKnownToBeFit(nodeOf(voter)))
+        || !membership.isMajority(
+            voter -> voter != replica.raft.self() && mayBeFit(nodeOf(voter)))) {
+      return false;
+    }
+    yieldAgainAtNanos.values().removeIf(atNanos -> atNanos <= node.loop.nanos());
+    yieldAgainAtNanos.put(replica.partitionId, node.loop.nanos() + BETWEEN_YIELDS_NANOS);
+    return true;
+  }
+
+  private boolean isKnownToBeFit(int voter) {
+    DiskReport disk = links.diskOf(voter);
+    return disk != null && (disk.fitness().canLead() || isWell(disk));
+  }
+
+  private boolean mayBeFit(int voter) {
+    return links.diskOf(voter) == null ? node.directory.isUp(voter) : isKnownToBeFit(voter);
+  }
+
+  /** Followers that are short of credit would be no quicker under another leader. */
+  private boolean seemsOnlyBusy(Replica replica) {
+    return isWell(links.health().report())
+        && replica.raft.followers().stream().allMatch(Progress::isStreaming);
+  }
+
+  /**
+   * Whether the partition is led here, and a majority have sound disks and nothing to catch up on.
+   */
+  public boolean awaitsOnlyCredit(Replica replica) {
+    return replica.raft.isLeader()
+        && replica.raft.stuckNanos() < STUCK_WHILE_BUSY_NANOS
+        && replica.raft.membership().isMajority(voter -> isReady(replica, voter));
+  }
+
+  private boolean isReady(Replica replica, long voter) {
+    DiskReport disk = links.diskOf(nodeOf(voter));
+    return disk != null
+        && isWell(disk)
+        && replica.raft.isSelfOrFollower(
+            voter, f -> f.isStreaming() && f.nextIndex() > replica.log.commitIndex());
+  }
+
+  private boolean mayBeWell(long member) {
+    DiskReport disk = links.diskOf(nodeOf(member));
+    return disk == null || isWell(disk);
+  }
+
+  private static boolean isWell(DiskReport disk) {
+    return disk.fitness() != Fitness.FULL && disk.latencyNanos() < STUCK_NANOS / 4;
+  }
+
+  private boolean giveWay(Replica replica, Fitness own) {
+    if (!own.canLead()) {
+      Kind why = own == Fitness.LEAVING ? Kind.HANDED_OVER : Kind.HANDED_OFF;
+      return handOff(replica, bestSuccessor(replica, own), why, RETRY_HAND_OFF_NANOS);
+    }
+    Progress preferred = preferred(replica, slotsOf(replica));
+    if (preferred != null) {
+      HandBackThrottle ramp =
+          handBacks.computeIfAbsent(nodeOf(preferred.member()), _ -> new HandBackThrottle());
+      return ramp.tryStep(node.loop.nanos())
+          && handOff(replica, preferred, Kind.HANDED_BACK, RETRY_HAND_BACK_NANOS);
+    }
+    return Reconfiguration.awaitsOnlyLeader(replica, links)
+        && handOff(replica, bestSuccessor(replica, own), Kind.HANDED_OVER, RETRY_HAND_OFF_NANOS);
+  }
+
+  private boolean handOff(Replica replica, @Nullable Progress to, Kind why, long retryNanos) {
+    if (to == null) {
+      return false;
+    }
+    replica.handOffAfterNanos = node.loop.nanos() + retryNanos;
+    handedTo.merge(nodeOf(to.member()), 1, Integer::sum);
+    node.emit(why, replica.partitionId, nodeOf(to.member()));
+    replica.raft.transferTo(to);
+    return true;
+  }
+
+  private @Nullable Progress preferred(Replica replica, List<ReplicaSlot> slots) {
+    int first = slots.getFirst().node();
+    DiskReport disk = links.diskOf(first);
+    if (disk == null
+        || disk.fitness() != Fitness.FIT
+        || links.health().isFarBehindPeers(disk.pendingNanos())
+        || node.loop.nanos() - linkedAtNanos.getOrDefault(first, 0L) < STEADY_LINK_NANOS) {
+      return null;
+    }
+    for (Progress follower : replica.raft.followers()) {
+      if (nodeOf(follower.member()) == first && replica.raft.canTransferTo(follower)) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  /** The fittest follower that is level; among equals, the one that has been given the fewest. */
+  private @Nullable Progress bestSuccessor(Replica replica, Fitness own) {
+    List<Integer> seated = preferenceOrder(replica);
+    return replica.raft.followers().stream()
+        .filter(replica.raft::canTransferTo)
+        .filter(f -> isFitterThan(own, f))
+        .filter(f -> !own.canLead() || seated.contains(nodeOf(f.member())))
+        .min(
+            Comparator.comparing(this::fitnessOf)
+                .thenComparing(f -> !seated.contains(nodeOf(f.member())))
+                .thenComparing(f -> seated.indexOf(nodeOf(f.member())) != 0)
+                .thenComparing(f -> handedTo.getOrDefault(nodeOf(f.member()), 0)))
+        .orElse(null);
+  }
+
+  /**
+   * A disk counts as slow for some seconds after it has recovered. It is still the better choice
+   * when this node is running out of memory to write into.
+   */
+  private boolean isFitterThan(Fitness own, Progress follower) {
+    Fitness theirs = fitnessOf(follower);
+    DiskReport disk = links.diskOf(nodeOf(follower.member()));
+    return theirs.canLead()
+        || (own == Fitness.LEAVING && theirs != own)
+        || (theirs == Fitness.SLOW
+            && disk != null
+            && links.health().isMemoryShort()
+            && links.health().report().isFarBehind(disk.latencyNanos()));
+  }
+
+  private Fitness fitnessOf(Progress follower) {
+    DiskReport disk = links.diskOf(nodeOf(follower.member()));
+    return disk == null ? Fitness.LEAVING : disk.fitness();
+  }
+
+  private static List<Integer> preferenceOrder(Replica replica) {
+    return replica.assignment != null
+        ? replica.assignment.slots().stream().map(ReplicaSlot::node).toList()
+        : replica.raft.membership().voters().stream().map(ReplicaSlot::nodeOf).toList();
+  }
+}

@@ -1,0 +1,181 @@
+package dev.keelson.partition.leadership;
+
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.transport.Links;
+import dev.keelson.raft.Membership;
+import dev.keelson.raft.Progress;
+import dev.keelson.raft.Raft;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a partition's membership toward its assignment, a step at a time: a newcomer learns, shares
+ * its predecessor's vote once it is level, and then has it alone. With a vote each, the two would
+ * raise the majority, and the newcomer's loss could take it away.
+ *
+ * <p>A node that has lost its memory is a newcomer to its own slot, so this one procedure also
+ * repairs lost and rolled-back disks. There the predecessor goes first: it will never vote again.
+ */
+public final class Reconfiguration {
+  private final Raft raft;
+  private final Membership now;
+  private final Assignment assignment;
+  private final Links links;
+
+  private Reconfiguration(Replica replica, Assignment assignment, Links links) {
+    this.raft = replica.raft;
+    this.now = raft.membership();
+    this.assignment = assignment;
+    this.links = links;
+  }
+
+  /** Takes the next step, if there is one. Returns whether a move has been completed. */
+  public static boolean advance(Replica replica, Links links) {
+    Assignment assignment = replica.assignment;
+    // A leader whose metadata is behind must not undo what its predecessor did.
+    return assignment != null
+        && replica.raft.canChangeMembership()
+        && assignment.version() >= replica.raft.membership().version()
+        && new Reconfiguration(replica, assignment, links).advance();
+  }
+
+  /** Whether the leader has no slot, and the next step is to remove it. */
+  static boolean awaitsOnlyLeader(Replica replica, Links links) {
+    if (replica.assignment == null) {
+      return false;
+    }
+    var reconfiguration = new Reconfiguration(replica, replica.assignment, links);
+    Membership now = reconfiguration.now;
+    long self = replica.raft.self();
+    return !reconfiguration.hasSlot(self)
+        && (now.swapping() ? now.predecessor() == self : reconfiguration.allSlotsVote());
+  }
+
+  /**
+   * Whether the voters are just the slots, with nobody leaving, and the leader is in the first slot
+   * or has no link to it.
+   */
+  public static boolean isSettled(Replica replica, Links links) {
+    Assignment assignment = replica.assignment;
+    Membership now = replica.raft.membership();
+    return assignment != null
+        && assignment.leaving().isEmpty()
+        && (assignment.slots().getFirst().node() == links.self()
+            || !links.isUp(assignment.slots().getFirst().node()))
+        && now.learners().isEmpty()
+        && now.voters().size() == assignment.slots().size()
+        && !now.swapping()
+        && new Reconfiguration(replica, assignment, links).allSlotsVote();
+  }
+
+  private boolean advance() {
+    Membership next = nextStep();
+    boolean arrived =
+        !assignment.leaving().isEmpty()
+            && !now.swapping()
+            && now.learners().isEmpty()
+            && allSlotsVote()
+            && now.voters().size() == assignment.slots().size();
+    if (next == null && arrived && now.version() < assignment.version()) {
+      next = now; // The version must be in the log before anyone deletes a replica.
+    }
+    if (next != null) {
+      raft.changeMembership(next, assignment.version());
+    }
+    return next == null && arrived;
+  }
+
+  private @Nullable Membership nextStep() {
+    if (now.swapping()) {
+      return endSwap();
+    }
+    for (long learner : now.learners()) {
+      Membership next = hasSlot(learner) ? promote(learner) : now.without(learner);
+      if (next != null) {
+        return next;
+      }
+    }
+    for (ReplicaSlot slot : assignment.slots()) {
+      Integer incarnation = links.incarnationOf(slot.node());
+      if (incarnation != null && !now.contains(slot.member(incarnation))) {
+        return now.withLearner(slot.member(incarnation));
+      }
+    }
+    for (long voter : now.voters()) {
+      if (voter != raft.self()
+          && !hasSlot(voter)
+          && (allSlotsVote() || now.learners().stream().anyMatch(l -> sameNode(l, voter)))
+          && now.without(voter).isMajority(this::isCaughtUp)) {
+        return now.without(voter);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Membership promote(long learner) {
+    if (!isCaughtUp(learner) || now.voters().stream().anyMatch(voter -> sameNode(voter, learner))) {
+      return null;
+    } else if (now.voters().size() < assignment.slots().size()) {
+      return now.withVoter(learner);
+    }
+    // The leader goes last, as it must hand over before its swap can end.
+    return now.voters().stream()
+        .filter(voter -> !hasSlot(voter) && canBeSpared(voter))
+        .min(Comparator.comparing(voter -> voter == raft.self()))
+        .map(voter -> now.withSwap(voter, learner))
+        .orElse(null);
+  }
+
+  /**
+   * The newcomer may be gone already, unseen, and the shared vote with it. So the others should be
+   * a majority, unless the partition has too few replicas for that.
+   */
+  private boolean canBeSpared(long voter) {
+    return now.isMajority(
+            other -> other != voter && raft.isSelfOrFollower(other, Progress::isStreaming))
+        || now.voters().stream().allMatch(any -> raft.isSelfOrFollower(any, Progress::isStreaming));
+  }
+
+  /** Either end only makes a majority easier to find. */
+  private @Nullable Membership endSwap() {
+    long successor = now.successor();
+    boolean leads = now.predecessor() == raft.self();
+    boolean unwanted = !hasSlot(successor) || (leads && hasSlot(raft.self()));
+    if (successor != raft.self()
+        && (unwanted || !raft.isSelfOrFollower(successor, raft::isInTouch))) {
+      return now.without(successor);
+    }
+    return leads ? null : now.without(now.predecessor());
+  }
+
+  /** A member on a node that cannot be asked for its incarnation has the benefit of the doubt. */
+  private boolean hasSlot(long member) {
+    for (ReplicaSlot slot : assignment.slots()) {
+      if (slot.node() == nodeOf(member)) {
+        Integer incarnation = links.incarnationOf(slot.node());
+        return incarnation == null || slot.member(incarnation) == member;
+      }
+    }
+    return false;
+  }
+
+  private boolean allSlotsVote() {
+    return assignment.slots().stream().allMatch(slot -> hasVoterOn(slot.node()));
+  }
+
+  private boolean hasVoterOn(int node) {
+    return now.voters().stream().anyMatch(voter -> nodeOf(voter) == node && hasSlot(voter));
+  }
+
+  private static boolean sameNode(long member, long other) {
+    return nodeOf(member) == nodeOf(other);
+  }
+
+  private boolean isCaughtUp(long member) {
+    return raft.isSelfOrFollower(member, Progress::isCaughtUp);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.keelson.partition.produce;
+
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.raft.Entry;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bounds the producers that all of a node's replicas remember together. A replica must not forget
+ * by itself: a producer that one leader has told to start again at 0 would have its new messages
+ * taken for duplicates by the next. So the node asks the leaders, who put the order in the log.
+ */
+public final class ProducerEviction {
+  private static final Logger LOG = LoggerFactory.getLogger(ProducerEviction.class);
+  private static final long BETWEEN_WARNINGS_NANOS = Nanos.seconds(600);
+
+  private final Links links;
+  private final List<Replica> replicas;
+  private final LongSupplier maxProducers;
+  private long lastCounted;
+  private long warnAfterNanos;
+
+  public ProducerEviction(Links links, List<Replica> replicas, LongSupplier maxProducers) {
+    this.links = links;
+    this.replicas = replicas;
+    this.maxProducers = maxProducers;
+    links.rpc().receive(Service.FORGET, ByteBuffer::getInt, this::relieve);
+  }
+
+  public long remembered() {
+    return replicas.stream().mapToLong(replica -> replica.state.producerCount()).sum();
+  }
+
+  public long lastCounted() {
+    return lastCounted;
+  }
+
+  /** Asks again each time, for as long as the node is over its bound. Returns whether it is. */
+  public boolean review(long nowNanos) {
+    lastCounted = remembered();
+    long most = maxProducers.getAsLong();
+    if (lastCounted <= most) {
+      return false;
+    }
+    int kept = fairShare(most);
+    if (nowNanos >= warnAfterNanos) {
+      warnAfterNanos = nowNanos + BETWEEN_WARNINGS_NANOS;
+      LOG.warn(
+          "this node can remember {} producers, so its streams now keep only their {} most recent."
+              + " Raise --memory if more than that may still retry.",
+          most,
+          kept);
+    }
+    relieve(links.self(), kept);
+    for (int peer : links.up()) {
+      links.rpc().send(peer, Service.FORGET, ByteBuffer.allocate(Integer.BYTES).putInt(0, kept));
+    }
+    return true;
+  }
+
+  /** The most that each partition may keep, given that those with fewer keep all of theirs. */
+  private int fairShare(long most) {
+    int[] counts = replicas.stream().mapToInt(r -> r.state.producerCount()).sorted().toArray();
+    long left = most;
+    int small = 0;
+    while (counts[small] <= left / (counts.length - small)) {
+      left -= counts[small++];
+    }
+    return (int) (left / (counts.length - small));
+  }
+
+  /** Cuts down the partitions that this node leads and that have a replica on {@code node}. */
+  private void relieve(int node, int kept) {
+    for (Replica replica : replicas) {
+      if (replica.state.producerCount() > kept
+          && replica.raft.isAccepting()
+          && !replica.state.isForgetting()
+          && replica.raft.membership().members().stream().anyMatch(m -> nodeOf(m) == node)) {
+        var payload = ByteBuffer.allocate(Integer.BYTES).putInt(0, kept);
+        replica.raft.propose(Entry.Kind.FORGET, 0, 0, payload);
+      }
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.keelson.partition.replication;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.peer.transport.Peers.Service;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+
+/**
+ * Receipts for catch-ups. A leader asks for one behind the chunks that it sends, so the answer says
+ * that they have left the link. It also says how many leaders are feeding the follower's node: each
+ * sees only its own link, and together they would fill the way in.
+ */
+public final class CatchUpAcks {
+  /** Several times the gap between two chunks at the slowest pace. */
+  private static final long FEEDING_NANOS = Nanos.millis(300);
+
+  private static final long TIMEOUT_NANOS = Nanos.seconds(10);
+
+  private final ReplicaHost node;
+  private final Map<Integer, Long> askedAtNanosByNode = new HashMap<>();
+
+  public CatchUpAcks(ReplicaHost node) {
+    this.node = node;
+    node.links
+        .rpc()
+        .respond(Service.RECEIPT, Function.identity(), (from, _, reply) -> give(from, reply));
+  }
+
+  /** {@code done} gets the number of leaders, at least 1, and is called if the link fails too. */
+  void ask(int follower, IntConsumer done) {
+    node.links
+        .rpc()
+        .call(
+            follower,
+            Service.RECEIPT,
+            ByteBuffer.allocate(0),
+            TIMEOUT_NANOS,
+            ByteBuffer::getInt,
+            leaders -> done.accept(leaders == null ? 1 : Math.max(1, leaders)));
+  }
+
+  private void give(int leader, Consumer<ByteBuffer> reply) {
+    long nowNanos = node.loop.nanos();
+    askedAtNanosByNode.put(leader, nowNanos);
+    askedAtNanosByNode.values().removeIf(askedAtNanos -> nowNanos - askedAtNanos > FEEDING_NANOS);
+    reply.accept(ByteBuffer.allocate(Integer.BYTES).putInt(0, askedAtNanosByNode.size()));
+  }
+}

@@ -1,0 +1,62 @@
+package dev.keelson.partition.replication;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+
+/**
+ * How fast one node is caught up. It may always be sent as much as its partitions grow by, so
+ * whatever rate comes on top of that is gained, and the catch-up converges. That rate rises while
+ * writes on both nodes stay quick, and falls when they do not.
+ */
+final class CatchUpThrottle {
+  private static final double SLOWEST_BYTES_PER_NANO = 2e6 / 1e9;
+  private static final double FASTEST_BYTES_PER_NANO = 48e6 / 1e9;
+  private static final double SPEED_UP = 1.06;
+  private static final double SLOW_DOWN = 0.85;
+  private static final long BURST_BYTES = 256 << 10;
+
+  /** Entries may be larger than a burst, and growth that was not counted could never be gained. */
+  private static final long BURST_ENTRIES = 32;
+
+  private static final long TOLERANCE_NANOS = Nanos.millis(3);
+
+  private final Loop loop;
+  private double bytesPerNano = 4 * SLOWEST_BYTES_PER_NANO;
+  private double shareBytesPerNano = FASTEST_BYTES_PER_NANO;
+  private double allowanceBytes = BURST_BYTES;
+  private long refilledAtNanos;
+
+  CatchUpThrottle(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Called each tick, with the age of the oldest unsynced write on either node. */
+  void adjust(long pendingNanos, long usualNanos) {
+    bytesPerNano *= pendingNanos > 2 * usualNanos + TOLERANCE_NANOS ? SLOW_DOWN : SPEED_UP;
+    bytesPerNano = Math.clamp(bytesPerNano, SLOWEST_BYTES_PER_NANO, shareBytesPerNano);
+  }
+
+  /** The fastest pace is that of the node being caught up, however many leaders feed it. */
+  void shareAmong(int leaders) {
+    shareBytesPerNano = Math.max(FASTEST_BYTES_PER_NANO / leaders, SLOWEST_BYTES_PER_NANO);
+  }
+
+  void fellBehindBy(int bytes) {
+    gain(bytes, BURST_BYTES + BURST_ENTRIES * bytes);
+  }
+
+  boolean allows() {
+    gain(bytesPerNano * (double) (loop.nanos() - refilledAtNanos), BURST_BYTES);
+    refilledAtNanos = loop.nanos();
+    return allowanceBytes > 0;
+  }
+
+  private void gain(double bytes, long upToBytes) {
+    allowanceBytes = Math.max(allowanceBytes, Math.min(allowanceBytes + bytes, (double) upToBytes));
+  }
+
+  /** An urgent catch-up may overspend, and that is not held against the others for long. */
+  void spend(int bytes) {
+    allowanceBytes = Math.max(allowanceBytes - bytes, -4.0 * BURST_BYTES);
+  }
+}

@@ -1,0 +1,180 @@
+package dev.keelson.partition.replication;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.PartitionEvent;
+import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.partition.replica.RaftCodec;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Read;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces entries that have rotted on this disk. They are committed, so any replica's copy is the
+ * right one, and two replicas that are damaged in different places can mend each other.
+ */
+public final class DamageRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(DamageRepair.class);
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final long REPLY_WITHIN_NANOS = Nanos.seconds(3);
+  private static final long RETRY_NANOS = Nanos.seconds(1);
+
+  private record Request(long partitionId, long index) {}
+
+  /** Where a peer's log starts, and some of its committed entries. */
+  private record Loan(Base base, List<Entry> entries) {}
+
+  private final ReplicaHost node;
+  private final Set<Long> underWay = new HashSet<>();
+
+  public DamageRepair(ReplicaHost node) {
+    this.node = node;
+    node.links
+        .rpc()
+        .respond(
+            Service.REPAIR,
+            in -> new Request(in.getLong(), in.getLong()),
+            (_, request, reply) -> lend(request.partitionId, request.index, reply));
+  }
+
+  public int count() {
+    return underWay.size();
+  }
+
+  public void begin(Replica replica, long index) {
+    if (underWay.add(replica.partitionId)) {
+      LOG.warn(
+          "stream {} is damaged on this disk at entry {}; asking peers",
+          replica.partitionId,
+          index);
+      node.emit(PartitionEvent.Kind.DAMAGE_FOUND, replica.partitionId, -1);
+      List<Integer> peers =
+          replica.raft.membership().members().stream()
+              .map(ReplicaSlot::nodeOf)
+              .filter(node.links::isUp)
+              .toList();
+      ask(replica, index, index, peers);
+    }
+  }
+
+  /** Asks for the entries from {@code index} on, to deal with the damage at {@code damaged}. */
+  private void ask(Replica replica, long damaged, long index, List<Integer> peers) {
+    if (peers.isEmpty() || replica.isDeleted()) {
+      checkLater(replica, damaged);
+      return;
+    }
+    var request = ByteBuffer.allocate(16).putLong(replica.partitionId).putLong(index).flip();
+    node.links
+        .rpc()
+        .call(
+            peers.getFirst(),
+            Service.REPAIR,
+            request,
+            REPLY_WITHIN_NANOS,
+            DamageRepair::decode,
+            reply -> {
+              if (reply == null
+                  || reply.isEmpty()
+                  || replica.isDeleted()
+                  || !take(replica, damaged, peers, reply.get())) {
+                ask(replica, damaged, damaged, peers.subList(1, peers.size()));
+              }
+            });
+  }
+
+  /** Returns whether the first of the peers has been of use. */
+  private boolean take(Replica replica, long damaged, List<Integer> peers, Loan loan) {
+    Base base = loan.base;
+    List<Entry> entries = loan.entries;
+    if (base.index() >= damaged) {
+      long needed = replica.log.startAt(base, entries);
+      if (needed == 0) {
+        checkLater(replica, damaged);
+      } else if (entries.isEmpty()) {
+        return false;
+      } else {
+        ask(replica, damaged, needed, peers);
+      }
+    } else if (entries.isEmpty()) {
+      return false;
+    } else {
+      // Until the copies are written, every read reports the damage again.
+      replica.log.repair(
+          entries,
+          () -> {
+            node.emit(PartitionEvent.Kind.REPAIRED, replica.partitionId, peers.getFirst());
+            checkFrom(replica, entries.getLast().index() + 1);
+          });
+    }
+    return true;
+  }
+
+  private void checkLater(Replica replica, long index) {
+    node.loop.schedule(RETRY_NANOS, () -> checkFrom(replica, index));
+  }
+
+  /** If the damage goes on, the read reports it, and the next repair begins. */
+  private void checkFrom(Replica replica, long index) {
+    underWay.remove(replica.partitionId);
+    if (holdsCommitted(replica, index) && replica.log.cached(index) == null) {
+      replica.log.readFromIndex(index, 1, Priority.BACKGROUND, _ -> {});
+    }
+  }
+
+  /** Lends what it has from {@code wanted} on, which may begin later than that, or be nothing. */
+  private void lend(long partitionId, long wanted, Consumer<ByteBuffer> reply) {
+    Replica replica = node.replica(partitionId);
+    if (replica == null || replica.isFenced()) {
+      reply.accept(ByteBuffer.allocate(0));
+      return;
+    }
+    Base base = replica.log.base();
+    long index = Math.max(wanted, base.index() + 1);
+    Consumer<List<Entry>> send = entries -> reply.accept(encode(base, index, entries));
+    if (!holdsCommitted(replica, index)) {
+      send.accept(List.of());
+    } else if (replica.log.cached(index) != null) {
+      send.accept(replica.cached(index, replica.log.commitIndex(), CHUNK_BYTES));
+    } else {
+      replica.log.readFromIndex(
+          index,
+          CHUNK_BYTES,
+          Priority.BACKGROUND,
+          read -> send.accept(read instanceof Read.Entries found ? found.entries() : List.of()));
+    }
+  }
+
+  private static boolean holdsCommitted(Replica replica, long index) {
+    return !replica.isDeleted()
+        && index > replica.log.baseIndex()
+        && index <= replica.log.commitIndex();
+  }
+
+  /** Empty if the peer has no replica. The entries are copies, since they are written later. */
+  private static Optional<Loan> decode(ByteBuffer in) {
+    if (!in.hasRemaining()) {
+      return Optional.empty();
+    }
+    var base = new Base(RaftCodec.natural(in), RaftCodec.natural(in), RaftCodec.natural(in));
+    long first = RaftCodec.natural(in);
+    var copy = ByteBuffer.allocate(in.remaining()).put(in).flip();
+    return Optional.of(new Loan(base, RaftCodec.entries(first, copy)));
+  }
+
+  private static ByteBuffer encode(Base base, long first, List<Entry> entries) {
+    var out = ByteBuffer.allocate(32 + RaftCodec.encodedBytes(entries));
+    out.putLong(base.index()).putLong(base.term()).putLong(base.offset()).putLong(first);
+    return RaftCodec.encode(entries, out).flip();
+  }
+}

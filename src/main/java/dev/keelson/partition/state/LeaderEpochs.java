@@ -1,0 +1,79 @@
+package dev.keelson.partition.state;
+
+import dev.keelson.partition.LeaderHandle.EpochEnd;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A partition's committed changes of leader. Terms jump and are 64 bits wide, so what Kafka clients
+ * see is this separate count, which stays the same when a leader only re-elects itself.
+ */
+public final class LeaderEpochs {
+  private static final int REMEMBERED = 1_000;
+
+  /** One leader's spell, from the offset at which it began. */
+  public record Epoch(int number, int node, long startOffset) {
+    private static final int BYTES = 16;
+
+    /** The epoch in which {@code leader} would lead next. Its number is {@code lowest} or more. */
+    public Epoch followedBy(int leader, long offset, int lowest) {
+      return leader == node && number >= lowest
+          ? this
+          : new Epoch(Math.max(number + 1, lowest), leader, offset);
+    }
+
+    public ByteBuffer encode() {
+      return ByteBuffer.allocate(BYTES).putInt(number).putInt(node).putLong(startOffset).flip();
+    }
+
+    public static Epoch decode(ByteBuffer in) {
+      return new Epoch(in.getInt(), in.getInt(), in.getLong());
+    }
+  }
+
+  private final List<Epoch> epochs = new ArrayList<>(List.of(new Epoch(0, -1, 0)));
+
+  public Epoch last() {
+    return epochs.getLast();
+  }
+
+  /** An epoch with no message in it is replaced, as no consumer can ask where it ended. */
+  void add(Epoch epoch) {
+    if (epoch.startOffset == last().startOffset) {
+      epochs.removeLast();
+    } else if (epochs.size() == REMEMBERED) {
+      epochs.removeFirst();
+    }
+    epochs.add(epoch);
+  }
+
+  public EpochEnd endOf(int number, long endOffset) {
+    if (number > last().number) {
+      return new EpochEnd(-1, -1);
+    }
+    long end = endOffset;
+    for (Epoch epoch : epochs.reversed()) {
+      if (epoch.number <= number) {
+        return new EpochEnd(epoch.number, end);
+      }
+      end = epoch.startOffset;
+    }
+    return new EpochEnd(number, end);
+  }
+
+  int encodedBytes() {
+    return 4 + Epoch.BYTES * epochs.size();
+  }
+
+  void encode(ByteBuffer out) {
+    out.putInt(epochs.size());
+    epochs.forEach(epoch -> out.put(epoch.encode()));
+  }
+
+  void decode(ByteBuffer in) {
+    for (int count = in.getInt(); count > 0; count--) {
+      add(Epoch.decode(in));
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.keelson.partition.state;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The payload of a data entry: the producer's key, then a Kafka record batch, which consumers get
+ * as it is. Only fixed fields of the batch's header are used here, and the two that a leader stamps
+ * lie outside its checksum.
+ */
+public final class Payload {
+  private static final int BATCH = 8;
+  private static final int BASE_OFFSET = BATCH;
+  private static final int LEADER_EPOCH = BATCH + 12;
+  private static final int LAST_OFFSET_DELTA = BATCH + 23;
+  private static final int MAX_TIMESTAMP = BATCH + 35;
+  private static final int PRODUCER_EPOCH = BATCH + 51;
+  private static final int BASE_SEQUENCE = BATCH + 53;
+  private static final int HEADER_BYTES = BATCH + 61;
+
+  private Payload() {}
+
+  public static ByteBuffer of(long producerKey, ByteBuffer batch) {
+    int length = batch.remaining();
+    ByteBuffer payload =
+        ByteBuffer.allocate(BATCH + length)
+            .putLong(0, producerKey)
+            .put(BATCH, batch, batch.position(), length);
+    requireValid(payload);
+    return payload;
+  }
+
+  public static void requireValid(ByteBuffer payload) {
+    if (payload.remaining() < HEADER_BYTES || records(payload) <= 0) {
+      throw new IllegalArgumentException("not a record batch");
+    }
+  }
+
+  /** As {@link #requireValid}, for a batch that has no producer's key in front. */
+  public static void requireValidBatch(ByteBuffer batch) {
+    if (batch.remaining() < HEADER_BYTES - BATCH) {
+      throw new IllegalArgumentException("not a record batch");
+    }
+  }
+
+  public static void stamp(ByteBuffer payload, long offset, int leaderEpoch) {
+    payload.putLong(payload.position() + BASE_OFFSET, offset);
+    payload.putInt(payload.position() + LEADER_EPOCH, leaderEpoch);
+  }
+
+  public static ByteBuffer batch(ByteBuffer payload) {
+    return payload.slice(payload.position() + BATCH, payload.remaining() - BATCH);
+  }
+
+  public static long producerKey(ByteBuffer payload) {
+    return payload.getLong(payload.position());
+  }
+
+  static short producerEpoch(ByteBuffer payload) {
+    return payload.getShort(payload.position() + PRODUCER_EPOCH);
+  }
+
+  static int sequence(ByteBuffer payload) {
+    return payload.getInt(payload.position() + BASE_SEQUENCE);
+  }
+
+  public static int records(ByteBuffer payload) {
+    return payload.getInt(payload.position() + LAST_OFFSET_DELTA) + 1;
+  }
+
+  public static long timeMillis(ByteBuffer payload) {
+    return payload.getLong(payload.position() + MAX_TIMESTAMP);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.keelson.peer.health;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.transport.Links;
+import dev.keelson.store.Store;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Watches this node's disk beside its peers', using nothing but the timing of its own writes. */
+public final class DiskHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
+  private static final long AVERAGING_NANOS = Nanos.seconds(1);
+
+  /** A disk that has become this much quicker forgets its past this much sooner. */
+  private static final int RECOVERY_FACTOR = 8;
+
+  private static final long PROBE_WHEN_CALM_NANOS = Nanos.millis(1_500);
+  private static final long PROBE_WHEN_IN_DOUBT_NANOS = Nanos.millis(50);
+  private static final int HASTE_WHEN_MEMORY_IS_SHORT = 4;
+
+  private final Loop loop;
+  private final Store store;
+  private final SlowDiskDetector detector;
+  private Fitness announced;
+  private boolean leaving;
+  private long lastSyncNanos;
+  private long syncedAtNanos;
+  private long typicalNanos;
+  private long peersNanos;
+  private long secondQuickestPeerNanos;
+
+  public DiskHealth(Loop loop, Store store, boolean isNew) {
+    this.loop = loop;
+    this.store = store;
+    detector = new SlowDiskDetector(isNew);
+    announced = detector.fitness();
+    store.onSync(
+        durationNanos -> {
+          lastSyncNanos = durationNanos;
+          syncedAtNanos = loop.nanos();
+        });
+  }
+
+  public DiskReport report() {
+    return new DiskReport(typicalNanos, store.oldestPendingWriteNanos(), fitness());
+  }
+
+  public Fitness fitness() {
+    return leaving ? Fitness.LEAVING : store.isFull() ? Fitness.FULL : detector.fitness();
+  }
+
+  /** How long a write takes on the middle one of the peers' disks. */
+  public long peersNanos() {
+    return peersNanos;
+  }
+
+  /**
+   * Whether two peers, which is enough for a commit, are far quicker than this. The middle peer
+   * would be no standard: half the peers may be slow too, while a partition's own followers are
+   * well.
+   */
+  public boolean isFarBehindPeers(long latencyNanos) {
+    return SlowDiskDetector.isFarBehind(latencyNanos, secondQuickestPeerNanos);
+  }
+
+  public boolean isMemoryShort() {
+    return store.roomBytes() < store.capacityBytes() / 3;
+  }
+
+  public void leave() {
+    leaving = true;
+  }
+
+  /** Called each tick. Returns whether the fitness has changed. */
+  public boolean assess(List<DiskReport> peers) {
+    // A frozen disk completes nothing, so the write still outstanding counts too.
+    long pendingNanos = store.oldestPendingWriteNanos();
+    long latencyNanos = Math.max(lastSyncNanos, pendingNanos);
+    long averagingNanos =
+        latencyNanos < typicalNanos / RECOVERY_FACTOR
+            ? AVERAGING_NANOS / RECOVERY_FACTOR
+            : AVERAGING_NANOS;
+    typicalNanos += (latencyNanos - typicalNanos) * Links.TICK_NANOS / averagingNanos;
+    long[] theirs = peers.stream().mapToLong(DiskReport::latencyNanos).sorted().toArray();
+    peersNanos = theirs.length == 0 ? latencyNanos : theirs[theirs.length / 2];
+    secondQuickestPeerNanos = theirs.length < 2 ? peersNanos : theirs[1];
+    int haste = isMemoryShort() ? HASTE_WHEN_MEMORY_IS_SHORT : 1;
+    boolean behind = isFarBehindPeers(latencyNanos);
+    detector.observe(
+        Links.TICK_NANOS * (behind ? haste : 1), latencyNanos, secondQuickestPeerNanos);
+
+    // An idle disk must be tried, both for its own sake and to give a slow peer a fair comparison.
+    boolean inDoubt =
+        behind
+            || (theirs.length > 0
+                && SlowDiskDetector.isFarBehind(theirs[theirs.length - 1], latencyNanos));
+    long idleNanos = pendingNanos > 0 ? 0 : loop.nanos() - syncedAtNanos;
+    if (idleNanos > (inDoubt ? PROBE_WHEN_IN_DOUBT_NANOS : PROBE_WHEN_CALM_NANOS)) {
+      store.probe();
+    }
+    return announce(latencyNanos);
+  }
+
+  private boolean announce(long latencyNanos) {
+    if (fitness() == announced) {
+      return false;
+    }
+    announced = fitness();
+    LOG.info(
+        "this node is now {}: a write takes {} ms here and {} ms on its peers",
+        announced,
+        Nanos.toMillis(latencyNanos),
+        Nanos.toMillis(secondQuickestPeerNanos));
+    return true;
+  }
+}

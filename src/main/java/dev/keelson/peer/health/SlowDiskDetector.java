@@ -1,0 +1,59 @@
+package dev.keelson.peer.health;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.health.DiskReport.Fitness;
+
+/**
+ * Decides whether a disk is persistently slower than its peers'. Commits do not wait for a slow
+ * leader, so there is no hurry, and the aim is to move leadership seldom.
+ *
+ * <p>Time spent far behind the peers runs up a debt, and time spent level with them pays it off,
+ * more slowly. Counting time, not writes, weighs a rare long stall as its victims feel it.
+ */
+final class SlowDiskDetector {
+  private static final long DEBT_LIMIT_NANOS = Nanos.millis(1_200);
+  private static final int REPAYMENT_DIVISOR = 4;
+  private static final int TIMES_SLOWER = 5;
+  private static final long NEVER_SLOW_BELOW_NANOS = Nanos.millis(20);
+  private static final long FIRST_HOLD_DOWN_NANOS = Nanos.seconds(10);
+  private static final long LONGEST_HOLD_DOWN_NANOS = Nanos.seconds(1_280);
+  private static final long FORGIVEN_AFTER_NANOS = Nanos.seconds(3_600);
+
+  private Fitness fitness;
+  private long debtNanos;
+  private long holdDownNanos;
+  private long wellForNanos;
+
+  /** A disk that has been in use before has catching up to do, and starts in a hold-down. */
+  SlowDiskDetector(boolean isNew) {
+    fitness = isNew ? Fitness.FIT : Fitness.RECOVERING;
+  }
+
+  Fitness fitness() {
+    return fitness;
+  }
+
+  static boolean isFarBehind(long latencyNanos, long peersNanos) {
+    return latencyNanos > Math.max(NEVER_SLOW_BELOW_NANOS, TIMES_SLOWER * peersNanos);
+  }
+
+  /** Accounts for a stretch of time in which a write here took, or has so far taken, that long. */
+  void observe(long elapsedNanos, long latencyNanos, long peersNanos) {
+    debtNanos +=
+        isFarBehind(latencyNanos, peersNanos) ? elapsedNanos : -elapsedNanos / REPAYMENT_DIVISOR;
+    debtNanos = Math.clamp(debtNanos, 0, DEBT_LIMIT_NANOS);
+    if (debtNanos == DEBT_LIMIT_NANOS) {
+      if (fitness == Fitness.FIT) {
+        holdDownNanos = wellForNanos > FORGIVEN_AFTER_NANOS ? 0 : holdDownNanos;
+        holdDownNanos =
+            Math.clamp(2 * holdDownNanos, FIRST_HOLD_DOWN_NANOS, LONGEST_HOLD_DOWN_NANOS);
+      }
+      fitness = Fitness.SLOW;
+      wellForNanos = 0;
+    } else if (debtNanos == 0) {
+      wellForNanos += elapsedNanos;
+      boolean heldDown = wellForNanos < Math.max(holdDownNanos, FIRST_HOLD_DOWN_NANOS);
+      fitness = heldDown && fitness != Fitness.FIT ? Fitness.RECOVERING : Fitness.FIT;
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** TODO: say what this package owns, and on which thread it runs. */
+@NullMarked
+package dev.keelson.peer.health;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,127 @@
+package dev.keelson.peer.identity;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives peers time to show that this node's volume was rolled back, before the node takes part.
+ *
+ * <p>Every start first hears the peers that are within reach. A volume can be rolled back only
+ * while it is not mounted, so after a new mount a replica also waits for its partition's other
+ * nodes, for a limited time. That wait belongs to the mount, not to the process: it is saved with
+ * the mount's identity, and a process that restarts on the same mount goes on from there.
+ */
+public final class RestartWait {
+  public static final long DEFAULT_NANOS = Nanos.seconds(30);
+
+  private static final Logger LOG = LoggerFactory.getLogger(RestartWait.class);
+  private static final String NOTE = "restart-wait";
+
+  /** Long enough for every peer within reach to open a link. */
+  private static final long ROLL_CALL_NANOS = Nanos.seconds(1);
+
+  private final Loop loop;
+  private final Store store;
+  private final Set<Integer> heard = new TreeSet<>();
+  private final long limitEndsNanos;
+  private long leftNanos;
+  private long rollCallEndsNanos = Long.MAX_VALUE;
+  private boolean rollCalled;
+
+  public RestartWait(Loop loop, Store store, long limitNanos) {
+    this.loop = loop;
+    this.store = store;
+    leftNanos = limitNanos;
+    limitEndsNanos = loop.nanos() + limitNanos;
+    byte[] note = store.note(NOTE);
+    if (store.hasNewIncarnation()) {
+      onNewIncarnation();
+    } else if (note != null && store.mountId() != Store.UNKNOWN_MOUNT) {
+      var in = ByteBuffer.wrap(note);
+      if (in.getLong() == store.mountId()) {
+        leftNanos = Math.min(limitNanos, in.getLong());
+        while (in.hasRemaining()) {
+          heard.add(in.getInt());
+        }
+      }
+    }
+  }
+
+  /** Whether the peers within reach have had their turn. Until then no replica takes part. */
+  public boolean isRollCalled() {
+    return rollCalled;
+  }
+
+  /** Whether a partition that is shared with the peer may go on, as far as that peer matters. */
+  public boolean isOverFor(int peer) {
+    return isOver() || heard.contains(peer);
+  }
+
+  /** Whether the wait would be over if time without any link counted too. */
+  public boolean isOverIfAlone() {
+    return isOver() || loop.nanos() >= limitEndsNanos;
+  }
+
+  public boolean isOver() {
+    return leftNanos <= 0;
+  }
+
+  /** The peer has a link to this node, so nothing that it remembers proves a rollback. */
+  public void heard(int peer) {
+    if (!isOver() && heard.add(peer)) {
+      save();
+    }
+  }
+
+  /** Under a new incarnation the node has promised nothing, so there is nothing to wait for. */
+  public void onNewIncarnation() {
+    rollCalled = true;
+    leftNanos = 0;
+    save();
+  }
+
+  /** Called once links can be opened. */
+  public void begin() {
+    rollCallEndsNanos = loop.nanos() + ROLL_CALL_NANOS;
+  }
+
+  /**
+   * Time in which this node is paused or cut off gives absent peers no chance, and is not counted.
+   */
+  public void tick(long awakeNanos, List<Integer> linked, Set<Integer> wanted) {
+    if (!isOver() && !linked.isEmpty()) {
+      leftNanos -= awakeNanos;
+      if (isOver()) {
+        save();
+      }
+    }
+    boolean allLinked = !linked.isEmpty() && linked.size() == wanted.size();
+    if (!rollCalled && (allLinked || loop.nanos() > rollCallEndsNanos)) {
+      rollCalled = true;
+      var absent = wanted.stream().filter(n -> !isOverFor(n) && !linked.contains(n)).toList();
+      if (!absent.isEmpty()) {
+        LOG.warn(
+            "The data volume may have been mounted anew, and only a peer can tell whether it was"
+                + " rolled back. Partitions shared with nodes {} wait for them, for up to {} s"
+                + " (--restart-wait).",
+            absent,
+            Nanos.toMillis(leftNanos) / 1_000);
+      }
+    }
+  }
+
+  /** Nothing waits for this write: if it is lost, the next start only waits again. */
+  private void save() {
+    var out = ByteBuffer.allocate(16 + 4 * heard.size());
+    out.putLong(store.mountId()).putLong(leftNanos);
+    heard.forEach(out::putInt);
+    store.putNote(NOTE, out.array(), () -> {});
+  }
+}

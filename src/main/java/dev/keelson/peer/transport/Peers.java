@@ -1,0 +1,95 @@
+package dev.keelson.peer.transport;
+
+import dev.keelson.peer.Address;
+import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.identity.DuplicateIds;
+import dev.keelson.peer.identity.RecoveryFence;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's links to the others. While a link is up, what is sent on it arrives once and in
+ * order. Messages are lost only when it goes down, and both ends then hear of that.
+ */
+public interface Peers {
+  /** A link is closed when more than this waits for its socket. */
+  long MAX_QUEUED_BYTES = 64 << 20;
+
+  /** Each layer above has its own kind of message. The ordinal is sent, so new ones go last. */
+  enum Service {
+    RAFT,
+    FORWARD,
+    READ,
+    REPAIR,
+    GOSSIP,
+    CONTROLLER,
+    GROUPS,
+    STATUS,
+    FAULT,
+    FORGET,
+    RECEIPT,
+    FIND_ROUTE,
+    RELAY,
+    PROBE,
+    RECOVERY
+  }
+
+  /** A seed, as it was when the cluster formed. */
+  record Founder(int node, int incarnation, Address address) {}
+
+  /** How the cluster began. The same on every node, for ever. */
+  record Founding(long clusterId, List<Founder> founders) {}
+
+  /** Changes to links. */
+  interface Listener {
+    void up(int node);
+
+    void down(int node);
+  }
+
+  int self();
+
+  /** Changes if this node finds that its disk has lost something. All its links go down first. */
+  int incarnation();
+
+  /** Calls back once, as soon as this node durably belongs to a cluster. No link is up before. */
+  void whenFounded(Consumer<Founding> callback);
+
+  /** The seeds, which need not be founders, in this node's own order: the likeliest first. */
+  List<Address> seeds();
+
+  /** For a question that is not worth a link. */
+  BootstrapRpc bootstrapRpc();
+
+  /** For a second process that uses the id of a running one. */
+  DuplicateIds duplicateIds();
+
+  /** Says where a node listens. Founders, and nodes that have called, are known already. */
+  void locate(int node, Address address);
+
+  /**
+   * Keeps links to these nodes, in place of those that {@code service} named before. Other links
+   * are opened by use, and closed when neither end has used or wanted them for a while.
+   */
+  void keep(Service service, Set<Integer> nodes);
+
+  boolean isUp(int node);
+
+  /** The nodes whose links are up, in ascending order. */
+  List<Integer> up();
+
+  /** What a node, which may be this one, last said of its disk; null if its link is down. */
+  @Nullable DiskReport diskOf(int node);
+
+  /** The most that waits for any one link's socket. */
+  long longestQueueBytes();
+
+  void addListener(Listener listener);
+
+  RecoveryFence recoveryFence();
+
+  /** For messages and calls over the links. */
+  PeerRpc rpc();
+}

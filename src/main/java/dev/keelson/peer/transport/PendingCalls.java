@@ -1,0 +1,59 @@
+package dev.keelson.peer.transport;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Requests to other nodes that are waiting for their replies. */
+final class PendingCalls {
+  private record Call<T>(
+      int id,
+      int node,
+      long deadlineNanos,
+      Function<ByteBuffer, T> decoder,
+      Consumer<@Nullable T> done) {}
+
+  private final Map<Integer, Call<?>> waiting = new LinkedHashMap<>();
+  private int lastId;
+
+  <T> int add(
+      int node, long deadlineNanos, Function<ByteBuffer, T> decoder, Consumer<@Nullable T> done) {
+    lastId++;
+    waiting.put(lastId, new Call<>(lastId, node, deadlineNanos, decoder, done));
+    return lastId;
+  }
+
+  void answer(int id, @Nullable ByteBuffer reply) {
+    Call<?> call = waiting.get(id);
+    if (call != null) {
+      finish(call, reply);
+    }
+  }
+
+  /** A malformed reply leaves the call waiting, so that it fails as its link is closed. */
+  private <T> void finish(Call<T> call, @Nullable ByteBuffer reply) {
+    T decoded = reply == null ? null : MalformedException.decode(call.decoder, reply);
+    waiting.remove(call.id);
+    call.done.accept(decoded);
+  }
+
+  void failTo(int node) {
+    fail(call -> call.node == node);
+  }
+
+  void expire(long nowNanos) {
+    fail(call -> nowNanos >= call.deadlineNanos);
+  }
+
+  private void fail(Predicate<Call<?>> which) {
+    if (!waiting.isEmpty()) {
+      List<Call<?>> failed = waiting.values().stream().filter(which).toList();
+      failed.forEach(call -> answer(call.id, null));
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package dev.keelson.peer.transport;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.transport.Peers.Service;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries calls to a node that this one cannot reach, through a third node that reaches both. Raft
+ * needs no such help, but a publish or a read must get to the leader from whichever node took it.
+ *
+ * <p>A route names one link of the third node, and ends with that link. So a route is as orderly as
+ * a link: its calls arrive in order, and none arrives behind one that was lost.
+ */
+final class Relays {
+  /** Long enough for a link that is merely being opened. */
+  private static final long SEARCH_AFTER_NANOS = Nanos.millis(200);
+
+  private static final long SEARCH_GAP_NANOS = Nanos.millis(100);
+  private static final long SEARCH_TIMEOUT_NANOS = Nanos.seconds(1);
+  private static final int ASKED_AT_ONCE = 8;
+
+  private static final long NO_LINK = 0;
+
+  /** The callers of these either keep their order by {@link PeerRpc#pathTo}, or need none. */
+  static final Set<Service> RELAYED = EnumSet.of(Service.FORWARD, Service.READ, Service.CONTROLLER);
+
+  private static final List<Service> SERVICES = List.of(Service.values());
+
+  /** The third node, and its link to the target. */
+  record Route(int via, long linkNumber) implements PeerRpc.Path {}
+
+  private static final class Search {
+    @Nullable Route route;
+    long askAtNanos;
+    int rounds;
+  }
+
+  private record Relayed(
+      int target, long linkNumber, Service service, long timeoutNanos, ByteBuffer request) {
+    static final int HEADER_BYTES = 21;
+
+    ByteBuffer encode() {
+      var out = ByteBuffer.allocate(HEADER_BYTES + request.remaining());
+      out.putInt(target).putLong(linkNumber).put((byte) service.ordinal()).putLong(timeoutNanos);
+      return out.put(request.duplicate()).flip();
+    }
+
+    static Relayed decode(ByteBuffer in) {
+      return new Relayed(in.getInt(), in.getLong(), SERVICES.get(in.get()), in.getLong(), in);
+    }
+  }
+
+  private final Loop loop;
+  private final Links links;
+  private final PeerRpc rpc;
+  private final Map<Integer, Search> searches = new HashMap<>();
+
+  Relays(Loop loop, Links links, PeerRpc rpc) {
+    this.loop = loop;
+    this.links = links;
+    this.rpc = rpc;
+    rpc.respond(Service.FIND_ROUTE, ByteBuffer::getInt, (_, target, reply) -> offer(target, reply));
+    rpc.respond(Service.RELAY, Relayed::decode, (_, call, reply) -> relay(call, reply));
+  }
+
+  /** The route to a node whose link is down. If none is known, this looks for one for next time. */
+  @Nullable Route routeTo(int target) {
+    Search search = searches.get(target);
+    if (search == null) {
+      search = new Search();
+      search.askAtNanos = loop.nanos() + SEARCH_AFTER_NANOS;
+      searches.put(target, search);
+    }
+    if (search.route != null && !links.isUp(search.route.via)) {
+      search.route = null;
+    }
+    if (search.route == null && loop.nanos() >= search.askAtNanos) {
+      search.askAtNanos = loop.nanos() + SEARCH_GAP_NANOS;
+      ask(target, search);
+    }
+    return search.route;
+  }
+
+  boolean isSought(int target) {
+    return searches.containsKey(target);
+  }
+
+  /** The node has a link again, or is no longer wanted. */
+  void forget(int target) {
+    searches.remove(target);
+  }
+
+  private List<Integer> someOf(List<Integer> nodes) {
+    var shuffled = new ArrayList<>(nodes);
+    Collections.shuffle(shuffled, loop.random());
+    return shuffled.subList(0, Math.min(shuffled.size(), ASKED_AT_ONCE));
+  }
+
+  private void ask(int target, Search search) {
+    // If no peer knows a way, other nodes may. Links to them are opened ever more seldom.
+    if (++search.rounds > 2 && Integer.bitCount(search.rounds) == 1) {
+      someOf(links.known().stream().filter(node -> !links.isUp(node)).toList())
+          .forEach(links::reach);
+    }
+    for (int via : someOf(links.up())) {
+      rpc.call(
+          via,
+          Service.FIND_ROUTE,
+          ByteBuffer.allocate(Integer.BYTES).putInt(0, target),
+          SEARCH_TIMEOUT_NANOS,
+          ByteBuffer::getLong,
+          linkNumber -> {
+            if (search.route == null && linkNumber != null && linkNumber != NO_LINK) {
+              search.route = new Route(via, linkNumber);
+            }
+          });
+    }
+  }
+
+  /** As {@link PeerRpc#call}. A call that gets no reply ends the route. */
+  <T> void call(
+      Route route,
+      int target,
+      Service service,
+      ByteBuffer request,
+      long timeoutNanos,
+      Function<ByteBuffer, T> decoder,
+      Consumer<@Nullable T> done) {
+    rpc.<List<T>>call(
+        route.via,
+        Service.RELAY,
+        new Relayed(target, route.linkNumber, service, timeoutNanos, request).encode(),
+        timeoutNanos,
+        in -> in.get() == 0 ? List.of() : List.of(decoder.apply(in.slice())),
+        reply -> {
+          T answer = reply == null || reply.isEmpty() ? null : reply.getFirst();
+          Search search = searches.get(target);
+          if (answer == null && search != null && route.equals(search.route)) {
+            search.route = null;
+          }
+          done.accept(answer);
+        });
+  }
+
+  private void offer(int target, Consumer<ByteBuffer> reply) {
+    Link link = links.knows(target) && links.reach(target) ? links.link(target) : null;
+    reply.accept(ByteBuffer.allocate(Long.BYTES).putLong(0, link == null ? NO_LINK : link.number));
+  }
+
+  private void relay(Relayed call, Consumer<ByteBuffer> reply) {
+    Link link = links.link(call.target);
+    if (link == null || link.number != call.linkNumber) {
+      reply.accept(ByteBuffer.allocate(1));
+      return;
+    }
+    rpc.call(
+        call.target,
+        call.service,
+        call.request,
+        call.timeoutNanos,
+        answer -> ByteBuffer.allocate(1 + answer.remaining()).put((byte) 1).put(answer).flip(),
+        answer -> reply.accept(answer == null ? ByteBuffer.allocate(1) : answer));
+  }
+}

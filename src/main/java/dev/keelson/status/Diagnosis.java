@@ -1,0 +1,201 @@
+package dev.keelson.status;
+
+import static dev.keelson.status.Words.count;
+
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.partition.PartitionEvent;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.status.ClusterStatus.Health;
+import dev.keelson.status.ClusterStatus.NodeView;
+import dev.keelson.status.ClusterStatus.StreamCounts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The verdict on a cluster, and its reason in one sentence, the gravest finding first. */
+final class Diagnosis {
+  /** No disk is slower than its peers when all are slow, but clients are waiting all the same. */
+  private static final double SLOW_MILLIS = 250;
+
+  private static final int MAX_DIVERGENCES = 3;
+
+  private final List<NodeView> nodes;
+  private final List<Event> events;
+  private final List<String> findings = new ArrayList<>();
+  private Health health = Health.HEALTHY;
+
+  Diagnosis(
+      ClusterStatus.Asker asker,
+      List<NodeView> nodes,
+      StreamCounts streams,
+      int streamsWithoutRoom,
+      List<Integer> awaitedDisks,
+      RackAudit racks,
+      boolean hasController,
+      List<String> divergences,
+      boolean majorityIsLost,
+      List<Event> events) {
+    this.nodes = nodes;
+    this.events = events;
+    // This comes first, because it also keeps nodes from becoming ready.
+    if (majorityIsLost && (streams.leaderless() > 0 || !hasController)) {
+      find(
+          streams.leaderless() > 0 ? Health.UNAVAILABLE : Health.DEGRADED,
+          "most replicas of some partitions are on new, copied or damaged disks, so they stay"
+              + " down until you run 'keelson recover'");
+    }
+    if (asker.obstacle() != null && findings.isEmpty()) {
+      String why = asker.obstacle().replace("This node", "node " + asker.node());
+      find(Health.UNKNOWN, why.substring(0, why.length() - 1));
+      return;
+    }
+    divergences.stream().limit(MAX_DIVERGENCES).forEach(finding -> find(Health.DEGRADED, finding));
+    if (streams.leaderless() > 0) {
+      find(Health.UNAVAILABLE, have(streams.leaderless(), "stream") + " no leader");
+    }
+    if (streams.stuck() > 0) {
+      String are = streams.stuck() == 1 ? " is" : " are";
+      find(Health.UNAVAILABLE, count(streams.stuck(), "stream") + are + " saving nothing");
+    }
+    if (streamsWithoutRoom > 0) {
+      find(Health.UNAVAILABLE, have(streamsWithoutRoom, "stream") + " no room for messages");
+    }
+    findNodes(Health.DEGRADED, node -> !node.up() && node.replicas() > 0, "is down", "are down");
+    findNodes(
+        Health.DEGRADED,
+        node -> node.up() && node.disk() == null,
+        "does not answer",
+        "do not answer");
+    if (!hasController) {
+      find(Health.DEGRADED, "the controller has no leader, so streams cannot be created");
+    }
+    if (streams.underReplicated() > 0) {
+      find(Health.DEGRADED, have(streams.underReplicated(), "stream") + " too few replicas");
+    }
+    findNodes(Health.DEGRADED, has(Fitness.FULL), "has a full disk", "have full disks");
+    findAwaitedDisks(streams.slowed(), awaitedDisks);
+    findRacks(racks);
+    findSlowDisks();
+    findNodes(
+        Health.HEALTHY,
+        node -> !node.up() && node.replicas() == 0,
+        "is down, but holds nothing",
+        "are down, but hold nothing");
+    findNodes(
+        Health.HEALTHY,
+        node -> node.state() == Node.State.DRAINING && node.replicas() > 0,
+        "is being drained",
+        "are being drained");
+    if (findings.isEmpty()) {
+      findings.add(
+          count(nodes.size(), "node") + ", " + count(streams.total(), "stream") + ", all is well");
+    }
+  }
+
+  Health health() {
+    return health;
+  }
+
+  String reason() {
+    return String.join("; ", findings);
+  }
+
+  private void findAwaitedDisks(int streams, List<Integer> ids) {
+    if (!ids.isEmpty()) {
+      find(
+          Health.DEGRADED,
+          "%s %s on the slow %s of %s"
+              .formatted(
+                  streams == 0 ? "the controller" : count(streams, "stream"),
+                  streams > 1 ? "depend" : "depends",
+                  ids.size() == 1 ? "disk" : "disks",
+                  Words.nodes(ids)));
+    }
+  }
+
+  /** What cannot be helped is said, but is no fault: a cluster may have two racks by design. */
+  private void findRacks(RackAudit racks) {
+    int misplaced = racks.misplaced().total();
+    if (misplaced > 0) {
+      String are = misplaced == 1 ? " is" : " are";
+      find(Health.DEGRADED, racks.misplaced().subject() + are + " yet to be spread over the racks");
+    }
+    if (racks.exposed().total() > 0) {
+      find(
+          Health.HEALTHY,
+          "%s would not survive the loss of rack %s%s"
+              .formatted(
+                  racks.exposed().subject(),
+                  Words.list(racks.criticalRacks(), "or"),
+                  misplaced > 0 ? "" : ", as there are too few nodes in other racks"));
+    }
+    if (nodes.stream().anyMatch(node -> !node.rack().isEmpty())) {
+      findNodes(
+          Health.HEALTHY,
+          node -> node.rack().isEmpty(),
+          "has no rack, and is taken to share none",
+          "have no rack, and are taken to share none");
+    }
+  }
+
+  private void findSlowDisks() {
+    List<NodeView> slow =
+        nodes.stream().filter(has(Fitness.SLOW).or(n -> latency(n) >= SLOW_MILLIS)).toList();
+    if (slow.isEmpty()) {
+      return;
+    }
+    String worst = Words.latency(slow.stream().mapToDouble(Diagnosis::latency).max().orElseThrow());
+    String who = Words.nodes(slow.stream().map(NodeView::id).toList());
+    if (slow.size() == 1) {
+      find(Health.HEALTHY, who + "'s disk is slow, " + worst + " a sync");
+      findHandOff(slow.getFirst());
+    } else {
+      // Even if no stream has two of them yet, new ones would.
+      Health effect = 2 * slow.size() >= nodes.size() ? Health.DEGRADED : Health.HEALTHY;
+      find(effect, who + " have slow disks, up to " + worst + " a sync");
+    }
+  }
+
+  private void findHandOff(NodeView node) {
+    if (node.leads() > 0) {
+      find(Health.HEALTHY, "it still leads " + count(node.leads(), "stream"));
+      return;
+    }
+    String handedOff = Event.nameOf(PartitionEvent.Kind.HANDED_OFF);
+    events.stream()
+        .filter(event -> event.node() == node.id() && event.kind().equals(handedOff))
+        .findFirst()
+        .ifPresent(
+            moved ->
+                find(
+                    Health.HEALTHY,
+                    "its %s moved %s ago"
+                        .formatted(
+                            moved.count() == 1 ? "one stream" : count(moved.count(), "stream"),
+                            Words.span(moved.ageMillis()))));
+  }
+
+  private void findNodes(Health effect, Predicate<NodeView> test, String one, String several) {
+    List<Integer> ids = nodes.stream().filter(test).map(NodeView::id).toList();
+    if (!ids.isEmpty()) {
+      find(effect, Words.nodes(ids) + " " + (ids.size() == 1 ? one : several));
+    }
+  }
+
+  private void find(Health effect, String finding) {
+    health = effect.compareTo(health) > 0 ? effect : health;
+    findings.add(finding);
+  }
+
+  private static Predicate<NodeView> has(Fitness fitness) {
+    return node -> node.disk() != null && node.disk().fitness() == fitness;
+  }
+
+  private static double latency(NodeView node) {
+    return node.disk() == null ? 0 : node.disk().latencyMillis();
+  }
+
+  private static String have(int count, String noun) {
+    return count(count, noun) + (count == 1 ? " has" : " have");
+  }
+}

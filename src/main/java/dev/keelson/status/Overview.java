@@ -1,0 +1,140 @@
+package dev.keelson.status;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.placement.Racks;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.peer.transport.Peers;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.agrona.collections.LongHashSet;
+
+/** Views of the whole cluster, gathered when somebody asks. One who has gone may get none. */
+public final class Overview {
+  // The first byte of a question. A node says nothing to one that it does not know.
+  private static final byte STATUS = 0;
+  private static final byte STREAMS = 1;
+
+  private final Cluster cluster;
+  private final Monitor monitor;
+  private final Survey survey;
+  private final boolean faults;
+  private List<Topic> topics = List.of();
+  private List<Placement> placements = List.of();
+  private long copiedVersion = -1;
+
+  /** {@code faults} says whether this node has the fault endpoint, and nothing of its state. */
+  public Overview(Loop loop, Peers peers, Cluster cluster, Monitor monitor, boolean faults) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.faults = faults;
+    this.survey = new Survey(loop, peers, cluster::neighbours, this::decode, monitor::whenFresh);
+  }
+
+  public List<Topic> topics() {
+    copyMetadata();
+    return topics;
+  }
+
+  private void copyMetadata() {
+    if (copiedVersion != cluster.metadata().version()) {
+      copiedVersion = cluster.metadata().version();
+      topics = List.copyOf(cluster.metadata().topics());
+      placements = cluster.metadata().placements();
+    }
+  }
+
+  public List<NodeSummary> members() {
+    var members = new ArrayList<NodeSummary>();
+    for (Node node : cluster.metadata().nodes()) {
+      members.add(
+          new NodeSummary(
+              node.id(),
+              node.rack(),
+              node.state(),
+              cluster.isUp(node.id()),
+              cluster.metadata().partitionsOn(node.id()),
+              node.kafka().toString(),
+              node.http().toString()));
+    }
+    return members;
+  }
+
+  public void status(BooleanSupplier abandoned, Consumer<Supplier<ClusterStatus>> done) {
+    survey.ask(
+        ByteBuffer.wrap(new byte[] {STATUS}),
+        abandoned,
+        answers -> {
+          var asker = new ClusterStatus.Asker(cluster.self(), monitor.whyNotReady(), faults);
+          List<NodeSummary> members = members();
+          copyMetadata();
+          List<Placement> all = placements;
+          var racks = new Racks(cluster.metadata().nodes());
+          done.accept(
+              () ->
+                  ClusterStatus.of(
+                      asker,
+                      members,
+                      all.stream()
+                          .filter(p -> p.partitionId() != Cluster.CONTROLLER_PARTITION)
+                          .toList(),
+                      RackAudit.of(racks, all),
+                      Survey.split(answers).stream().map(NodeReport::decode).toList()));
+        });
+  }
+
+  public void describe(
+      List<Topic> wanted, BooleanSupplier abandoned, Consumer<Supplier<List<StreamView>>> done) {
+    var placed = new HashMap<Long, Placement>();
+    var question = ByteBuffer.allocate(1 + 8 * wanted.stream().mapToInt(Topic::partitions).sum());
+    question.put(STREAMS);
+    for (Topic topic : wanted) {
+      for (long partitionId : topic.partitionIds()) {
+        question.putLong(partitionId);
+        placed.put(partitionId, cluster.metadata().placement(partitionId));
+      }
+    }
+    Set<Integer> down = monitor.nodesDown();
+    survey.ask(
+        question.flip(),
+        abandoned,
+        answers ->
+            done.accept(
+                () -> {
+                  var led = LedPartitions.decode(Survey.split(answers));
+                  return wanted.stream()
+                      .map(each -> StreamView.of(each, placed, down, led))
+                      .toList();
+                }));
+  }
+
+  private Supplier<ByteBuffer> decode(ByteBuffer question) {
+    return switch (question.get()) {
+      case STATUS -> () -> monitor.report().encode();
+      case STREAMS -> {
+        var wanted = new LongHashSet(question.remaining() / 4);
+        while (question.hasRemaining()) {
+          wanted.add(question.getLong());
+        }
+        yield () -> LedPartitions.encode(ledAmong(wanted));
+      }
+      default -> () -> ByteBuffer.allocate(0);
+    };
+  }
+
+  private List<ReplicaStatus> ledAmong(LongHashSet wanted) {
+    return monitor.replicas().stream()
+        .filter(
+            replica -> replica.leader() == cluster.self() && wanted.contains(replica.partitionId()))
+        .toList();
+  }
+}

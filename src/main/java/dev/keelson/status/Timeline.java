@@ -1,0 +1,76 @@
+package dev.keelson.status;
+
+import dev.keelson.loop.Nanos;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A node's latest events. Fifty streams that move in one second are one event. */
+public final class Timeline {
+  private static final int MAX_EVENTS = 24;
+  private static final long BURST_GAP_NANOS = Nanos.seconds(3);
+
+  private static final class Burst {
+    final Enum<?> kind;
+    final long firstNanos;
+    long lastNanos;
+    int other;
+    int count;
+
+    Burst(Enum<?> kind, int other, long nowNanos) {
+      this.kind = kind;
+      this.other = other;
+      this.firstNanos = nowNanos;
+      this.lastNanos = nowNanos;
+    }
+  }
+
+  private final int node;
+  private final ArrayDeque<Burst> newestFirst = new ArrayDeque<>();
+  private final Map<Enum<?>, Long> totals = new HashMap<>();
+
+  Timeline(int node) {
+    this.node = node;
+  }
+
+  void add(Enum<?> kind, int other, long nowNanos) {
+    totals.merge(kind, 1L, Long::sum);
+    Burst burst = burstFor(kind, other, nowNanos);
+    burst.count++;
+    burst.lastNanos = Math.max(burst.lastNanos, nowNanos);
+    burst.other = burst.other == other ? other : -1;
+  }
+
+  private Burst burstFor(Enum<?> kind, int other, long nowNanos) {
+    for (Burst burst : newestFirst) {
+      if (burst.kind.equals(kind) && nowNanos - burst.lastNanos <= BURST_GAP_NANOS) {
+        return burst;
+      }
+    }
+    if (newestFirst.size() == MAX_EVENTS) {
+      newestFirst.removeLast();
+    }
+    newestFirst.addFirst(new Burst(kind, other, nowNanos));
+    return newestFirst.getFirst();
+  }
+
+  public long total(Enum<?> kind) {
+    return totals.getOrDefault(kind, 0L);
+  }
+
+  /** Newest first. */
+  List<Event> events(long nowNanos) {
+    return newestFirst.stream()
+        .map(
+            burst ->
+                new Event(
+                    Event.nameOf(burst.kind),
+                    node,
+                    burst.other,
+                    burst.count,
+                    Nanos.toMillis(nowNanos - burst.firstNanos),
+                    Nanos.toMillis(burst.lastNanos - burst.firstNanos)))
+        .toList();
+  }
+}

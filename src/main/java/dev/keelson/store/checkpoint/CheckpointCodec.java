@@ -1,0 +1,188 @@
+package dev.keelson.store.checkpoint;
+
+import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.StoredLog.Snapshot;
+import dev.keelson.store.disk.Checksum;
+import dev.keelson.store.log.LogState;
+import dev.keelson.store.log.Terms;
+import dev.keelson.store.segment.Segment;
+import dev.keelson.store.segment.Segment.Point;
+import dev.keelson.store.wal.WalFrame;
+import dev.keelson.store.wal.WalRecord;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+
+/** The layout of a checkpoint. Reading trusts no length until the checksum at the end is seen. */
+public final class CheckpointCodec {
+  /**
+   * A checkpoint that has been read. Its logs are not in it as images, but beside it, ready for the
+   * write-ahead log's changes.
+   */
+  public record Loaded(Checkpoint checkpoint, FolderFingerprint seal, List<LogState> logs) {}
+
+  private CheckpointCodec() {}
+
+  static void write(Checkpoint checkpoint, FolderFingerprint seal, OutputStream stream)
+      throws IOException {
+    CRC32C crc = new CRC32C();
+    DataOutputStream out = new DataOutputStream(new CheckedOutputStream(stream, crc));
+    WalFrame.Place from = checkpoint.replayFrom();
+    write(out, seal.number(), seal.stamp());
+    out.writeInt(checkpoint.incarnation());
+
+    write(out, checkpoint.position(), checkpoint.salt(), checkpoint.walFileBytes());
+    write(out, from.position(), from.file(), from.offset(), checkpoint.nextSegmentSerial());
+    write(out, checkpoint.serviceMillis());
+    out.writeInt(checkpoint.notes().size());
+    for (Map.Entry<String, byte[]> note : checkpoint.notes().entrySet()) {
+      write(out, note.getKey().getBytes(StandardCharsets.UTF_8));
+      write(out, note.getValue());
+    }
+    out.writeInt(checkpoint.logs().size());
+    for (LogState.Image log : checkpoint.logs()) {
+      write(out, log);
+    }
+    out.writeInt((int) crc.getValue());
+  }
+
+  private static void write(DataOutputStream out, LogState.Image log) throws IOException {
+    Base base = log.base();
+    write(out, log.id(), log.generation(), base.index(), base.term(), base.offset());
+    write(out, log.commitIndex(), log.snapshot().index());
+    write(out, log.snapshot().state());
+    out.writeInt(log.terms().size());
+    for (Terms.Run run : log.terms()) {
+      write(out, run.firstIndex(), run.term());
+    }
+    out.writeInt(log.segments().size());
+    for (Segment segment : log.segments()) {
+      Point end = segment.end();
+      write(out, segment.serial(), end.position(), end.index(), end.offset(), end.maxTimeMillis());
+      write(out, segment.start().position(), segment.createdMillis(), segment.writtenMillis());
+    }
+    out.writeInt(log.tail().size());
+    for (ByteBuffer body : log.tail()) {
+      write(out, WalRecord.copy(body));
+    }
+  }
+
+  private static void write(DataOutputStream out, long... values) throws IOException {
+    for (long value : values) {
+      out.writeLong(value);
+    }
+  }
+
+  private static void write(DataOutputStream out, byte[] bytes) throws IOException {
+    out.writeInt(bytes.length);
+    out.write(bytes);
+  }
+
+  /** Throws if the partition is not a whole, sound checkpoint. */
+  static Loaded read(InputStream stream) throws IOException {
+    CRC32C crc = new CRC32C();
+    DataInputStream in = new DataInputStream(new CheckedInputStream(stream, crc));
+    FolderFingerprint seal = new FolderFingerprint(in.readLong(), in.readLong());
+    Checkpoint checkpoint =
+        new Checkpoint(
+            in.readInt(),
+            in.readLong(),
+            in.readLong(),
+            in.readLong(),
+            new WalFrame.Place(in.readLong(), (int) in.readLong(), in.readLong()),
+            in.readLong(),
+            in.readLong(),
+            readNotes(in),
+            List.of());
+    List<LogState> logs = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      LogState log = readLog(in);
+      require(
+          log.segments().stream().allMatch(each -> each.serial() < checkpoint.nextSegmentSerial()));
+      logs.add(log);
+    }
+    require((int) crc.getValue() == in.readInt());
+    WalFrame.Place from = checkpoint.replayFrom();
+    require(
+        Checksum.arePlausible(
+            checkpoint.position(), from.position(), from.offset(), checkpoint.nextSegmentSerial()));
+    return new Loaded(checkpoint, seal, logs);
+  }
+
+  private static Map<String, byte[]> readNotes(DataInputStream in) throws IOException {
+    Map<String, byte[]> notes = new TreeMap<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      notes.put(new String(readBytes(in), StandardCharsets.UTF_8), readBytes(in));
+    }
+    return notes;
+  }
+
+  private static LogState readLog(DataInputStream in) throws IOException {
+    long id = in.readLong();
+    long generation = in.readLong();
+    Base base = new Base(in.readLong(), in.readLong(), in.readLong());
+    long commitIndex = in.readLong();
+    Snapshot snapshot = new Snapshot(in.readLong(), readBytes(in));
+    List<Terms.Run> runs = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      Terms.Run run = new Terms.Run(in.readLong(), in.readLong());
+      require(runs.isEmpty() || run.firstIndex() > runs.getLast().firstIndex());
+      runs.add(run);
+    }
+    require(Checksum.arePlausible(base.index(), base.offset(), snapshot.index()));
+    require(!runs.isEmpty() && runs.getFirst().firstIndex() <= base.index());
+    List<Segment> segments = readSegments(in, id, base);
+    LogState log = new LogState(id, generation, base, snapshot, new Terms(runs), segments);
+    for (int left = in.readInt(); left > 0; left--) {
+      require(log.appendRecovered(ByteBuffer.wrap(readBytes(in))));
+    }
+    require(commitIndex <= log.lastIndex());
+    log.commit(commitIndex);
+    return log;
+  }
+
+  private static List<Segment> readSegments(DataInputStream in, long log, Base base)
+      throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    long index = base.index() + 1;
+    long offset = base.offset();
+    for (int left = in.readInt(); left > 0; left--) {
+      long serial = in.readLong();
+      Point end = new Point(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+      require(Checksum.arePlausible(serial, end.position(), end.index(), end.offset()));
+      Point start = new Point(in.readLong(), index, offset, Long.MIN_VALUE);
+      require(start.position() >= 0 && end.position() > start.position());
+      require(end.index() > index && end.offset() >= offset);
+      segments.add(new Segment(log, serial, start, end, in.readLong(), in.readLong()));
+      index = end.index();
+      offset = end.offset();
+    }
+    return segments;
+  }
+
+  /** The array grows as bytes arrive, so a wild length costs no more than the file's size. */
+  private static byte[] readBytes(DataInputStream in) throws IOException {
+    int length = in.readInt();
+    require(length >= 0);
+    byte[] bytes = in.readNBytes(length);
+    require(bytes.length == length);
+    return bytes;
+  }
+
+  private static void require(boolean sound) throws IOException {
+    if (!sound) {
+      throw new IOException("it is damaged");
+    }
+  }
+}

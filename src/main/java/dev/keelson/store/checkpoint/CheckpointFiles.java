@@ -1,0 +1,192 @@
+package dev.keelson.store.checkpoint;
+
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.UnusableFolderException;
+import dev.keelson.store.disk.Checksum;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.DiskLog;
+import dev.keelson.store.log.LogState;
+import dev.keelson.store.log.StoreContents;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The checkpoint on disk. Everything else is found through it, so there are two copies. Either will
+ * do: nothing that the older one needs is given up until both have been replaced.
+ */
+public final class CheckpointFiles {
+  /** The version of every format in the folder. */
+  static final int VERSION = 3;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointFiles.class);
+  private static final List<String> COPIES = List.of("a.checkpoint", "b.checkpoint");
+  private static final List<String> DRAFTS = List.of("a.draft", "b.draft");
+
+  /** The header is the same in all versions: this, the version, the node's id, and a checksum. */
+  private static final long MAGIC = 0x4b45454c534f4e00L;
+
+  private static final int HEADER_BYTES = 20;
+  private static final int CHECKED_BYTES = HEADER_BYTES - Integer.BYTES;
+
+  private final Disk disk;
+  private final int nodeId;
+  private final int bufferBytes;
+
+  /** One checkpoint is on its way at a time, and the loop orders its steps. */
+  private long lastSeal;
+
+  /** No seal in the folder has a higher number than {@code lastSeal}. */
+  public CheckpointFiles(Disk disk, StoreSettings settings, long lastSeal) {
+    this.lastSeal = lastSeal;
+    this.disk = disk;
+    this.nodeId = settings.nodeId();
+    this.bufferBytes = settings.chunkBytes() / 2;
+  }
+
+  public static List<String> copiesAmong(List<String> names) {
+    return COPIES.stream().filter(names::contains).toList();
+  }
+
+  public static List<String> copiesAndDraftsAmong(List<String> names) {
+    return names.stream().filter(name -> COPIES.contains(name) || DRAFTS.contains(name)).toList();
+  }
+
+  /** About how much space a draft of this catalog would take. */
+  static long estimateBytes(StoreContents catalog) {
+    long bytes = FreeSpace.BLOCK_BYTES;
+    for (byte[] note : catalog.notes.values()) {
+      bytes += note.length;
+    }
+    for (DiskLog log : catalog.logs.values()) {
+      LogState state = log.state();
+      bytes += state.unspilledBytes() + 2L * state.snapshot().state().length;
+      bytes += 64L * (2 + state.segments().size());
+    }
+    return DRAFTS.size() * bytes;
+  }
+
+  /** Writes a checkpoint that does not count yet. */
+  public void draft(Checkpoint checkpoint) throws IOException {
+    for (String name : DRAFTS) {
+      disk.delete(name);
+    }
+    FolderFingerprint seal = FolderFingerprint.create(disk, ++lastSeal);
+    try (Disk.File first = disk.openOrCreate(DRAFTS.getFirst());
+        Disk.File second = disk.openOrCreate(DRAFTS.getLast())) {
+      var out = new BufferedOutputStream(new Output(List.of(first, second)), bufferBytes);
+      ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+      header.putLong(MAGIC).putInt(VERSION).putInt(nodeId);
+      out.write(header.putInt(Checksum.of(header, 0, CHECKED_BYTES)).array());
+      CheckpointCodec.write(checkpoint, seal, out);
+      out.flush();
+    }
+  }
+
+  /** Makes the draft count. The contents of all files that it refers to must be durable. */
+  public void adopt() throws IOException {
+    disk.syncTogether(
+        List.of(DRAFTS.getFirst(), DRAFTS.getLast(), FolderFingerprint.name(lastSeal)));
+    disk.syncFolder();
+    for (int i = 0; i < COPIES.size(); i++) {
+      disk.rename(DRAFTS.get(i), COPIES.get(i));
+    }
+    disk.syncFolder();
+    disk.delete(FolderFingerprint.name(lastSeal - 1));
+  }
+
+  public long lastSeal() {
+    return lastSeal;
+  }
+
+  /** The first sound copy among the files {@code present}, if there is one. */
+  public CheckpointCodec.@Nullable Loaded load(List<String> present)
+      throws UnusableFolderException {
+    for (String name : copiesAmong(present)) {
+      try (Disk.File file = disk.open(name)) {
+        InputStream in = new BufferedInputStream(new Input(file), bufferBytes);
+        checkHeader(ByteBuffer.wrap(in.readNBytes(HEADER_BYTES)));
+        return CheckpointCodec.read(in);
+      } catch (UnusableFolderException e) {
+        throw e;
+      } catch (IOException e) {
+        LOG.warn("Cannot use {} in {}: {}", name, disk, e.toString());
+      }
+    }
+    return null;
+  }
+
+  private void checkHeader(ByteBuffer header) throws IOException {
+    if (header.limit() < HEADER_BYTES
+        || header.getLong() != MAGIC
+        || header.getInt(CHECKED_BYTES) != Checksum.of(header, 0, CHECKED_BYTES)) {
+      throw new IOException("its header is damaged");
+    }
+    int version = header.getInt();
+    if (version != VERSION) {
+      throw new UnusableFolderException(
+          "%s is in format %d, but this release reads format %d. Run the release that wrote it, or give this node an empty folder."
+              .formatted(disk, version, VERSION));
+    }
+    int owner = header.getInt();
+    if (owner != nodeId) {
+      throw new UnusableFolderException(
+          "%s belongs to node %d, but --id is %d. Use --id %d, or give node %d an empty folder."
+              .formatted(disk, owner, nodeId, owner, nodeId));
+    }
+  }
+
+  private static final class Output extends OutputStream {
+    private final List<Disk.File> files;
+    private long position;
+
+    Output(List<Disk.File> files) {
+      this.files = files;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      for (Disk.File file : files) {
+        file.write(ByteBuffer.wrap(bytes, offset, length), position);
+      }
+      position += length;
+    }
+  }
+
+  private static final class Input extends InputStream {
+    private final Disk.File file;
+    private long position;
+
+    Input(Disk.File file) {
+      this.file = file;
+    }
+
+    @Override
+    public int read() throws IOException {
+      byte[] one = new byte[1];
+      return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      ByteBuffer into = ByteBuffer.wrap(bytes, offset, length);
+      file.read(into, position);
+      int read = into.position() - offset;
+      position += read;
+      return read == 0 && length > 0 ? -1 : read;
+    }
+  }
+}

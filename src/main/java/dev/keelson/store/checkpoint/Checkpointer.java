@@ -1,0 +1,310 @@
+package dev.keelson.store.checkpoint;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.loop.Slices;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.BinarySearch;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.DiskLog;
+import dev.keelson.store.log.LogState;
+import dev.keelson.store.log.StoreContents;
+import dev.keelson.store.segment.Segment;
+import dev.keelson.store.segment.SegmentFiles;
+import dev.keelson.store.wal.Wal;
+import dev.keelson.store.wal.WalFrame;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Bounds the write-ahead log, and so the time that a start takes. A checkpoint collects snapshots,
+ * applies retention, records the store at one position, syncs the segments that this refers to, and
+ * only then lets log files and dropped segments go.
+ */
+public final class Checkpointer {
+  private static final int SWEEPS_BETWEEN_CHECKPOINTS = 30;
+  private static final int SNAPSHOTS_PER_CYCLE = 16;
+  private static final int SNAPSHOT_BYTES_PER_CYCLE = 64 << 10;
+
+  /** A crash forgets the time in service since the last checkpoint, which delays retention. */
+  private static final long MAX_IDLE_NANOS = Nanos.seconds(3_600);
+
+  /** A segment is synced early once it has this much waiting, so that no single sync is long. */
+  private static final int UNSYNCED_CHUNKS = 4;
+
+  private static final int MAX_EARLY_SYNCS = 2;
+
+  /** At this pace a checkpoint's segments are sent well before it must be hurried. */
+  private static final int TIMES_LOG_RATE = 3;
+
+  private static final long SLOWEST_BYTES_PER_SECOND = 16 << 20;
+
+  /** Appends are held back when the log is this many checkpoints long. */
+  private static final int MAX_CHECKPOINTS_BEHIND = 8;
+
+  /**
+   * A checkpoint that waits for its segments to be synced, and what waits for it. That can take a
+   * minute, so its contents, which are large on a crowded node, are not kept.
+   */
+  private record Pending(
+      long position,
+      WalFrame.Place replayFrom,
+      SequencedMap<String, Long> unsyncedFrom,
+      Queue<Segment> discarded,
+      List<Runnable> waiters) {}
+
+  private final Loop loop;
+  private final Disk disk;
+  private final StoreSettings settings;
+  private final DiskWorkers workers;
+  private final Wal wal;
+  private final StoreContents catalog;
+  private final FreeSpace space;
+  private final CheckpointFiles files;
+  private final SegmentFiles segmentFiles;
+  private final Map<String, Long> unsyncedFrom = new LinkedHashMap<>();
+  private final Set<String> syncingEarly = new HashSet<>();
+  private final List<Runnable> waiters = new ArrayList<>();
+  private boolean running;
+  private long cutPosition;
+  private long cutNanos;
+  private long earlierCutPosition;
+  private long earlierCutNanos;
+  private long adoptedPosition;
+  private long dueNanos;
+
+  public Checkpointer(
+      Loop loop,
+      Disk disk,
+      StoreSettings settings,
+      DiskWorkers workers,
+      Wal wal,
+      StoreContents catalog,
+      FreeSpace space) {
+    this.loop = loop;
+    this.disk = disk;
+    this.settings = settings;
+    this.workers = workers;
+    this.wal = wal;
+    this.catalog = catalog;
+    this.space = space;
+    this.files = new CheckpointFiles(disk, settings, catalog.firstSeal);
+    this.segmentFiles = new SegmentFiles(disk, settings);
+    this.cutPosition = wal.end();
+    this.cutNanos = loop.nanos();
+    this.earlierCutPosition = cutPosition;
+    this.earlierCutNanos = cutNanos;
+    this.adoptedPosition = wal.end();
+  }
+
+  /** How much more the log may grow before a checkpoint must finish. */
+  public long roomBytes() {
+    long maxBytes = settings.memoryBytes() + MAX_CHECKPOINTS_BEHIND * settings.checkpointBytes();
+    return maxBytes - (wal.end() - adoptedPosition);
+  }
+
+  /** True if a checkpoint should begin without waiting for the next timed sweep. */
+  public boolean isUrgent() {
+    return !running
+        && (!waiters.isEmpty() || wal.end() - cutPosition >= settings.checkpointBytes());
+  }
+
+  public void request(Runnable whenDurable) {
+    waiters.add(whenDurable);
+  }
+
+  /** The lane keeps its order, so an early sync is over before any later checkpoint counts. */
+  public void written(Segment segment, long bytes) {
+    String name = segment.fileName();
+    long from = unsyncedFrom.computeIfAbsent(name, _ -> segment.bytes() - bytes);
+    long limit =
+        Math.min((long) UNSYNCED_CHUNKS * settings.chunkBytes(), settings.segmentBytes() / 2);
+    if (segment.bytes() - from >= limit
+        && syncingEarly.size() < MAX_EARLY_SYNCS
+        && syncingEarly.add(name)) {
+      unsyncedFrom.remove(name);
+      long bytesPerSecond = paceBytesPerSecond();
+      workers.upkeep.call(
+          () -> disk.syncGently(name, from, bytesPerSecond),
+          sentBytes -> {
+            syncingEarly.remove(name);
+            unsyncedFrom.computeIfPresent(name, (_, next) -> Math.max(next, sentBytes));
+          });
+    }
+  }
+
+  /** A few times the rate at which the log has grown since the last checkpoint but one. */
+  private long paceBytesPerSecond() {
+    double seconds = Math.max(1, (loop.nanos() - earlierCutNanos) / 1e9);
+    long pace = (long) (TIMES_LOG_RATE * (wal.end() - earlierCutPosition) / seconds);
+    return isFallingBehind() ? Disk.UNPACED : Math.max(SLOWEST_BYTES_PER_SECOND, pace);
+  }
+
+  private boolean isFallingBehind() {
+    return running && wal.end() - cutPosition > settings.checkpointBytes() / 2;
+  }
+
+  /**
+   * Called between sweeps. Until {@code resume} runs, nothing is spilled, so that every snapshot
+   * covers its log's segments, and no memory is released.
+   */
+  public void beginIfDue(Runnable resume, Runnable whenOver) {
+    if (running) {
+      resume.run();
+    } else if (isDue()) {
+      begin(resume, whenOver);
+    } else {
+      boolean[] found = {false};
+      Slices.forEach(
+          loop,
+          catalog.logs.values(),
+          log -> found[0] |= hasSegmentsToDrop(log),
+          () -> {
+            if (found[0]) {
+              begin(resume, whenOver);
+            } else {
+              resume.run();
+            }
+          });
+    }
+  }
+
+  private void begin(Runnable resume, Runnable whenOver) {
+    if (!space.claim(CheckpointFiles.estimateBytes(catalog))) {
+      resume.run();
+      return;
+    }
+    running = true;
+    takeSnapshots(new ArrayDeque<>(catalog.logs.values()), () -> draft(resume, whenOver));
+  }
+
+  private boolean isDue() {
+    return isUrgent()
+        || !catalog.discarded.isEmpty()
+        || loop.nanos() >= dueNanos + MAX_IDLE_NANOS
+        || (loop.nanos() >= dueNanos && wal.end() > cutPosition);
+  }
+
+  private boolean hasSegmentsToDrop(DiskLog log) {
+    return log.state().hasFoundStart()
+        || log.retention().expired(log.state(), catalog.clock.millis()) > 0;
+  }
+
+  private void takeSnapshots(Queue<DiskLog> left, Runnable then) {
+    int count = 0;
+    long bytes = 0;
+    int visits = Slices.ITEMS_PER_CYCLE;
+    while (!left.isEmpty()
+        && count < SNAPSHOTS_PER_CYCLE
+        && bytes < SNAPSHOT_BYTES_PER_CYCLE
+        && visits-- > 0) {
+      int size = left.remove().refreshSnapshot();
+      count += size > 0 ? 1 : 0;
+      bytes += size;
+    }
+    loop.schedule(0, left.isEmpty() ? then : () -> takeSnapshots(left, then));
+  }
+
+  private void draft(Runnable resume, Runnable whenOver) {
+    Checkpoint checkpoint = cut();
+    Pending pending = takePending(checkpoint);
+    workers.spill.run(
+        () -> files.draft(checkpoint),
+        () -> {
+          syncSegments(pending, whenOver);
+          resume.run();
+        });
+  }
+
+  private Checkpoint cut() {
+    List<LogState.Image> images = new ArrayList<>();
+    for (DiskLog log : catalog.logs.values()) {
+      LogState state = log.state();
+      catalog.discarded.addAll(state.takeNewStart());
+      List<Segment> segments = state.segments();
+      long covered = state.snapshot().index();
+      int droppable =
+          BinarySearch.last(segments.size(), i -> segments.get(i).lastIndex() <= covered) + 1;
+      int expired = log.retention().expired(state, catalog.clock.millis());
+      catalog.discarded.addAll(state.dropOldest(Math.min(expired, droppable)));
+      images.add(state.image(wal.memory().view()));
+    }
+    earlierCutPosition = cutPosition;
+    earlierCutNanos = cutNanos;
+    cutPosition = wal.end();
+    cutNanos = loop.nanos();
+    dueNanos = loop.nanos() + SWEEPS_BETWEEN_CHECKPOINTS * settings.sweepNanos();
+    catalog.discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
+    return new Checkpoint(
+        catalog.incarnation,
+        cutPosition,
+        wal.salt(),
+        settings.walFileBytes(),
+        wal.durable(),
+        catalog.nextSegmentSerial,
+        catalog.clock.millis(),
+        new TreeMap<>(catalog.notes),
+        images);
+  }
+
+  private Pending takePending(Checkpoint checkpoint) {
+    Pending pending =
+        new Pending(
+            checkpoint.position(),
+            checkpoint.replayFrom(),
+            new LinkedHashMap<>(unsyncedFrom),
+            new ArrayDeque<>(catalog.discarded),
+            List.copyOf(waiters));
+    unsyncedFrom.clear();
+    catalog.discarded.clear();
+    waiters.clear();
+    return pending;
+  }
+
+  /** One at a time and gently, so that the log's own syncs hardly feel it, unless in a hurry. */
+  private void syncSegments(Pending pending, Runnable whenOver) {
+    SequencedMap<String, Long> left = pending.unsyncedFrom();
+    if (left.isEmpty()) {
+      wal.whenDurable(() -> workers.upkeep.run(files::adopt, () -> finish(pending, whenOver)));
+      return;
+    }
+    boolean hurried = isFallingBehind() || !waiters.isEmpty() || !pending.waiters().isEmpty();
+    Runnable next = () -> syncSegments(pending, whenOver);
+    if (hurried) {
+      List<String> names = left.keySet().stream().limit(Disk.MAX_SYNCS_TOGETHER).toList();
+      names.forEach(left::remove);
+      workers.upkeep.run(() -> disk.syncTogether(names), next);
+    } else {
+      Map.Entry<String, Long> first = left.pollFirstEntry();
+      long bytesPerSecond = paceBytesPerSecond();
+      workers.upkeep.run(
+          () -> disk.syncGently(first.getKey(), first.getValue(), bytesPerSecond), next);
+    }
+  }
+
+  private void finish(Pending pending, Runnable whenOver) {
+    running = false;
+    adoptedPosition = pending.position();
+    wal.files().recycleBefore(pending.replayFrom().file());
+    delete(pending.discarded());
+    pending.waiters().forEach(Runnable::run);
+    whenOver.run();
+  }
+
+  private void delete(Queue<Segment> segments) {
+    Segment segment = segments.poll();
+    if (segment != null) {
+      workers.upkeep.run(() -> segmentFiles.delete(segment), () -> delete(segments));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.keelson.store.checkpoint;
+
+import dev.keelson.store.disk.FileDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The operator's word that a data folder was rolled back, which the folder itself cannot show. */
+public final class RestoredFolder {
+  private RestoredFolder() {}
+
+  /**
+   * Removes the folder's {@link FolderFingerprint}, so that the next start takes it for a copy: it
+   * keeps the data and draws a new incarnation. No node may be running on the folder.
+   */
+  public static void mark(Path folder) throws IOException {
+
+    try (FileDisk disk = FileDisk.lock(folder)) {
+      List<Long> seals = FolderFingerprint.numbers(disk.list());
+      for (long number : seals) {
+        disk.delete(FolderFingerprint.name(number));
+      }
+      disk.syncFolder();
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.keelson.store.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One flat folder of files. Every call may block for minutes, so only disk threads and start-up
+ * make them. A power cut may undo any sectors of what has not been synced, and a write that is cut
+ * short may end at any byte.
+ */
+public interface Disk {
+  /** The most files that one call of {@link #syncTogether} takes. */
+  int MAX_SYNCS_TOGETHER = 16;
+
+  /** The rate for a {@link #syncGently} that sends each piece as soon as the last is written. */
+  long UNPACED = Long.MAX_VALUE;
+
+  /** An open file. */
+  interface File extends Closeable {
+    /** Fills {@code into} from its position, stopping short only at the end of the file. */
+    void read(ByteBuffer into, long position) throws IOException;
+
+    /** Writes all that remains of {@code from}. */
+    void write(ByteBuffer from, long position) throws IOException;
+
+    long size() throws IOException;
+
+    /** Makes the contents and the size durable, but not the name. */
+    void sync() throws IOException;
+  }
+
+  /** Opens a file for reading and writing, creating it if it is missing. */
+  File openOrCreate(String name) throws IOException;
+
+  /** Opens a file for reading, or throws {@link java.nio.file.NoSuchFileException}. */
+  File open(String name) throws IOException;
+
+  /** The names of all files, sorted. */
+  List<String> list() throws IOException;
+
+  /** Renames atomically, replacing any file called {@code to}. */
+  void rename(String from, String to) throws IOException;
+
+  /** Deletes a file, if it exists. */
+  void delete(String name) throws IOException;
+
+  /** Makes every creation, renaming and deletion so far durable. */
+  void syncFolder() throws IOException;
+
+  /** Syncs several files at once, so that their waits overlap. Missing ones are skipped. */
+  void syncTogether(List<String> names) throws IOException;
+
+  /**
+   * Syncs a file that has grown from {@code fromBytes}, if it exists, sending it to the device at
+   * about that rate so as not to hold up other files' syncs. Only one thread calls this.
+   *
+   * @return how far the file is known to have been sent
+   */
+  default long syncGently(String name, long fromBytes, long bytesPerSecond) throws IOException {
+    syncTogether(List.of(name));
+    return fromBytes;
+  }
+
+  /** Creates an empty file, and returns its {@link #stamp}. */
+  long createSeal(String name) throws IOException;
+
+  /**
+   * A number that a seal keeps for as long as it is left alone, and that no copy of it has. Throws
+   * {@link java.nio.file.NoSuchFileException} if there is no such file.
+   */
+  long stamp(String name) throws IOException;
+
+  /** See {@link Store#mountId}. */
+  long mountId() throws IOException;
+
+  long freeBytes() throws IOException;
+
+  /** The unit that a power cut leaves either old or new. This never blocks. */
+  int sectorBytes();
+
+  /** A buffer that this disk can use without a copy. This never blocks. */
+  ByteBuffer allocate(int bytes);
+}

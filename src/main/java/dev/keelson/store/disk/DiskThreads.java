@@ -1,0 +1,40 @@
+package dev.keelson.store.disk;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+
+/** Real lanes: a thread for each. The loop shares no lock with them. */
+public final class DiskThreads implements DiskQueue.Source {
+  private final Executor loop;
+
+  /** {@code loop} is called from any thread, and runs its tasks on the loop in order. */
+  public DiskThreads(Executor loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public DiskQueue open(String name) {
+    Queue<DiskQueue.Job> jobs = new ConcurrentLinkedQueue<>();
+    Thread thread = Thread.ofPlatform().name("disk-" + name).daemon().start(() -> work(jobs));
+    return job -> {
+      jobs.add(job);
+      LockSupport.unpark(thread);
+    };
+  }
+
+  private void work(Queue<DiskQueue.Job> jobs) {
+    while (true) {
+      DiskQueue.Job job = jobs.poll();
+      if (job == null) {
+        LockSupport.park();
+        continue;
+      }
+      long startNanos = System.nanoTime();
+      DiskQueue.Completion completion = job.run();
+      long tookNanos = System.nanoTime() - startNanos;
+      loop.execute(() -> completion.run(tookNanos));
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.keelson.store.disk;
+
+import dev.keelson.store.wal.WalWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The store's disk threads. The first job that fails stops them all: nothing is ever retried. */
+public final class DiskWorkers {
+  /** Work for a disk thread. */
+  public interface Task<T> {
+    T run() throws IOException;
+  }
+
+  /** Work that has no result. */
+  public interface Chore {
+    void run() throws IOException;
+  }
+
+  /** What the loop does with a result, knowing how long the work took. */
+  public interface Timed<T> {
+    void accept(T result, long tookNanos);
+  }
+
+  /** These write and sync the write-ahead log, and nothing else. */
+  public final List<Worker> wal = new ArrayList<>();
+
+  /** Copies from memory to files. It never syncs, so memory is freed at the page cache's speed. */
+  public final Worker spill;
+
+  /** Syncs, deletes, scrubs and repairs. Their order keeps a deleted file from being recreated. */
+  public final Worker upkeep;
+
+  /**
+   * Touches new memory for the first time. It uses no file, so it works while the disk is stalled.
+   */
+  public final Worker memory;
+
+  public final Worker urgentReads;
+  public final Worker backgroundReads;
+
+  private final Consumer<Throwable> onFatal;
+  private volatile boolean stopped;
+  private boolean reported;
+
+  public DiskWorkers(DiskQueue.Source lanes, Consumer<Throwable> onFatal) {
+    this.onFatal = onFatal;
+    while (wal.size() < WalWriter.THREADS) {
+      wal.add(new Worker(lanes.open("wal" + wal.size())));
+    }
+    this.spill = new Worker(lanes.open("spill"));
+    this.upkeep = new Worker(lanes.open("upkeep"));
+    this.memory = new Worker(lanes.open("memory"));
+    this.urgentReads = new Worker(lanes.open("urgent"));
+    this.backgroundReads = new Worker(lanes.open("read"));
+  }
+
+  /** No further job starts or completes. */
+  public void stop() {
+    stopped = true;
+  }
+
+  private void report(Throwable failure) {
+    if (!reported) {
+      reported = true;
+      onFatal.accept(failure);
+    }
+  }
+
+  /** One disk thread. */
+  public final class Worker {
+    private final DiskQueue lane;
+
+    private Worker(DiskQueue lane) {
+      this.lane = lane;
+    }
+
+    public void run(Chore chore, Runnable done) {
+      Task<Boolean> task =
+          () -> {
+            chore.run();
+            return true;
+          };
+      call(task, _ -> done.run());
+    }
+
+    public <T> void call(Task<T> task, Consumer<T> done) {
+      time(task, (result, _) -> done.accept(result));
+    }
+
+    public <T> void time(Task<T> task, Timed<T> done) {
+      lane.submit(() -> stopped ? _ -> {} : attempt(task, done));
+    }
+
+    private <T> DiskQueue.Completion attempt(Task<T> task, Timed<T> done) {
+      try {
+        T result = task.run();
+        return tookNanos -> {
+          if (!stopped) {
+            done.accept(result, tookNanos);
+          }
+        };
+      } catch (IOException | RuntimeException | Error failure) {
+        stopped = true;
+        return _ -> report(failure);
+      }
+    }
+  }
+}

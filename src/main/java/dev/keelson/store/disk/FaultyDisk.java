@@ -1,0 +1,199 @@
+package dev.keelson.store.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Makes a real disk slow, on command from any thread. It has no getters: the rest of the server
+ * learns of a fault as it would of a real one, by waiting.
+ */
+public final class FaultyDisk implements Disk {
+  /** How soon a call that a fault is holding notices that the fault has ended. */
+  private static final long POLL_NANOS = 5_000_000;
+
+  private record Fault(long syncDelayNanos, double percent, boolean stalled) {}
+
+  private static final Fault NONE = new Fault(0, 0, false);
+
+  private final Disk disk;
+  private final long baseSyncDelayNanos;
+  private volatile Fault fault = NONE;
+
+  /** Every sync takes {@code baseSyncDelayNanos} longer, so that memory can stand in for a disk. */
+  public FaultyDisk(Disk disk, long baseSyncDelayNanos) {
+    this.disk = disk;
+    this.baseSyncDelayNanos = baseSyncDelayNanos;
+  }
+
+  /** Adds a delay to {@code percent} of all syncs, in place of any other fault. */
+  public void slow(long syncDelayNanos, double percent) {
+    fault = new Fault(syncDelayNanos, percent, false);
+  }
+
+  /** Blocks every call, reads included, in place of any other fault. */
+  public void stall() {
+    fault = new Fault(0, 0, true);
+  }
+
+  public void heal() {
+    fault = NONE;
+  }
+
+  private void beforeCall() throws IOException {
+    while (fault.stalled()) {
+      sleep(POLL_NANOS);
+    }
+  }
+
+  private void beforeSync() throws IOException {
+    long startNanos = System.nanoTime();
+    double draw = ThreadLocalRandom.current().nextDouble(100);
+    while (true) {
+      Fault now = fault;
+      long delayNanos = baseSyncDelayNanos + (draw < now.percent() ? now.syncDelayNanos() : 0);
+      long leftNanos = delayNanos - (System.nanoTime() - startNanos);
+      if (leftNanos <= 0) {
+        beforeCall();
+        return;
+      }
+      sleep(Math.min(leftNanos, POLL_NANOS));
+    }
+  }
+
+  /** A park would be woken by each job queued for the thread, which a real sync is not. */
+  private static void sleep(long nanos) throws IOException {
+    try {
+      Thread.sleep(Duration.ofNanos(nanos));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException(e);
+    }
+  }
+
+  @Override
+  public File openOrCreate(String name) throws IOException {
+    beforeCall();
+    return new FaultyFile(disk.openOrCreate(name));
+  }
+
+  @Override
+  public File open(String name) throws IOException {
+    beforeCall();
+    return new FaultyFile(disk.open(name));
+  }
+
+  @Override
+  public List<String> list() throws IOException {
+    beforeCall();
+    return disk.list();
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    beforeCall();
+    disk.rename(from, to);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    beforeCall();
+    disk.delete(name);
+  }
+
+  @Override
+  public void syncFolder() throws IOException {
+    beforeSync();
+    disk.syncFolder();
+  }
+
+  @Override
+  public void syncTogether(List<String> names) throws IOException {
+    beforeSync();
+    disk.syncTogether(names);
+  }
+
+  @Override
+  public long syncGently(String name, long fromBytes, long bytesPerSecond) throws IOException {
+    beforeSync();
+    return disk.syncGently(name, fromBytes, bytesPerSecond);
+  }
+
+  @Override
+  public long stamp(String name) throws IOException {
+    beforeCall();
+    return disk.stamp(name);
+  }
+
+  @Override
+  public long createSeal(String name) throws IOException {
+    beforeCall();
+    return disk.createSeal(name);
+  }
+
+  @Override
+  public long mountId() throws IOException {
+    return disk.mountId();
+  }
+
+  @Override
+  public int sectorBytes() {
+    return disk.sectorBytes();
+  }
+
+  @Override
+  public long freeBytes() throws IOException {
+    beforeCall();
+    return disk.freeBytes();
+  }
+
+  @Override
+  public ByteBuffer allocate(int bytes) {
+    return disk.allocate(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return disk.toString();
+  }
+
+  private final class FaultyFile implements File {
+    private final File file;
+
+    FaultyFile(File file) {
+      this.file = file;
+    }
+
+    @Override
+    public void read(ByteBuffer into, long position) throws IOException {
+      beforeCall();
+      file.read(into, position);
+    }
+
+    @Override
+    public void write(ByteBuffer from, long position) throws IOException {
+      beforeCall();
+      file.write(from, position);
+    }
+
+    @Override
+    public long size() throws IOException {
+      beforeCall();
+      return file.size();
+    }
+
+    @Override
+    public void sync() throws IOException {
+      beforeSync();
+      file.sync();
+    }
+
+    @Override
+    public void close() throws IOException {
+      beforeCall();
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package dev.keelson.store.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.keelson.store.UnusableFolderException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+
+/** A real folder, locked against other processes until it is closed. */
+public final class FileDisk implements Disk, Closeable {
+  private final Path folder;
+  private final FileChannel lock;
+  private final FileStore fileSystem;
+  private final PacedWriteback trickle = new PacedWriteback();
+  private final FileIdentity identity = new FileIdentity();
+  private final ExecutorService syncers =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-sync-", 0).daemon().factory());
+
+  private FileDisk(Path folder, FileChannel lock) throws IOException {
+    this.folder = folder;
+    this.lock = lock;
+    this.fileSystem = Files.getFileStore(folder);
+  }
+
+  /** Creates the folder if need be, and takes it. */
+  public static FileDisk lock(Path folder) throws IOException {
+    FileChannel lock;
+    try {
+      createDurably(folder.toAbsolutePath());
+      lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+    } catch (IOException e) {
+      throw new UnusableFolderException(
+          "cannot write to %s (%s). Give --data a folder that this user can write to."
+              .formatted(folder, e));
+    }
+    if (!tryLock(lock)) {
+      lock.close();
+      throw new UnusableFolderException(
+          folder + " is in use by another node. Stop that node, or give --data another folder.");
+    }
+    return new FileDisk(folder, lock);
+  }
+
+  private static boolean tryLock(FileChannel lock) throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException heldInThisProcess) {
+      return false;
+    }
+  }
+
+  /** A folder whose own name is not durable could vanish in a power cut, with all that it holds. */
+  private static void createDurably(Path folder) throws IOException {
+    Path parent = folder.getParent();
+    if (parent != null && !Files.isDirectory(folder)) {
+      createDurably(parent);
+      Files.createDirectories(folder);
+      syncNames(parent);
+    }
+  }
+
+  private static void syncNames(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public File openOrCreate(String name) throws IOException {
+    return new ChannelFile(FileChannel.open(folder.resolve(name), CREATE, READ, WRITE));
+  }
+
+  @Override
+  public File open(String name) throws IOException {
+    return new ChannelFile(FileChannel.open(folder.resolve(name), READ));
+  }
+
+  @Override
+  public List<String> list() throws IOException {
+    try (Stream<Path> paths = Files.list(folder)) {
+      return paths.map(path -> path.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(folder.resolve(name));
+  }
+
+  @Override
+  public void syncFolder() throws IOException {
+    syncNames(folder);
+  }
+
+  @Override
+  public void syncTogether(List<String> names) throws IOException {
+    if (names.size() == 1) {
+      syncIfPresent(names.getFirst());
+      return;
+    }
+    List<Callable<Boolean>> syncs = new ArrayList<>();
+    names.forEach(name -> syncs.add(() -> syncIfPresent(name)));
+    try {
+      for (Future<Boolean> sync : syncers.invokeAll(syncs)) {
+        sync.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException(e);
+    }
+  }
+
+  @Override
+  public long syncGently(String name, long fromBytes, long bytesPerSecond) throws IOException {
+    try (File file = open(name)) {
+      long sentBytes = trickle.send(folder.resolve(name), file, fromBytes, bytesPerSecond);
+      file.sync();
+      return sentBytes;
+    } catch (NoSuchFileException missing) {
+      return fromBytes;
+    }
+  }
+
+  private boolean syncIfPresent(String name) throws IOException {
+    try (File file = open(name)) {
+      file.sync();
+      return true;
+    } catch (NoSuchFileException missing) {
+      return false;
+    }
+  }
+
+  @Override
+  public long createSeal(String name) throws IOException {
+    openOrCreate(name).close();
+    identity.reserve(folder.resolve(name));
+    return stamp(name);
+  }
+
+  @Override
+  public long stamp(String name) throws IOException {
+    return identity.stamp(folder.resolve(name));
+  }
+
+  @Override
+  public long mountId() throws IOException {
+    return identity.mountId(folder, fileSystem.type());
+  }
+
+  /** The smallest of any device. It is part of the log's format, so the device is not asked. */
+  @Override
+  public int sectorBytes() {
+    return 512;
+  }
+
+  @Override
+  public long freeBytes() throws IOException {
+    return fileSystem.getUsableSpace();
+  }
+
+  @Override
+  public ByteBuffer allocate(int bytes) {
+    return ByteBuffer.allocateDirect(bytes);
+  }
+
+  @Override
+  public void close() throws IOException {
+    syncers.shutdown();
+    lock.close();
+  }
+
+  @Override
+  public String toString() {
+    return folder.toString();
+  }
+
+  private record ChannelFile(FileChannel channel) implements File {
+    @Override
+    public void read(ByteBuffer into, long position) throws IOException {
+      long shift = position - into.position();
+      int read = 0;
+      while (into.hasRemaining() && read >= 0) {
+        read = channel.read(into, shift + into.position());
+      }
+    }
+
+    @Override
+    public void write(ByteBuffer from, long position) throws IOException {
+      long shift = position - from.position();
+      while (from.hasRemaining()) {
+        channel.write(from, shift + from.position());
+      }
+    }
+
+    @Override
+    public long size() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

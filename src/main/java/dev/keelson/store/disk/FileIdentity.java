@@ -1,0 +1,100 @@
+package dev.keelson.store.disk;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.os.Libc;
+import dev.keelson.store.Store;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What Linux can tell of a file's past: whether it is a copy, and whether it has stayed mounted.
+ */
+final class FileIdentity {
+  /**
+   * ZFS, btrfs and network file systems are not among these: they can be rolled back while mounted.
+   */
+  private static final Set<String> FIXED_WHILE_MOUNTED =
+      Set.of("ext3", "ext4", "xfs", "f2fs", "tmpfs");
+
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final long RESERVED_BYTES = 16 << 10;
+
+  private static final int AT_FDCWD = -100;
+  private static final int O_WRONLY = 1;
+  private static final int FALLOC_FL_KEEP_SIZE = 1;
+  private static final int STATX_BLOCKS = 0x400;
+  private static final int STATX_BTIME = 0x800;
+  private static final int STATX_MNT_ID_UNIQUE = 0x4000;
+
+  // Offsets in struct statx.
+  private static final int BLOCKS = 48;
+  private static final int BTIME = 80;
+
+  private static final int MNT_ID = 144;
+
+  private final Libc open = new Libc("open", ADDRESS, JAVA_INT);
+  private final Libc close = new Libc("close", JAVA_INT);
+  private final Libc fallocate = new Libc("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private final Libc statx = new Libc("statx", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS);
+
+  /**
+   * Reserves space beyond the end of an empty file, if the file system can. A copy that is written
+   * over the file keeps its birth time, but truncates it first, and that frees the space.
+   */
+  void reserve(Path file) {
+    try (var arena = Arena.ofConfined()) {
+      int descriptor = open.call(arena.allocateFrom(file.toString()), O_WRONLY);
+      fallocate.call(descriptor, FALLOC_FL_KEEP_SIZE, 0L, RESERVED_BYTES);
+      close.call(descriptor);
+    }
+  }
+
+  /**
+   * The birth time of a file that still has its reserved space. Failing either, the time of the
+   * inode's last change, which a new owner or mode alters too. No tool can set either time.
+   */
+  long stamp(Path file) throws IOException {
+    MemorySegment status = statx(file, STATX_BTIME | STATX_BLOCKS);
+    if (has(status, STATX_BTIME) && 512 * status.get(JAVA_LONG, BLOCKS) >= RESERVED_BYTES) {
+      return Nanos.seconds(status.get(JAVA_LONG, BTIME)) + status.get(JAVA_INT, BTIME + 8);
+    }
+    return ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
+  }
+
+  /** See {@link Store#mountId}. Linux 6.8 and later never reuse a mount's ID before they reboot. */
+  long mountId(Path folder, String fileSystemType) throws IOException {
+    MemorySegment status = statx(folder, STATX_MNT_ID_UNIQUE);
+    if (!has(status, STATX_MNT_ID_UNIQUE)
+        || !FIXED_WHILE_MOUNTED.contains(fileSystemType)
+        || !Files.isReadable(BOOT_ID)) {
+      return Store.UNKNOWN_MOUNT;
+    }
+    String identity = Files.readString(BOOT_ID) + status.get(JAVA_LONG, MNT_ID);
+    return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getMostSignificantBits();
+  }
+
+  /** A call that fails leaves the mask of valid fields empty. */
+  private MemorySegment statx(Path path, int fields) {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment status = arena.allocate(JAVA_LONG, 32);
+      statx.call(AT_FDCWD, arena.allocateFrom(path.toString()), 0, fields, status);
+      return MemorySegment.ofArray(status.toArray(JAVA_LONG));
+    }
+  }
+
+  private static boolean has(MemorySegment status, int field) {
+    return (status.get(JAVA_INT, 0) & field) != 0;
+  }
+}

@@ -1,0 +1,66 @@
+package dev.keelson.store.disk;
+
+import dev.keelson.store.StoreSettings;
+import java.io.IOException;
+
+/** The file system's free space, as last seen by a disk thread. */
+public final class FreeSpace {
+  public static final int BLOCK_BYTES = 4096;
+
+  private final Disk disk;
+  private final DiskWorkers.Worker worker;
+  private final long reserveBytes;
+  private long freeBytes;
+  private boolean full;
+  private boolean wasShort;
+
+  /** Blocks for the first look. */
+  public FreeSpace(Disk disk, StoreSettings settings, DiskWorkers workers) throws IOException {
+    this.disk = disk;
+    this.worker = workers.spill;
+    this.reserveBytes = settings.reserveBytes();
+    saw(disk.freeBytes());
+  }
+
+  public long freeBytes() {
+    return freeBytes;
+  }
+
+  public boolean isFull() {
+    return full;
+  }
+
+  /**
+   * Claims space for a write, if there seems to be enough. Something else may have eaten the whole
+   * reserve, and it is better to wait for room than to fail a write, which ends the node.
+   */
+  public boolean claim(long bytes) {
+    if (bytes > freeBytes) {
+      wasShort = true;
+      return false;
+    }
+    freeBytes -= bytes;
+    return true;
+  }
+
+  /** Whether a claim has been refused since the last look. */
+  public boolean wasShort() {
+    return wasShort;
+  }
+
+  public void refresh(Runnable done) {
+    worker.call(
+        disk::freeBytes,
+        bytes -> {
+          saw(bytes);
+          done.run();
+        });
+  }
+
+  /** A full disk needs a quarter more than the reserve to count as well, so it does not flap. */
+  private void saw(long bytes) {
+    freeBytes = bytes;
+    wasShort = false;
+    full = bytes < reserveBytes + (full ? reserveBytes / 4 : 0);
+  }
+}

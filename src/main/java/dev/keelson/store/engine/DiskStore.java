@@ -1,0 +1,205 @@
+package dev.keelson.store.engine;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.store.Store;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.StoredLog;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.DiskQueue;
+import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.DiskLog;
+import dev.keelson.store.log.LogReader;
+import dev.keelson.store.log.LogState;
+import dev.keelson.store.log.Scrubber;
+import dev.keelson.store.log.StoreContents;
+import dev.keelson.store.segment.SegmentFiles;
+import dev.keelson.store.wal.Wal;
+import dev.keelson.store.wal.WalRecord;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The store on a {@link Disk}. */
+public final class DiskStore implements Store {
+  private final Loop loop;
+  private final StoreSettings settings;
+  private final DiskWorkers workers;
+  private final StoreContents catalog;
+  private final Wal wal;
+  private final FreeSpace space;
+  private final SegmentFlusher sweeper;
+  private final Scrubber scrubber;
+  private final LogReader reads;
+  private final boolean hasNewIncarnation;
+  private final long mountId;
+  private int incarnation;
+
+  private DiskStore(
+      Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, StoreRecovery.Result start)
+      throws IOException {
+    this.loop = loop;
+    this.settings = settings;
+    this.workers = workers;
+    this.catalog = new StoreContents(loop, start);
+    this.incarnation = catalog.incarnation;
+    this.hasNewIncarnation = start.hasNewIncarnation();
+    this.mountId = start.mountId();
+    this.wal = new Wal(loop, disk, settings, workers, start.checkpoint());
+    this.space = new FreeSpace(disk, settings, workers);
+    this.sweeper = new SegmentFlusher(loop, disk, settings, workers, wal, catalog, space);
+    SegmentFiles files = new SegmentFiles(disk, settings);
+    this.scrubber = new Scrubber(loop, settings, workers, files, catalog);
+    this.reads = new LogReader(loop, workers, files, wal.memory(), scrubber);
+  }
+
+  /**
+   * Recovers what the disk holds, and makes it durable. This blocks, so it is for start-up only.
+   *
+   * @param onFatal told once, on the loop, of a failed write or sync. Nothing becomes durable
+   *     afterwards, and the node must leave service.
+   * @throws UnusableFolderException if the folder is another node's, or in an unknown format
+   */
+  public static DiskStore open(
+      Loop loop,
+      Disk disk,
+      DiskQueue.Source lanes,
+      StoreSettings settings,
+      Consumer<Throwable> onFatal)
+      throws IOException {
+    StoreRecovery.Result start = new StoreRecovery(loop, disk, settings).run();
+    DiskStore store = new DiskStore(loop, disk, settings, new DiskWorkers(lanes, onFatal), start);
+    start.logs().forEach(store::add);
+    store.sweeper.start();
+    store.scrubber.start();
+    return store;
+  }
+
+  /**
+   * Writes a last checkpoint, so that the next start has little to replay, and then stops. Its
+   * threads and open files last until the process ends.
+   */
+  public void close(Runnable whenClosed) {
+    sweeper.checkpointNow(
+        () -> {
+          workers.stop();
+          whenClosed.run();
+        });
+  }
+
+  @Override
+  public int incarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public void renewIncarnation(Runnable whenDurable) {
+    int drawn = loop.random().nextInt();
+    catalog.incarnation = drawn;
+    wal.write(new WalRecord.Incarnation(drawn));
+    wal.whenDurable(
+        () -> {
+          incarnation = drawn;
+          whenDurable.run();
+        });
+  }
+
+  @Override
+  public boolean hasNewIncarnation() {
+    return hasNewIncarnation;
+  }
+
+  @Override
+  public long mountId() {
+    return mountId;
+  }
+
+  @Override
+  public Collection<StoredLog> logs() {
+    return List.copyOf(catalog.logs.values());
+  }
+
+  @Override
+  public StoredLog create(long id, long generation) {
+    if (catalog.logs.containsKey(id)) {
+      throw new IllegalStateException("log " + id + " exists already");
+    }
+    wal.write(new WalRecord.Create(id, generation));
+    return add(LogState.created(id, generation));
+  }
+
+  private DiskLog add(LogState state) {
+    DiskLog log = new DiskLog(state, wal, catalog, reads, scrubber);
+    catalog.logs.put(state.id(), log);
+    return log;
+  }
+
+  @Override
+  public byte @Nullable [] note(String key) {
+    return catalog.notes.get(key);
+  }
+
+  @Override
+  public void putNote(String key, byte[] value, Runnable whenDurable) {
+    wal.write(new WalRecord.Note(key, ByteBuffer.wrap(value)));
+    catalog.notes.put(key, value.clone());
+    wal.whenDurable(whenDurable);
+  }
+
+  @Override
+  public long appendedPosition() {
+    return wal.end();
+  }
+
+  @Override
+  public long durablePosition() {
+    return wal.durable().position();
+  }
+
+  @Override
+  public long capacityBytes() {
+    return settings.memoryBytes();
+  }
+
+  @Override
+  public long roomBytes() {
+    return sweeper.roomBytes();
+  }
+
+  /** The entries that were moved to the heap because they have waited long for a commit. */
+  public long heapBytes() {
+    return sweeper.heapBytes();
+  }
+
+  @Override
+  public long oldestPendingWriteNanos() {
+    return wal.oldestPendingWriteNanos();
+  }
+
+  @Override
+  public void onSync(LongConsumer durationNanos) {
+    wal.onSync(durationNanos);
+  }
+
+  /** A write that is already under way will tell as much, so a frozen disk collects no probes. */
+  @Override
+  public void probe() {
+    if (durablePosition() == appendedPosition()) {
+      wal.write(new WalRecord.Probe());
+    }
+  }
+
+  @Override
+  public long freeBytes() {
+    return space.freeBytes();
+  }
+
+  @Override
+  public boolean isFull() {
+    return space.isFull();
+  }
+}

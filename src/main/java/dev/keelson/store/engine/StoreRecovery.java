@@ -1,0 +1,345 @@
+package dev.keelson.store.engine;
+
+import static java.util.function.Predicate.not;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.store.Store;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.StoredLog.Snapshot;
+import dev.keelson.store.checkpoint.Checkpoint;
+import dev.keelson.store.checkpoint.CheckpointCodec;
+import dev.keelson.store.checkpoint.CheckpointFiles;
+import dev.keelson.store.checkpoint.FolderFingerprint;
+import dev.keelson.store.disk.Checksum;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.log.LogState;
+import dev.keelson.store.segment.Segment;
+import dev.keelson.store.segment.SegmentFiles;
+import dev.keelson.store.wal.WalEndFile;
+import dev.keelson.store.wal.WalFiles;
+import dev.keelson.store.wal.WalFrame.Place;
+import dev.keelson.store.wal.WalReader;
+import dev.keelson.store.wal.WalRecord;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Start-up: the last checkpoint plus the write-ahead log after it become a new checkpoint, and a
+ * new log begins. What was read may have been only in the page cache, where a failed sync can leave
+ * it for good; so it is written again and synced, not merely synced (safety rule 5). Until the new
+ * checkpoint is durable nothing that the old one needs is changed, so a crash here changes nothing.
+ */
+public final class StoreRecovery {
+  /**
+   * The durable state from which the store runs: the new checkpoint, and its logs.
+   *
+   * @param firstNewSegmentSerial segments with a lower one are from before this start
+   */
+  public record Result(
+      Checkpoint checkpoint,
+      boolean hasNewIncarnation,
+      long mountId,
+      long sealNumber,
+      long firstNewSegmentSerial,
+      List<LogState> logs) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
+
+  private final Loop loop;
+  private final Disk disk;
+  private final StoreSettings settings;
+  private final SegmentFiles segmentFiles;
+  private final CheckpointFiles checkpointFiles;
+  private final List<String> foundFiles;
+  private final Quarantine quarantine;
+  private final ByteBuffer buffer;
+  private final Map<Long, LogState> logs = new TreeMap<>();
+  private final Map<String, byte[]> notes = new TreeMap<>();
+  private final Set<String> unsynced = new TreeSet<>();
+  private int incarnation;
+  private boolean hasNewIncarnation;
+  private long position;
+  private long firstNewSerial;
+  private long nextSerial;
+  private long serviceMillis;
+  private int nextWalFile;
+  private long bytesSinceSpill;
+
+  StoreRecovery(Loop loop, Disk disk, StoreSettings settings) throws IOException {
+    this.loop = loop;
+    this.disk = disk;
+    this.settings = settings;
+    this.segmentFiles = new SegmentFiles(disk, settings);
+    this.foundFiles = disk.list();
+    long lastSeal = FolderFingerprint.numbers(foundFiles).stream().reduce(0L, Math::max);
+    this.checkpointFiles = new CheckpointFiles(disk, settings, lastSeal);
+    this.quarantine = new Quarantine(disk, foundFiles, settings.chunkBytes());
+    this.buffer = ByteBuffer.allocate(settings.chunkBytes());
+  }
+
+  Result run() throws IOException {
+    disk.syncFolder();
+    List<Integer> walFiles = WalFiles.numbers(foundFiles);
+    walFiles.forEach(number -> nextWalFile = Math.max(nextWalFile, number + 1));
+    CheckpointCodec.Loaded loaded = checkpointFiles.load(foundFiles);
+    if (loaded != null) {
+      restore(loaded, walFiles);
+      checkSeal(loaded.seal());
+    } else {
+      drawIncarnation();
+      if (hasBeenUsed(walFiles)) {
+        onDamage("it has no sound checkpoint");
+        quarantine.discard(CheckpointFiles.copiesAndDraftsAmong(foundFiles));
+      }
+      discardStraySegments();
+    }
+    return startAnew(walFiles);
+  }
+
+  /** A first start that was cut short leaves only drafts and blank files. */
+  private boolean hasBeenUsed(List<Integer> walFiles) {
+    return foundFiles.stream().anyMatch(Segment::isFileName)
+        || !CheckpointFiles.copiesAmong(foundFiles).isEmpty()
+        || !walFiles.stream().map(WalFiles::name).allMatch(quarantine::isBlank);
+  }
+
+  private void restore(CheckpointCodec.Loaded loaded, List<Integer> walFiles) throws IOException {
+    Checkpoint checkpoint = loaded.checkpoint();
+    incarnation = checkpoint.incarnation();
+
+    position = checkpoint.position();
+    firstNewSerial = checkpoint.nextSegmentSerial();
+    nextSerial = firstNewSerial;
+    notes.putAll(checkpoint.notes());
+    loaded.logs().forEach(log -> logs.put(log.id(), log));
+    serviceMillis = checkpoint.serviceMillis();
+
+    // Segments newer than the checkpoint only repeat the write-ahead log, if that is whole.
+    WalReader trial = new WalReader(disk, checkpoint);
+    trial.read(walFiles, (_, _) -> true);
+    if (trial.damage() != null || trial.end() < checkpoint.position()) {
+      quarantine.damageFound();
+    }
+    discardStraySegments();
+
+    WalReader reader = new WalReader(disk, checkpoint);
+    reader.read(walFiles, this::replayFrame);
+    nextWalFile = Math.max(nextWalFile, reader.highestFile() + 1);
+    String damage = reader.damage();
+    if (damage != null) {
+      onDamage(damage);
+    } else if (reader.end() < checkpoint.position()) {
+      onDamage("the write-ahead log ends before its checkpoint");
+    }
+    for (LogState log : logs.values()) {
+      checkReplayable(log);
+    }
+    if (logs.values().stream().mapToLong(LogState::unspilledBytes).sum() > buffer.capacity()) {
+      spill();
+    }
+  }
+
+  /**
+   * A copy may be older than what the node acknowledged, and nothing in it can show that it is not.
+   */
+  private void checkSeal(FolderFingerprint seal) throws IOException {
+    if (seal.isBroken(disk)) {
+      LOG.warn(
+          "The files in {} have been copied or restored, so they may be out of date. This node keeps them, and will catch up from its peers before it votes.",
+          disk);
+      drawIncarnation();
+      // Whatever made the copy may have left it in the page cache.
+      logs.values().forEach(log -> log.segments().forEach(old -> unsynced.add(old.fileName())));
+    }
+  }
+
+  private void drawIncarnation() {
+    incarnation = loop.random().nextInt();
+    hasNewIncarnation = true;
+  }
+
+  private void onDamage(String reason) throws IOException {
+    quarantine.damageFound();
+    LOG.warn(
+        "{} may have lost data, because {}. This node will catch up from its peers before it votes.",
+        disk,
+        reason);
+    drawIncarnation();
+  }
+
+  private boolean replayFrame(long framePosition, ByteBuffer records) throws IOException {
+    while (records.hasRemaining()) {
+      boolean inCheckpoint = framePosition + records.position() < position;
+      WalRecord record = WalRecord.decode(records);
+      if (record == null || !(inCheckpoint || apply(record))) {
+        return false;
+      }
+      position = Math.max(position, framePosition + records.position());
+    }
+    bytesSinceSpill += records.limit();
+    if (bytesSinceSpill > settings.memoryBytes() / 8) {
+      spill();
+    }
+    return true;
+  }
+
+  /** False if the running store could not have made this change. */
+  private boolean apply(WalRecord record) {
+    return switch (record) {
+      case WalRecord.Append(long id, long commitIndex, ByteBuffer body) -> {
+        LogState log = logs.get(id);
+        if (log == null || commitIndex > log.lastIndex() || !log.appendRecovered(body)) {
+          yield false;
+        }
+        log.commit(commitIndex);
+        yield true;
+      }
+      case WalRecord.Truncate(long id, long afterIndex) -> {
+        LogState log = logs.get(id);
+        if (log == null || afterIndex < log.commitIndex()) {
+          yield false;
+        }
+        log.truncateAfter(afterIndex);
+        yield true;
+      }
+      case WalRecord.Create(long id, long generation) ->
+          logs.putIfAbsent(id, LogState.created(id, generation)) == null;
+      case WalRecord.Reset(long id, Base base, Snapshot snapshot) ->
+          Checksum.arePlausible(base.index(), base.offset(), snapshot.index())
+              && logs.computeIfPresent(
+                      id, (_, old) -> new LogState(id, old.generation(), base, snapshot))
+                  != null;
+      case WalRecord.Generation(long id, long generation) -> {
+        LogState log = logs.get(id);
+        if (log != null) {
+          log.setGeneration(generation);
+        }
+        yield log != null;
+      }
+      case WalRecord.Delete(long id) -> logs.remove(id) != null;
+      case WalRecord.Note(String key, ByteBuffer value) -> {
+        notes.put(key, WalRecord.copy(value));
+        yield true;
+      }
+      case WalRecord.Incarnation(int number) -> {
+        incarnation = number;
+        yield true;
+      }
+
+      case WalRecord.Probe _ -> true;
+    };
+  }
+
+  /**
+   * Moves committed entries out of memory. They go to new segments, so that old damage cannot stand
+   * between an owner and the entries that it must replay. A log with only a few bytes keeps them in
+   * the checkpoint: a new file and an fsync for each of thousands would make the start slow.
+   */
+  private void spill() throws IOException {
+    bytesSinceSpill = 0;
+    long fewBytes =
+        Math.min(
+            settings.chunkBytes() / 256, settings.memoryBytes() / 8 / Math.max(1, logs.size()));
+    for (LogState log : logs.values()) {
+      long from = log.spilledIndex() + 1;
+      if (from > log.commitIndex() || log.unspilledBytes() < fewBytes) {
+        continue;
+      }
+      Segment segment = log.segmentAt(from - 1);
+      if (segment == null
+          || segment.serial() < firstNewSerial
+          || segment.bytes() >= settings.segmentBytes()) {
+        segment = log.nextSegment(nextSerial++, serviceMillis);
+      }
+      List<ByteBuffer> bodies = log.tail().bodies(from, log.commitIndex(), null);
+      log.spilled(segmentFiles.append(segment, bodies, buffer, serviceMillis));
+      log.tail().dropThrough(log.commitIndex());
+      unsynced.add(segment.fileName());
+    }
+  }
+
+  /**
+   * A snapshot normally covers all of a log's older segments. It does not after two starts with no
+   * snapshot between them, and then damage there leaves no way to rebuild the owner's state.
+   */
+  private void checkReplayable(LogState log) throws IOException {
+    long from = log.snapshot().index() + 1;
+    for (Segment segment : log.segments()) {
+      if (segment.lastIndex() >= from && segment.serial() < firstNewSerial) {
+        SegmentFiles.Checked checked = segmentFiles.visit(segment, from, _ -> {});
+        if (checked.damaged()) {
+          onDamage(segment.fileName() + " is damaged, and no snapshot covers it");
+          log.cutAt(segment, checked.upTo());
+          return;
+        }
+      }
+    }
+  }
+
+  /** The log's file gets a new number: taking that of a missing one would hide that it was gone. */
+  private Result startAnew(List<Integer> oldWalFiles) throws IOException {
+    WalFiles.fill(disk, nextWalFile, 0, settings.walFileBytes(), settings.chunkBytes());
+    unsynced.add(WalFiles.name(nextWalFile));
+    List<String> names = List.copyOf(unsynced);
+    for (int i = 0; i < names.size(); i += Disk.MAX_SYNCS_TOGETHER) {
+      disk.syncTogether(names.subList(i, Math.min(names.size(), i + Disk.MAX_SYNCS_TOGETHER)));
+    }
+
+    Checkpoint checkpoint =
+        new Checkpoint(
+            incarnation,
+            position,
+            loop.random().nextLong(),
+            settings.walFileBytes(),
+            new Place(position, nextWalFile, 0),
+            nextSerial,
+            serviceMillis,
+            notes,
+            logs.values().stream().map(log -> log.image(null)).toList());
+    quarantine.copyIfDamaged(CheckpointFiles.copiesAmong(disk.list()));
+    checkpointFiles.draft(checkpoint);
+    checkpointFiles.adopt();
+
+    for (long seal : FolderFingerprint.numbers(foundFiles)) {
+      disk.delete(FolderFingerprint.name(seal));
+    }
+    discardStraySegments();
+    quarantine.discard(oldWalFiles.stream().map(WalFiles::name).toList());
+    quarantine.finish();
+    return new Result(
+        checkpoint,
+        hasNewIncarnation,
+        mountId(),
+        checkpointFiles.lastSeal(),
+        firstNewSerial,
+        List.copyOf(logs.values()));
+  }
+
+  /** A log that was put back file by file counts as a new mount, though the volume stayed. */
+  private long mountId() throws IOException {
+    long stamp = WalEndFile.check(disk, foundFiles, position);
+    long mountId = disk.mountId();
+    return mountId == Store.UNKNOWN_MOUNT ? mountId : mountId * 0x9e3779b97f4a7c15L + stamp;
+  }
+
+  private void discardStraySegments() throws IOException {
+    Set<String> wanted = new HashSet<>();
+    for (LogState log : logs.values()) {
+      for (Segment segment : log.segments()) {
+        wanted.add(segment.fileName());
+        wanted.add(segment.indexName());
+      }
+    }
+    quarantine.discard(
+        disk.list().stream().filter(Segment::isFileName).filter(not(wanted::contains)).toList());
+  }
+}

@@ -1,0 +1,289 @@
+package dev.keelson.store.log;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.StoredLog.Owner;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Read;
+import dev.keelson.store.StoredLog.Snapshot;
+import dev.keelson.store.segment.EntryBody;
+import dev.keelson.store.wal.Wal;
+import dev.keelson.store.wal.WalRecord;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One log: each change is made to its {@link LogState} and written to the {@link Wal} at once. */
+public final class DiskLog implements StoredLog, Wal.Watcher {
+  private final Wal wal;
+  private final StoreContents catalog;
+  private final LogReader reads;
+  private final Scrubber scrubber;
+  private LogState state;
+  private @Nullable Owner owner;
+  private Retention retention = Retention.KEEP_ALL;
+  private long durableIndex;
+  private long resetEndPosition;
+  private boolean tracked;
+  private boolean risen;
+  private boolean deleted;
+
+  /** All that {@code state} holds is durable. */
+  public DiskLog(
+      LogState state, Wal wal, StoreContents catalog, LogReader reads, Scrubber scrubber) {
+    this.state = state;
+    this.wal = wal;
+    this.catalog = catalog;
+    this.reads = reads;
+    this.scrubber = scrubber;
+    this.durableIndex = state.lastIndex();
+  }
+
+  /** A reset or a deletion replaces it, which is how work under way learns that it is stale. */
+  public LogState state() {
+    return state;
+  }
+
+  public Retention retention() {
+    return retention;
+  }
+
+  /** Nothing leaves memory until there is an owner, whose next snapshot will cover it. */
+  public long spillableIndex() {
+    return owner == null ? 0 : Math.min(state.commitIndex(), durableIndex);
+  }
+
+  /** Takes a new snapshot if entries were committed since the last, and returns its size. */
+  public int refreshSnapshot() {
+    if (owner == null || state.commitIndex() <= state.snapshot().index()) {
+      return 0;
+    }
+    state.setSnapshot(owner.snapshot());
+    return state.snapshot().state().length;
+  }
+
+  void reportDamage(long index) {
+    if (owner != null) {
+      owner.onDamage(index);
+    }
+  }
+
+  /** A truncated entry takes its position with it, so a write under way cannot vouch for it. */
+  @Override
+  public boolean advance(long durablePosition) {
+    if (resetEndPosition > durablePosition) {
+      return true;
+    }
+    Tail tail = state.tail();
+    long index = Math.max(durableIndex, state.base().index());
+    while (index < tail.lastIndex() && tail.position(index + 1) < durablePosition) {
+      index++;
+    }
+    risen = index > durableIndex;
+    durableIndex = index;
+    tracked = index < tail.lastIndex();
+    return tracked;
+  }
+
+  @Override
+  public void announce() {
+    if (risen && owner != null) {
+      risen = false;
+      owner.onDurable();
+    }
+  }
+
+  private void track() {
+    if (!tracked) {
+      tracked = true;
+      wal.track(this);
+    }
+  }
+
+  @Override
+  public long id() {
+    return state.id();
+  }
+
+  @Override
+  public long generation() {
+    return state.generation();
+  }
+
+  @Override
+  public void setGeneration(long generation) {
+    requireLive();
+    wal.write(new WalRecord.Generation(state.id(), generation));
+    state.setGeneration(generation);
+  }
+
+  @Override
+  public void attach(Owner owner) {
+    requireLive();
+    this.owner = owner;
+  }
+
+  @Override
+  public Snapshot recoveredSnapshot() {
+    return state.snapshot();
+  }
+
+  @Override
+  public void replay(Consumer<Entry> visitor) {
+    reads.replay(state, visitor);
+  }
+
+  @Override
+  public Base base() {
+    return state.base();
+  }
+
+  @Override
+  public long baseIndex() {
+    return state.base().index();
+  }
+
+  @Override
+  public long lastIndex() {
+    return state.lastIndex();
+  }
+
+  @Override
+  public long termAt(long index) {
+    return state.termAt(index);
+  }
+
+  @Override
+  public long durableIndex() {
+    return durableIndex;
+  }
+
+  @Override
+  public long commitIndex() {
+    return state.commitIndex();
+  }
+
+  @Override
+  public long endOffset() {
+    return state.endOffset();
+  }
+
+  @Override
+  public long sizeBytes() {
+    return state.sizeBytes();
+  }
+
+  @Override
+  public void append(Entry entry) {
+    requireLive();
+    if (entry.index() != state.lastIndex() + 1 || entry.records() < 0) {
+      throw new IllegalArgumentException("cannot append " + entry + " to " + state);
+    }
+    long position = wal.append(state.id(), state.commitIndex(), entry, state.endOffset());
+    state.append(entry.term(), entry.records(), position, EntryBody.length(entry), null);
+    track();
+  }
+
+  @Override
+  public void truncateAfter(long index) {
+    requireLive();
+    if (index < state.commitIndex()) {
+      throw new IllegalArgumentException("cannot truncate after " + index + " in " + state);
+    }
+    if (index < state.lastIndex()) {
+      wal.write(new WalRecord.Truncate(state.id(), index));
+      state.truncateAfter(index);
+      durableIndex = Math.min(durableIndex, index);
+    }
+  }
+
+  @Override
+  public void commit(long index) {
+    if (index > state.lastIndex()) {
+      throw new IllegalArgumentException("cannot commit " + index + " in " + state);
+    }
+    state.commit(index);
+  }
+
+  @Override
+  public @Nullable Entry cached(long index) {
+    Tail tail = state.tail();
+    return index < tail.firstIndex() || index > tail.lastIndex()
+        ? null
+        : EntryBody.decode(tail.body(index, wal.memory().view()));
+  }
+
+  @Override
+  public long cachedIndexOf(long offset) {
+    return offset < state.endOffset() ? state.tail().indexOf(offset) : -1;
+  }
+
+  @Override
+  public void readFromIndex(long index, int maxBytes, Priority priority, Consumer<Read> done) {
+    reads.fromIndex(this, index, maxBytes, priority, done);
+  }
+
+  @Override
+  public void readFromOffset(long offset, int maxBytes, Priority priority, Consumer<Read> done) {
+    reads.fromOffset(this, offset, maxBytes, priority, done);
+  }
+
+  @Override
+  public void findByTime(long timeMillis, long fromOffset, Consumer<Read> done) {
+    reads.byTime(this, timeMillis, fromOffset, done);
+  }
+
+  @Override
+  public void reset(Base base, Snapshot snapshot) {
+    requireLive();
+    wal.write(new WalRecord.Reset(state.id(), base, snapshot));
+    replaceState(base, snapshot);
+    resetEndPosition = wal.end();
+    track();
+  }
+
+  @Override
+  public void retain(long ageMillis, long bytes, long startOffset) {
+    retention = new Retention(ageMillis, bytes, startOffset);
+  }
+
+  @Override
+  public void repair(List<Entry> entries, Runnable whenWritten) {
+    scrubber.repair(this, entries, whenWritten);
+  }
+
+  @Override
+  public long startAt(Base peersBase, List<Entry> entries) {
+    return state.findStart(peersBase, entries);
+  }
+
+  @Override
+  public void delete() {
+    if (!deleted) {
+      deleted = true;
+      owner = null;
+      wal.write(new WalRecord.Delete(state.id()));
+      catalog.logs.remove(state.id());
+      Base end = new Base(lastIndex(), termAt(lastIndex()), endOffset());
+      replaceState(end, Snapshot.EMPTY);
+    }
+  }
+
+  boolean isDeleted() {
+    return deleted;
+  }
+
+  private void replaceState(Base base, Snapshot snapshot) {
+    catalog.discarded.addAll(state.segments());
+    state = new LogState(state.id(), state.generation(), base, snapshot);
+    durableIndex = 0;
+    risen = false;
+  }
+
+  private void requireLive() {
+    if (deleted) {
+      throw new IllegalStateException(state + " has been deleted");
+    }
+  }
+}

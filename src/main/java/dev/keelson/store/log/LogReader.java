@@ -1,0 +1,198 @@
+package dev.keelson.store.log;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Read;
+import dev.keelson.store.disk.BinarySearch;
+import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.segment.EntryBody;
+import dev.keelson.store.segment.Segment;
+import dev.keelson.store.segment.Segment.Point;
+import dev.keelson.store.segment.SegmentFiles;
+import dev.keelson.store.segment.SegmentFiles.Found;
+import dev.keelson.store.segment.SegmentFiles.Target;
+import dev.keelson.store.wal.WalMemory;
+import dev.keelson.store.wal.WalRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads committed entries: from memory if they are there, and otherwise on a read lane. */
+public final class LogReader {
+  private record AtIndex(long index) implements Target {
+    @Override
+    public boolean isAtOrAfter(Point point) {
+      return point.index() <= index;
+    }
+
+    @Override
+    public boolean matches(Entry entry, long firstOffset) {
+      return entry.index() >= index;
+    }
+  }
+
+  /** An entry with a record from {@code offset} on, and a time of {@code timeMillis} or later. */
+  private record AtRecord(long offset, long timeMillis) implements Target {
+    @Override
+    public boolean isAtOrAfter(Point point) {
+      return point.offset() <= offset || point.maxTimeMillis() < timeMillis;
+    }
+
+    @Override
+    public boolean matches(Entry entry, long firstOffset) {
+      return entry.records() > 0
+          && firstOffset + entry.records() > offset
+          && entry.timeMillis() >= timeMillis;
+    }
+  }
+
+  private final Loop loop;
+  private final DiskWorkers workers;
+  private final SegmentFiles files;
+  private final WalMemory memory;
+  private final Scrubber scrubber;
+
+  public LogReader(
+      Loop loop, DiskWorkers workers, SegmentFiles files, WalMemory memory, Scrubber scrubber) {
+    this.loop = loop;
+    this.workers = workers;
+    this.files = files;
+    this.memory = memory;
+    this.scrubber = scrubber;
+  }
+
+  void fromIndex(DiskLog log, long index, int maxBytes, Priority priority, Consumer<Read> done) {
+    LogState state = log.state();
+    Segment segment = index < state.tail().firstIndex() ? state.segmentAt(index) : null;
+    if (log.isDeleted() || index <= state.base().index()) {
+      loop.schedule(0, () -> done.accept(new Read.Gone()));
+    } else if (segment == null) {
+      fromMemory(log, index, maxBytes, done);
+    } else {
+      fromDisk(log, segment, new AtIndex(index), maxBytes, priority, done);
+    }
+  }
+
+  void fromOffset(DiskLog log, long offset, int maxBytes, Priority priority, Consumer<Read> done) {
+    LogState state = log.state();
+    long index = offset < state.endOffset() ? log.cachedIndexOf(offset) : state.lastIndex() + 1;
+    if (log.isDeleted() || offset < state.base().offset()) {
+      loop.schedule(0, () -> done.accept(new Read.Gone()));
+    } else if (index >= 0) {
+      fromMemory(log, index, maxBytes, done);
+    } else {
+      List<Segment> segments = state.segments();
+      Segment segment =
+          segments.get(
+              BinarySearch.last(segments.size(), i -> segments.get(i).firstOffset() <= offset));
+      fromDisk(log, segment, new AtRecord(offset, Long.MIN_VALUE), maxBytes, priority, done);
+    }
+  }
+
+  void byTime(DiskLog log, long timeMillis, long fromOffset, Consumer<Read> done) {
+    LogState state = log.state();
+    Target target = new AtRecord(fromOffset, timeMillis);
+    for (Segment segment : state.segments()) {
+      long endOffset = segment.end().offset();
+      if (!target.isAtOrAfter(segment.end())) {
+        Consumer<Read> orFurther =
+            read -> {
+              boolean none = read instanceof Read.Entries found && found.entries().isEmpty();
+              if (log.state() == state && (none || read instanceof Read.Gone)) {
+                byTime(log, timeMillis, endOffset, done);
+              } else {
+                done.accept(read);
+              }
+            };
+        fromDisk(log, segment, target, 0, Priority.BACKGROUND, orFurther);
+        return;
+      }
+    }
+    long index = state.spilledIndex() + 1;
+    while (index <= state.commitIndex()
+        && !target.matches(inMemory(state, index), state.tail().offset(index))) {
+      index++;
+    }
+    fromIndex(log, index, 0, Priority.BACKGROUND, done);
+  }
+
+  /** Blocks. Recovery has just written or checked all that this reads from segments. */
+  void replay(LogState state, Consumer<Entry> visitor) {
+    long from = state.snapshot().index() + 1;
+    try {
+      for (Segment segment : state.segments()) {
+        if (segment.lastIndex() >= from && files.visit(segment, from, visitor).damaged()) {
+          throw new IOException(segment.fileName() + " was damaged during start-up. Start again.");
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    long lastIndex = state.lastIndex();
+    for (long index = Math.max(from, state.spilledIndex() + 1); index <= lastIndex; index++) {
+      visitor.accept(inMemory(state, index));
+    }
+  }
+
+  private Entry inMemory(LogState state, long index) {
+    return EntryBody.decode(state.tail().body(index, memory.view()));
+  }
+
+  private void fromMemory(DiskLog log, long firstIndex, int maxBytes, Consumer<Read> done) {
+    LogState state = log.state();
+    Tail tail = state.tail();
+    List<Entry> entries = new ArrayList<>();
+    long bytes = 0;
+    for (long index = firstIndex; index <= state.commitIndex(); index++) {
+      bytes += tail.length(index) - EntryBody.HEADER_BYTES;
+      if (bytes > maxBytes && !entries.isEmpty()) {
+        break;
+      }
+      byte[] body = WalRecord.copy(tail.body(index, memory.view()));
+      entries.add(EntryBody.decode(ByteBuffer.wrap(body)));
+    }
+    long offset = firstIndex <= state.lastIndex() ? tail.offset(firstIndex) : state.endOffset();
+    loop.schedule(
+        0,
+        () ->
+            done.accept(
+                log.state() == state ? new Read.Entries(offset, entries) : new Read.Gone()));
+  }
+
+  private void fromDisk(
+      DiskLog log,
+      Segment segment,
+      Target target,
+      int maxBytes,
+      Priority priority,
+      Consumer<Read> done) {
+    DiskWorkers.Worker worker =
+        switch (priority) {
+          case URGENT -> workers.urgentReads;
+          case BACKGROUND -> workers.backgroundReads;
+        };
+    worker.call(
+        () -> files.read(segment, target, maxBytes),
+        found -> done.accept(judge(log, segment, found)));
+  }
+
+  private Read judge(DiskLog log, Segment segment, Found found) {
+    if (log.state().latest(segment) == null) {
+      return new Read.Gone();
+    }
+    if (found.indexIsDamaged()) {
+      scrubber.rebuildIndex(log, segment);
+    }
+    Point damage = found.damage();
+    if (damage != null) {
+      scrubber.foundDamage(log, segment, damage);
+    }
+    return damage != null && found.entries().isEmpty()
+        ? new Read.Damaged()
+        : new Read.Entries(found.firstOffset(), found.entries());
+  }
+}

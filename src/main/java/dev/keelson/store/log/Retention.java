@@ -1,0 +1,45 @@
+package dev.keelson.store.log;
+
+import dev.keelson.store.segment.Segment;
+
+/** What a log must keep; see {@link StoredLog#retain}. -1 means no limit. */
+public record Retention(long ageMillis, long bytes, long startOffset) {
+  static final Retention KEEP_ALL = new Retention(-1, -1, -1);
+
+  /** Segments go whole, so each is kept to this fraction of a limit. */
+  private static final int SEGMENTS_PER_LIMIT = 4;
+
+  /** How many of the oldest segments may go. */
+  public int expired(LogState log, long nowMillis) {
+    long keptBytes = log.sizeBytes();
+    int count = 0;
+    for (Segment segment : log.segments()) {
+      keptBytes -= segment.bytes();
+      boolean tooOld = ageMillis >= 0 && nowMillis - segment.writtenMillis() > ageMillis;
+      boolean tooMuch = bytes >= 0 && keptBytes >= bytes;
+      boolean trimmed = startOffset > 0 && segment.end().offset() <= startOffset;
+      if (!tooOld && !tooMuch && !trimmed) {
+        break;
+      }
+      count++;
+    }
+    return count;
+  }
+
+  /** How much more {@code segment} should take before another is begun; 0 or less for none. */
+  public long roomIn(Segment segment, long maxBytes, long nowMillis) {
+    if (segment.bytes() > 0
+        && ageMillis >= 0
+        && nowMillis - segment.createdMillis() > ageMillis / SEGMENTS_PER_LIMIT) {
+      return 0;
+    }
+    long limit = maxBytes;
+    if (startOffset > segment.firstOffset()) {
+      limit = maxBytes / 32;
+    }
+    if (bytes >= 0) {
+      limit = Math.min(limit, Math.max(maxBytes / 1024, bytes / SEGMENTS_PER_LIMIT));
+    }
+    return limit - segment.bytes();
+  }
+}

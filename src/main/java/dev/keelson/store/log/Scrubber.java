@@ -1,0 +1,166 @@
+package dev.keelson.store.log;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.segment.EntryBody;
+import dev.keelson.store.segment.Segment;
+import dev.keelson.store.segment.Segment.Point;
+import dev.keelson.store.segment.SegmentFiles;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Finds damage in segments before a reader does, by slowly reading them all, and keeps reporting it
+ * until it has been repaired. Indexes are put right on the way.
+ */
+public final class Scrubber {
+  private static final int CHUNKS_PER_STEP = 2;
+  private static final int STEPS_PER_SWEEP = 8;
+  private static final int HURRIED_STEPS_PER_SWEEP = 200;
+  private static final int SWEEPS_BETWEEN_ROUNDS = 15;
+  private static final int SWEEPS_BETWEEN_REMINDERS = 3;
+
+  private record Stop(DiskLog log, Segment segment) {}
+
+  private final Loop loop;
+  private final DiskWorkers.Worker worker;
+  private final SegmentFiles files;
+  private final StoreContents catalog;
+  private final long stepBytes;
+  private final long sweepNanos;
+  private final Set<Long> awaitingReminder = new HashSet<>();
+  private final Set<Long> rebuilding = new HashSet<>();
+
+  /** Where this start's rounds begin. A node that restarts often might never finish one. */
+  private final double rotation;
+
+  public Scrubber(
+      Loop loop,
+      StoreSettings settings,
+      DiskWorkers workers,
+      SegmentFiles files,
+      StoreContents catalog) {
+    this.loop = loop;
+    this.worker = workers.upkeep;
+    this.rotation = loop.random().nextDouble();
+    this.files = files;
+    this.catalog = catalog;
+    this.stepBytes = (long) CHUNKS_PER_STEP * settings.chunkBytes();
+    this.sweepNanos = settings.sweepNanos();
+  }
+
+  /** A round can take days, but a file that is short or missing shows without being read. */
+  public void start() {
+    List<Stop> stops = allSegments();
+    if (!stops.isEmpty()) {
+      worker.call(
+          () -> stops.stream().filter(stop -> files.isShort(stop.segment())).toList(),
+          found ->
+              found.forEach(at -> hurry(at.log(), at.segment(), at.segment().start(), () -> {})));
+    }
+    scheduleRound();
+  }
+
+  private void scheduleRound() {
+    loop.schedule(SWEEPS_BETWEEN_ROUNDS * sweepNanos, this::beginRound);
+  }
+
+  private List<Stop> allSegments() {
+    List<Stop> stops = new ArrayList<>();
+    for (DiskLog log : catalog.logs.values()) {
+      log.state().segments().forEach(segment -> stops.add(new Stop(log, segment)));
+    }
+    return stops;
+  }
+
+  private void beginRound() {
+    List<Stop> stops = allSegments();
+    Collections.rotate(stops, (int) (rotation * stops.size()));
+    scrub(new ArrayDeque<>(stops));
+  }
+
+  private void scrub(Queue<Stop> left) {
+    for (Stop stop = left.poll(); stop != null; stop = left.poll()) {
+      Segment segment = stop.log().state().latest(stop.segment());
+      if (segment != null) {
+        check(
+            stop.log(), segment, segment.start(), sweepNanos / STEPS_PER_SWEEP, () -> scrub(left));
+        return;
+      }
+    }
+    scheduleRound();
+  }
+
+  void rebuildIndex(DiskLog log, Segment segment) {
+    if (rebuilding.add(segment.serial())) {
+      hurry(log, segment, segment.start(), () -> rebuilding.remove(segment.serial()));
+    }
+  }
+
+  void foundDamage(DiskLog log, Segment segment, Point at) {
+    if (awaitingReminder.add(segment.serial())) {
+      loop.schedule(
+          SWEEPS_BETWEEN_REMINDERS * sweepNanos,
+          () -> {
+            awaitingReminder.remove(segment.serial());
+            hurry(log, segment, at, () -> {});
+          });
+    }
+    log.reportDamage(at.index());
+  }
+
+  /** Entries that are in no segment, or are not the ones that belong there, are ignored. */
+  void repair(DiskLog log, List<Entry> entries, Runnable whenWritten) {
+    LogState state = log.state();
+    Map<Segment, List<Entry>> bySegment = new LinkedHashMap<>();
+    long expectedIndex = entries.isEmpty() ? 0 : entries.getFirst().index();
+    for (Entry entry : entries) {
+      Segment segment = state.segmentAt(entry.index());
+      if (entry.index() != expectedIndex++
+          || (segment != null && state.termAt(entry.index()) != entry.term())) {
+        break;
+      }
+      if (segment != null) {
+        Entry copy = EntryBody.decode(EntryBody.encode(entry, 0));
+        bySegment.computeIfAbsent(segment, _ -> new ArrayList<>()).add(copy);
+      }
+    }
+    bySegment.forEach(
+        (segment, copies) ->
+            worker.call(
+                () -> files.repair(segment, copies), from -> hurry(log, segment, from, () -> {})));
+    worker.run(() -> {}, whenWritten);
+  }
+
+  private void hurry(DiskLog log, Segment segment, Point from, Runnable then) {
+    check(log, segment, from, sweepNanos / HURRIED_STEPS_PER_SWEEP, then);
+  }
+
+  /** Checks up to the first damage, or the end that {@code segment} had when this began. */
+  private void check(DiskLog log, Segment segment, Point from, long pauseNanos, Runnable then) {
+    if (log.state().latest(segment) == null || from.position() >= segment.bytes()) {
+      then.run();
+      return;
+    }
+    worker.call(
+        () -> files.check(segment, from, stepBytes),
+        checked -> {
+          Segment now = log.state().latest(segment);
+          if (checked.damaged() && now != null) {
+            foundDamage(log, now, checked.upTo());
+            loop.schedule(pauseNanos, then);
+          } else {
+            loop.schedule(pauseNanos, () -> check(log, segment, checked.upTo(), pauseNanos, then));
+          }
+        });
+  }
+}

@@ -1,0 +1,49 @@
+package dev.keelson.store.log;
+
+import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.disk.BinarySearch;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The term at every index of a log, kept as the indexes at which it changes. */
+public final class Terms {
+  /** The entries from {@code firstIndex} up to the next run have this term. */
+  public record Run(long firstIndex, long term) {}
+
+  private final List<Run> runs;
+
+  public Terms(List<Run> runs) {
+    this.runs = new ArrayList<>(runs);
+  }
+
+  static Terms startingAt(Base base) {
+    return new Terms(List.of(new Run(base.index(), base.term())));
+  }
+
+  List<Run> runs() {
+    return List.copyOf(runs);
+  }
+
+  long at(long index) {
+    Run last = runs.getLast();
+    return index >= last.firstIndex() ? last.term() : runs.get(runOf(index)).term();
+  }
+
+  void append(long index, long term) {
+    if (runs.getLast().term() != term) {
+      runs.add(new Run(index, term));
+    }
+  }
+
+  void dropAfter(long index) {
+    runs.subList(runOf(index) + 1, runs.size()).clear();
+  }
+
+  void dropBefore(long index) {
+    runs.subList(0, runOf(index)).clear();
+  }
+
+  private int runOf(long index) {
+    return BinarySearch.last(runs.size(), i -> runs.get(i).firstIndex() <= index);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.keelson.store.segment;
+
+import dev.keelson.store.disk.Checksum;
+import java.nio.ByteBuffer;
+import java.util.regex.Pattern;
+
+/**
+ * A file of one log's committed entries, each laid out as checksum, length and {@link EntryBody}.
+ * What it holds is known from checkpoints, never from the file, so damage cannot move its bounds.
+ *
+ * @param serial tells it from every other segment in the folder
+ * @param start at position 0, unless damage that could not be repaired has been left behind
+ * @param createdMillis by {@link StoreContents#clock}, as is {@code writtenMillis}. Retention goes
+ *     by these, so that a device with a wrong clock can neither lose its messages nor keep them for
+ *     ever.
+ */
+public record Segment(
+    long log, long serial, Point start, Point end, long createdMillis, long writtenMillis) {
+  public static final int RECORD_HEADER_BYTES = 8;
+
+  private static final Pattern NAME = Pattern.compile("stream-?[0-9]+-[0-9]+\\.(segment|index)");
+
+  /**
+   * The place just before an entry.
+   *
+   * @param maxTimeMillis the newest time among the entries before it in the segment
+   */
+  public record Point(long position, long index, long offset, long maxTimeMillis) {
+    Point after(ByteBuffer body) {
+      return new Point(
+          position + RECORD_HEADER_BYTES + body.limit(),
+          index + 1,
+          offset + EntryBody.records(body),
+          Math.max(maxTimeMillis, EntryBody.timeMillis(body)));
+    }
+  }
+
+  public static boolean isFileName(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  public String fileName() {
+    return "stream" + log + "-" + serial + ".segment";
+  }
+
+  public String indexName() {
+    return "stream" + log + "-" + serial + ".index";
+  }
+
+  public long firstIndex() {
+    return start.index();
+  }
+
+  public long firstOffset() {
+    return start.offset();
+  }
+
+  public long bytes() {
+    return end.position();
+  }
+
+  public long lastIndex() {
+    return end.index() - 1;
+  }
+
+  public Segment endingAt(Point point, long nowMillis) {
+    return new Segment(log, serial, start, point, createdMillis, nowMillis);
+  }
+
+  public Segment startingAt(Point point) {
+    return new Segment(log, serial, point, end, createdMillis, writtenMillis);
+  }
+
+  /** Mixes in the serial, so that bytes which belong in another segment do not pass. */
+  int checksum(ByteBuffer bytes, int from, int length) {
+    return Checksum.of(bytes, from, length) + Long.hashCode(serial);
+  }
+}

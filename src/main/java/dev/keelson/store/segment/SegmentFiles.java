@@ -1,0 +1,203 @@
+package dev.keelson.store.segment;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.segment.Segment.Point;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What disk threads do with segments. A file is open only for the length of a job, so the number of
+ * open files does not grow with the data.
+ */
+public final class SegmentFiles {
+  /**
+   * What a read found.
+   *
+   * @param damage the point before an entry that failed its checksum, if the read met one
+   */
+  public record Found(
+      long firstOffset, List<Entry> entries, @Nullable Point damage, boolean indexIsDamaged) {}
+
+  /** How far a check went, and whether damage stopped it there. */
+  public record Checked(Point upTo, boolean damaged) {}
+
+  /** What a read is looking for. */
+  public interface Target {
+    /** True if what is wanted lies at {@code point} or after it. */
+    boolean isAtOrAfter(Point point);
+
+    boolean matches(Entry entry, long firstOffset);
+  }
+
+  private final Disk disk;
+  private final int strideBytes;
+  private final int chunkBytes;
+
+  public SegmentFiles(Disk disk, StoreSettings settings) {
+    this.disk = disk;
+    this.strideBytes = settings.indexStrideBytes();
+    this.chunkBytes = settings.chunkBytes();
+  }
+
+  /** Adds entries to a segment, through {@code buffer}, and returns it as it then is. */
+  public Segment append(Segment segment, List<ByteBuffer> bodies, ByteBuffer buffer, long nowMillis)
+      throws IOException {
+    return segment.endingAt(write(segment, segment.end(), bodies, buffer), nowMillis);
+  }
+
+  private Point write(Segment segment, Point from, List<ByteBuffer> bodies, ByteBuffer buffer)
+      throws IOException {
+    SegmentIndex index = index(segment);
+    Point at = from;
+    try (Disk.File file = disk.openOrCreate(segment.fileName())) {
+      buffer.clear();
+      for (ByteBuffer body : bodies) {
+        int size = Segment.RECORD_HEADER_BYTES + body.limit();
+        if (size > buffer.remaining()) {
+          flush(file, buffer, at);
+        }
+        Point after = at.after(body);
+        if (size > buffer.remaining()) {
+          flush(file, putRecord(segment, body, ByteBuffer.allocate(size)), after);
+        } else {
+          putRecord(segment, body, buffer);
+        }
+        index.pass(at, after);
+        at = after;
+      }
+      flush(file, buffer, at);
+    }
+    index.save();
+    return at;
+  }
+
+  private static ByteBuffer putRecord(Segment segment, ByteBuffer body, ByteBuffer into) {
+    int start = into.position();
+    int length = body.limit();
+    into.putInt(0).putInt(length).put(body.duplicate());
+    return into.putInt(
+        start, segment.checksum(into, start + Integer.BYTES, Integer.BYTES + length));
+  }
+
+  private static void flush(Disk.File file, ByteBuffer buffer, Point end) throws IOException {
+    if (buffer.flip().hasRemaining()) {
+      file.write(buffer, end.position() - buffer.limit());
+    }
+    buffer.clear();
+  }
+
+  /** The first entry that matches, and then as many as keep the payloads within the limit. */
+  public Found read(Segment segment, Target target, int maxBytes) throws IOException {
+    SegmentIndex index = index(segment);
+    List<Entry> entries = new ArrayList<>();
+    long firstOffset = segment.end().offset();
+    long bytes = 0;
+    long readAhead = Math.min(chunkBytes / 2, (long) strideBytes + Math.max(0, maxBytes));
+    try (var scanner =
+        new SegmentScanner(disk, segment, index.seek(target::isAtOrAfter), (int) readAhead)) {
+      while (entries.isEmpty() || bytes < maxBytes) {
+        long offset = scanner.at().offset();
+        ByteBuffer body = scanner.next();
+        if (body == null) {
+          break;
+        }
+        Entry entry = EntryBody.decode(body);
+        if (entries.isEmpty() && !target.matches(entry, offset)) {
+          continue;
+        }
+        firstOffset = Math.min(firstOffset, offset);
+        bytes += entry.payload().remaining();
+        if (entries.isEmpty() || bytes <= maxBytes) {
+          entries.add(entry);
+        }
+      }
+      Point damage = scanner.isDamaged() ? scanner.at() : null;
+      return new Found(firstOffset, entries, damage, index.isDamaged());
+    }
+  }
+
+  /** Visits the entries from {@code fromIndex} to the segment's end, or to the first damage. */
+  public Checked visit(Segment segment, long fromIndex, Consumer<Entry> visitor)
+      throws IOException {
+    try (SegmentScanner scanner = scanTo(segment, fromIndex)) {
+      for (ByteBuffer body = scanner.next(); body != null; body = scanner.next()) {
+        visitor.accept(EntryBody.decode(body));
+      }
+      return new Checked(scanner.at(), scanner.isDamaged());
+    }
+  }
+
+  public boolean isShort(Segment segment) {
+    try (Disk.File file = disk.open(segment.fileName())) {
+      return file.size() < segment.bytes();
+    } catch (IOException missing) {
+      return true;
+    }
+  }
+
+  /** Checks about {@code bytes} of entries, and puts their part of the index right. */
+  public Checked check(Segment segment, Point from, long bytes) throws IOException {
+    SegmentIndex index = index(segment);
+    try (var scanner = new SegmentScanner(disk, segment, from, chunkBytes / 2)) {
+      Point before = from;
+      while (before.position() - from.position() < bytes && scanner.next() != null) {
+        index.pass(before, scanner.at());
+        before = scanner.at();
+      }
+      index.save();
+      return new Checked(before, scanner.isDamaged());
+    }
+  }
+
+  /**
+   * Writes good copies in place: an entry is the same bytes on every replica. Returns the point at
+   * which checking should go on, which is before any earlier damage that hid their place.
+   */
+  public Point repair(Segment segment, List<Entry> entries) throws IOException {
+    Point from;
+    try (SegmentScanner scanner = scanTo(segment, entries.getFirst().index())) {
+      from = scanner.at();
+      if (scanner.isDamaged()) {
+        return from;
+      }
+    }
+    List<ByteBuffer> bodies = new ArrayList<>();
+    Point at = from;
+    for (Entry entry : entries) {
+      ByteBuffer body = EntryBody.encode(entry, at.offset());
+      at = at.after(body);
+      if (at.position() > segment.bytes()) {
+        break;
+      }
+      bodies.add(body);
+    }
+    write(segment, from, bodies, ByteBuffer.allocate(chunkBytes / 2));
+    disk.syncTogether(List.of(segment.fileName()));
+    return from;
+  }
+
+  public void delete(Segment segment) throws IOException {
+    disk.delete(segment.fileName());
+    disk.delete(segment.indexName());
+  }
+
+  private SegmentScanner scanTo(Segment segment, long index) {
+    Point from =
+        index <= segment.firstIndex()
+            ? segment.start()
+            : index(segment).seek(point -> point.index() <= index);
+    SegmentScanner scanner = new SegmentScanner(disk, segment, from, chunkBytes / 2);
+    scanner.skipTo(index);
+    return scanner;
+  }
+
+  private SegmentIndex index(Segment segment) {
+    return new SegmentIndex(disk, segment, strideBytes);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.keelson.store.segment;
+
+import dev.keelson.store.disk.BinarySearch;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.segment.Segment.Point;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A segment's sparse index, for one job on a disk thread. Slot k holds the point before the entry
+ * that covers byte (k + 1) × stride, so whoever passes over an entry can write its slots. The file
+ * is only a hint, and is never synced: a bad slot makes a search start earlier, until it is
+ * rebuilt.
+ */
+final class SegmentIndex {
+  private static final int POINT_BYTES = 32;
+  private static final int SLOT_BYTES = POINT_BYTES + Integer.BYTES;
+
+  private final Disk disk;
+  private final Segment segment;
+  private final int strideBytes;
+  private final List<Point> passed = new ArrayList<>();
+  private long firstPassedSlot;
+  private boolean damaged;
+
+  SegmentIndex(Disk disk, Segment segment, int strideBytes) {
+    this.disk = disk;
+    this.segment = segment;
+    this.strideBytes = strideBytes;
+  }
+
+  /** A late point that is still {@code early}, which must hold for the earlier points too. */
+  Point seek(Predicate<Point> early) {
+    Point[] best = {segment.start()};
+    int slots = (int) ((segment.bytes() - 1) / strideBytes);
+    if (slots <= 0) {
+      return best[0];
+    }
+    try (Disk.File file = disk.open(segment.indexName())) {
+      BinarySearch.last(
+          slots,
+          slot -> {
+            if ((slot + 1L) * strideBytes < segment.start().position()) {
+              return true;
+            }
+            Point point = read(file, slot);
+            damaged |= point == null;
+            if (point == null || !early.test(point)) {
+              return false;
+            }
+            best[0] = point;
+            return true;
+          });
+    } catch (IOException unreadable) {
+      damaged = true;
+    }
+    return best[0];
+  }
+
+  /** Whether a search has met a bad slot. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  /** Takes note of the entry between two points, which follows the last one passed. */
+  void pass(Point before, Point after) {
+    long multiple = Math.max(1, Math.ceilDiv(before.position(), strideBytes));
+    if (passed.isEmpty()) {
+      firstPassedSlot = multiple - 1;
+    }
+    for (; multiple * strideBytes < after.position(); multiple++) {
+      passed.add(before);
+    }
+  }
+
+  /** Writes the slots of the entries passed, unless the file has them already. */
+  void save() throws IOException {
+    if (passed.isEmpty()) {
+      return;
+    }
+    ByteBuffer slots = ByteBuffer.allocate(passed.size() * SLOT_BYTES);
+    for (Point point : passed) {
+      slots.putLong(point.position()).putLong(point.index());
+      slots.putLong(point.offset()).putLong(point.maxTimeMillis());
+      slots.putInt(segment.checksum(slots, slots.position() - POINT_BYTES, POINT_BYTES));
+    }
+    try (Disk.File file = disk.openOrCreate(segment.indexName())) {
+      if (!read(file, firstPassedSlot, passed.size()).equals(slots.flip())) {
+        file.write(slots, firstPassedSlot * SLOT_BYTES);
+      }
+    }
+  }
+
+  private @Nullable Point read(Disk.File file, int slot) {
+    ByteBuffer bytes = read(file, slot, 1);
+    if (bytes.limit() < SLOT_BYTES
+        || bytes.getInt(POINT_BYTES) != segment.checksum(bytes, 0, POINT_BYTES)) {
+      return null;
+    }
+    Point point = new Point(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong());
+    return point.position() >= 0 && point.position() < segment.bytes() ? point : null;
+  }
+
+  private static ByteBuffer read(Disk.File file, long firstSlot, int slots) {
+    ByteBuffer bytes = ByteBuffer.allocate(slots * SLOT_BYTES);
+    try {
+      file.read(bytes, firstSlot * SLOT_BYTES);
+      return bytes.flip();
+    } catch (IOException unreadable) {
+      return bytes.limit(0);
+    }
+  }
+}

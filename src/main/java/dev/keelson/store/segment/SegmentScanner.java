@@ -1,0 +1,108 @@
+package dev.keelson.store.segment;
+
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.segment.Segment.Point;
+import dev.keelson.store.wal.WalRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks through a segment on a disk thread, checking every entry. A file that is missing, short or
+ * unreadable is damage like any other, so nothing here throws.
+ */
+final class SegmentScanner implements Closeable {
+  private final Disk disk;
+  private final Segment segment;
+  private final int readAheadBytes;
+  private Disk.@Nullable File file;
+  private ByteBuffer window = ByteBuffer.allocate(0);
+  private long windowPosition;
+  private Point at;
+  private boolean damaged;
+
+  SegmentScanner(Disk disk, Segment segment, Point from, int readAheadBytes) {
+    this.disk = disk;
+    this.segment = segment;
+    this.readAheadBytes = readAheadBytes;
+    this.at = from;
+  }
+
+  /** The point before the next entry, or before the damaged one. */
+  Point at() {
+    return at;
+  }
+
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  /** The next entry's body, which the caller may keep; null at the end, or at damage. */
+  @Nullable ByteBuffer next() {
+    if (damaged || at.position() >= segment.bytes()) {
+      return null;
+    }
+    ByteBuffer body = readBody();
+    if (body == null || !EntryBody.fits(body, at.index(), at.offset())) {
+      damaged = true;
+      return null;
+    }
+    at = at.after(body);
+    return body;
+  }
+
+  /** Moves on to the entry {@code index}, unless damage is in the way. */
+  void skipTo(long index) {
+    boolean more = true;
+    while (more && at.index() < index) {
+      more = next() != null;
+    }
+  }
+
+  private @Nullable ByteBuffer readBody() {
+    int header = Segment.RECORD_HEADER_BYTES;
+    if (!load(header)) {
+      return null;
+    }
+    int length = window.getInt(start() + Integer.BYTES);
+    if (length < 0 || length > WalRecord.MAX_BYTES || !load(header + length)) {
+      return null;
+    }
+    int checksum = segment.checksum(window, start() + Integer.BYTES, Integer.BYTES + length);
+    return checksum == window.getInt(start()) ? window.slice(start() + header, length) : null;
+  }
+
+  private int start() {
+    return (int) (at.position() - windowPosition);
+  }
+
+  /** Makes the window cover the next {@code bytes}. Each window is new, as bodies point into it. */
+  private boolean load(int bytes) {
+    if (at.position() + bytes <= windowPosition + window.limit()) {
+      return true;
+    }
+    long left = segment.bytes() - at.position();
+    if (bytes > left) {
+      return false;
+    }
+    windowPosition = at.position();
+    window = ByteBuffer.allocate((int) Math.min(left, Math.max(bytes, readAheadBytes)));
+    try {
+      if (file == null) {
+        file = disk.open(segment.fileName());
+      }
+      file.read(window, windowPosition);
+    } catch (IOException unreadable) {
+      // What was read before the error is still good, and the checksums judge it.
+    }
+    return window.flip().limit() >= bytes;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+    }
+  }
+}

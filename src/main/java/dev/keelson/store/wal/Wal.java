@@ -1,0 +1,203 @@
+package dev.keelson.store.wal;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.checkpoint.Checkpoint;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.segment.EntryBody;
+import dev.keelson.store.wal.WalFrame.Place;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The write-ahead log as the loop sees it: records go in, and are durable some time later. */
+public final class Wal {
+  /** A log that has writes under way. */
+  public interface Watcher {
+    /** Takes note of the new durable position. True while more of its writes lie beyond. */
+    boolean advance(long durablePosition);
+
+    /** Follows {@link #advance}, once that has been called on every log. */
+    void announce();
+  }
+
+  private static final long MAX_GAP_NANOS = Nanos.millis(2);
+
+  private record Waiter(long position, Runnable task) {}
+
+  /** One write and sync. It counts only once all earlier ones have succeeded too. */
+  private static final class Turn {
+    final long queuedAtNanos;
+    WalWriter.@Nullable Synced synced;
+    long tookNanos;
+
+    Turn(long queuedAtNanos) {
+      this.queuedAtNanos = queuedAtNanos;
+    }
+  }
+
+  private final Loop loop;
+  private final List<DiskWorkers.Worker> workers;
+  private final WalMemory memory;
+  private final WalFiles files;
+  private final WalWriter writer;
+  private final long salt;
+  private final ByteBuffer header =
+      ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
+  private final Runnable publish = this::publish;
+  private final Deque<Turn> turns = new ArrayDeque<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final List<LongConsumer> syncListeners = new ArrayList<>();
+  private final List<Watcher> watchers = new ArrayList<>();
+  private final List<Watcher> advanced = new ArrayList<>();
+  private int nextThread;
+  private long nextTurnNanos;
+  private long gapNanos;
+  private boolean publishScheduled;
+  private Place durable;
+
+  public Wal(Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, Checkpoint start) {
+    this.loop = loop;
+    this.workers = workers.wal;
+    this.salt = start.salt();
+    this.durable = start.replayFrom();
+    this.memory = new WalMemory(disk, settings, workers, durable.position());
+    this.files = new WalFiles(disk, settings, workers, durable.file());
+    this.writer = new WalWriter(disk, settings, memory, files, salt, durable);
+  }
+
+  public WalMemory memory() {
+    return memory;
+  }
+
+  public WalFiles files() {
+    return files;
+  }
+
+  public long salt() {
+    return salt;
+  }
+
+  public long end() {
+    return memory.end();
+  }
+
+  /** Where the first frame that is not yet known to be durable begins. */
+  public Place durable() {
+    return durable;
+  }
+
+  /** Returns the position of the entry's body. */
+  public long append(long log, long commitIndex, Entry entry, long offset) {
+    WalRecord.Append.putPrefix(header.clear(), log, commitIndex, EntryBody.length(entry));
+    long position = memory.end() + WalRecord.APPEND_PREFIX_BYTES;
+    memory.append(EntryBody.putHeader(header, entry, offset).flip());
+    memory.append(entry.payload());
+    schedulePublish();
+    return position;
+  }
+
+  public void write(WalRecord.Rare record) {
+    memory.append(WalRecord.encode(record));
+    schedulePublish();
+  }
+
+  /** Tells {@code log} of each sync, for as long as it says that it has writes under way. */
+  public void track(Watcher log) {
+    watchers.add(log);
+  }
+
+  /** Runs {@code task} once everything written so far is durable, and never within this call. */
+  public void whenDurable(Runnable task) {
+    if (durable.position() == end()) {
+      loop.schedule(0, task);
+    } else {
+      waiters.add(new Waiter(end(), task));
+    }
+  }
+
+  public void onSync(LongConsumer durationNanos) {
+    syncListeners.add(durationNanos);
+  }
+
+  /** A turn is queued by the first write that the turn before it does not take. */
+  public long oldestPendingWriteNanos() {
+    return turns.isEmpty() || durable.position() == end()
+        ? 0
+        : loop.nanos() - turns.getFirst().queuedAtNanos;
+  }
+
+  private void schedulePublish() {
+    if (!publishScheduled) {
+      publishScheduled = true;
+      loop.atCycleEnd(publish);
+    }
+  }
+
+  private void publish() {
+    publishScheduled = false;
+    if (writer.publish(memory.end())) {
+      Turn turn = new Turn(loop.nanos());
+      turns.add(turn);
+      if (loop.nanos() >= nextTurnNanos) {
+        submit(turn);
+      } else {
+        loop.schedule(nextTurnNanos - loop.nanos(), () -> submit(turn));
+      }
+    }
+  }
+
+  /** Overlapping syncs help only if they are spread evenly. Left alone, they start in a bunch. */
+  private void submit(Turn turn) {
+    int thread = nextThread;
+    nextThread = (thread + 1) % workers.size();
+    nextTurnNanos = loop.nanos() + gapNanos;
+    workers
+        .get(thread)
+        .time(
+            () -> writer.takeTurn(thread),
+            (synced, tookNanos) -> {
+              turn.synced = synced;
+              turn.tookNanos = tookNanos / synced.syncs();
+              gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / workers.size()) - gapNanos) / 8;
+              acceptInOrder();
+            });
+  }
+
+  private void acceptInOrder() {
+    for (Turn first = turns.peek(); first != null && first.synced != null; first = turns.peek()) {
+      turns.remove();
+      onTurn(first.synced, first.tookNanos);
+    }
+  }
+
+  private void onTurn(WalWriter.Synced synced, long tookNanos) {
+    long position = synced.next().position();
+    if (position == durable.position()) {
+      return;
+    }
+    durable = synced.next();
+    writer.confirm(position);
+    files.entered(synced.enteredFiles());
+    advanced.addAll(watchers);
+    watchers.clear();
+    for (Watcher log : advanced) {
+      if (log.advance(position)) {
+        watchers.add(log);
+      }
+    }
+    advanced.forEach(Watcher::announce);
+    advanced.clear();
+    while (!waiters.isEmpty() && waiters.getFirst().position() <= position) {
+      waiters.removeFirst().task().run();
+    }
+    syncListeners.forEach(listener -> listener.accept(tookNanos));
+  }
+}

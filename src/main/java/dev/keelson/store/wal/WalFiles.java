@@ -1,0 +1,149 @@
+package dev.keelson.store.wal;
+
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.DiskWorkers;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The files of the write-ahead log. Each is filled and synced before the log enters it, and used
+ * again and again, so that syncing the log changes no metadata and waits for no journal commit.
+ */
+public final class WalFiles {
+  private static final Pattern NAME = Pattern.compile("([0-9]{1,9})\\.wal");
+  private static final int WANTED_SPARES = 2;
+  private static final int NO_ROOM = -1;
+
+  /** A new file is synced in pieces, so that the log's own syncs never queue behind all of it. */
+  private static final int CHUNKS_PER_SYNC = 4;
+
+  /**
+   * Linux caches a file in pieces as large as the writes that filled it. Each small write to the
+   * log then walks a whole piece, and counts as having dirtied all of it.
+   */
+  private static final int MAX_FILL_BYTES = 64 << 10;
+
+  private final Disk disk;
+  private final StoreSettings settings;
+  private final DiskWorkers.Worker upkeep;
+  private final Queue<Integer> spares = new ConcurrentLinkedQueue<>();
+  private final Deque<Integer> inUse = new ArrayDeque<>();
+  private int nextNumber;
+  private boolean preparing;
+
+  /** The log starts in file {@code first}, and there is no other. */
+  WalFiles(Disk disk, StoreSettings settings, DiskWorkers workers, int first) {
+    this.disk = disk;
+    this.settings = settings;
+    this.upkeep = workers.upkeep;
+    this.nextNumber = first + 1;
+    inUse.add(first);
+  }
+
+  public static String name(int number) {
+    return number + ".wal";
+  }
+
+  /** The numbers of the log's files among {@code names}. */
+  public static List<Integer> numbers(List<String> names) {
+    return names.stream()
+        .map(NAME::matcher)
+        .filter(Matcher::matches)
+        .map(name -> Integer.valueOf(name.group(1)))
+        .toList();
+  }
+
+  /** Enough for the log to go round between checkpoints without a new file. */
+  private int maxSpares() {
+    return (int) (settings.checkpointBytes() / settings.walFileBytes()) + 2 * WANTED_SPARES;
+  }
+
+  /** Blocks while it writes zeros. The caller syncs them. */
+  public static void fill(Disk disk, int number, long from, long to, int chunkBytes)
+      throws IOException {
+    ByteBuffer zeros = ByteBuffer.allocate(Math.min(chunkBytes, MAX_FILL_BYTES));
+    try (Disk.File file = disk.openOrCreate(name(number))) {
+      for (long at = from; at < to; at += zeros.capacity()) {
+        file.write(zeros.clear(), at);
+      }
+    }
+  }
+
+  /**
+   * Called by one of the log's own threads. With no spare ready, it makes a sparse file itself.
+   * Letting the present file grow would be quicker, but then one that was cut short could pass for
+   * a torn one.
+   */
+  int take() throws IOException {
+    Integer spare = spares.poll();
+    if (spare != null) {
+      return spare;
+    }
+    int number = newNumber();
+    fill(disk, number, settings.walFileBytes() - 1, settings.walFileBytes(), 1);
+    disk.syncTogether(List.of(name(number)));
+    disk.syncFolder();
+    return number;
+  }
+
+  /** Only disk threads call this, so the loop never waits for its lock. */
+  private synchronized int newNumber() {
+    return nextNumber++;
+  }
+
+  /** The log has gone on in these files. */
+  void entered(List<Integer> numbers) {
+    inUse.addAll(numbers);
+    if (!preparing && spares.size() < WANTED_SPARES) {
+      preparing = true;
+      upkeep.call(
+          () -> disk.freeBytes() < 2 * settings.walFileBytes() ? NO_ROOM : newNumber(),
+          number -> {
+            preparing = number != NO_ROOM;
+            if (preparing) {
+              prepare(number, 0);
+            }
+          });
+    }
+  }
+
+  private void prepare(int number, long from) {
+    if (from >= settings.walFileBytes()) {
+      upkeep.run(
+          disk::syncFolder,
+          () -> {
+            spares.add(number);
+            preparing = false;
+          });
+      return;
+    }
+    long to =
+        Math.min(settings.walFileBytes(), from + (long) CHUNKS_PER_SYNC * settings.chunkBytes());
+    upkeep.run(
+        () -> {
+          fill(disk, number, from, to, settings.chunkBytes());
+          disk.syncGently(name(number), from, Disk.UNPACED);
+        },
+        () -> prepare(number, to));
+  }
+
+  /** Recovery will start in file {@code number}, and needs none before it. */
+  public void recycleBefore(int number) {
+    while (inUse.getFirst() != number) {
+      int freed = inUse.removeFirst();
+      if (spares.size() < maxSpares()) {
+        spares.add(freed);
+      } else {
+        upkeep.run(() -> disk.delete(name(freed)), () -> {});
+      }
+    }
+  }
+}

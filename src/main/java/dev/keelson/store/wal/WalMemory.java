@@ -1,0 +1,144 @@
+package dev.keelson.store.wal;
+
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.DiskWorkers;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/**
+ * The newest stretch of the write-ahead log, addressed by position. It is at once the log's write
+ * buffer and the cache of every partition's tail. Only the loop changes it.
+ */
+public final class WalMemory {
+  /** The chunks held at some moment. Any thread may read the bytes that are not yet released. */
+  public static final class View {
+    private final int shift;
+    private final long firstChunk;
+    private final ByteBuffer[] chunks;
+
+    private View(int shift, long firstChunk, ByteBuffer[] chunks) {
+      this.shift = shift;
+      this.firstChunk = firstChunk;
+      this.chunks = chunks;
+    }
+
+    /** The bytes in place, or a copy of them in the rare case that they span chunks. */
+    public ByteBuffer slice(long position, int length) {
+      if (length <= leftInChunk(position)) {
+        return chunk(position).slice(offset(position), length);
+      }
+      return ByteBuffer.wrap(bytes(position, length));
+    }
+
+    public byte[] bytes(long position, int length) {
+      byte[] bytes = new byte[length];
+      copy(position, length, ByteBuffer.wrap(bytes));
+      return bytes;
+    }
+
+    void copy(long position, int length, ByteBuffer into) {
+      for (long at = position, end = position + length; at < end; ) {
+        int piece = (int) Math.min(end - at, leftInChunk(at));
+        into.put(into.position(), chunk(at), offset(at), piece).position(into.position() + piece);
+        at += piece;
+      }
+    }
+
+    private ByteBuffer chunk(long position) {
+      return chunks[(int) ((position >> shift) - firstChunk)];
+    }
+
+    private int offset(long position) {
+      return (int) position & ((1 << shift) - 1);
+    }
+
+    private int leftInChunk(long position) {
+      return (1 << shift) - offset(position);
+    }
+  }
+
+  private static final int READY_CHUNKS = 3;
+
+  private final Disk disk;
+  private final DiskWorkers.Worker worker;
+  private final int chunkBytes;
+  private final long maxChunks;
+  private final Deque<ByteBuffer> free = new ArrayDeque<>();
+  private volatile View view;
+  private int ordered;
+  private long start;
+  private long end;
+
+  WalMemory(Disk disk, StoreSettings settings, DiskWorkers workers, long position) {
+    this.disk = disk;
+    this.worker = workers.memory;
+    this.chunkBytes = settings.chunkBytes();
+    this.maxChunks = settings.memoryBytes() / chunkBytes + 1;
+    int shift = Integer.numberOfTrailingZeros(chunkBytes);
+    this.view = new View(shift, position >> shift, new ByteBuffer[0]);
+    this.start = position;
+    this.end = position;
+  }
+
+  public long start() {
+    return start;
+  }
+
+  long end() {
+    return end;
+  }
+
+  public View view() {
+    return view;
+  }
+
+  /** Copies in the bytes from position to limit, leaving {@code bytes} as it is. */
+  void append(ByteBuffer bytes) {
+    for (int from = bytes.position(); from < bytes.limit(); ) {
+      View now = view;
+      if (end >> now.shift == now.firstChunk + now.chunks.length) {
+        now = grow(now);
+      }
+      int piece = Math.min(bytes.limit() - from, now.leftInChunk(end));
+      now.chunk(end).put(now.offset(end), bytes, from, piece);
+      from += piece;
+      end += piece;
+    }
+  }
+
+  /**
+   * Chunks are made only just ahead of need, so a light load never touches the whole budget. Their
+   * page faults can take milliseconds, so the loop makes one itself only if none is ready.
+   */
+  private View grow(View old) {
+    ByteBuffer[] chunks = Arrays.copyOf(old.chunks, old.chunks.length + 1);
+    chunks[old.chunks.length] = free.isEmpty() ? disk.allocate(chunkBytes) : free.pop();
+    View grown = new View(old.shift, old.firstChunk, chunks);
+    view = grown;
+    while (free.size() + ordered < Math.min(READY_CHUNKS, maxChunks - chunks.length)) {
+      ordered++;
+      worker.call(
+          () -> disk.allocate(chunkBytes),
+          chunk -> {
+            ordered--;
+            free.push(chunk);
+          });
+    }
+    return grown;
+  }
+
+  /** Gives up the bytes before {@code position}. No thread may be reading them. */
+  public void release(long position) {
+    start = position;
+    View old = view;
+    int count = (int) ((position >> old.shift) - old.firstChunk);
+    ByteBuffer[] kept = Arrays.copyOfRange(old.chunks, count, old.chunks.length);
+    for (int i = 0; i < count && free.size() + kept.length < maxChunks; i++) {
+      free.push(old.chunks[i]);
+    }
+    view = new View(old.shift, old.firstChunk + count, kept);
+  }
+}

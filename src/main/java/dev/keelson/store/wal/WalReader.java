@@ -1,0 +1,176 @@
+package dev.keelson.store.wal;
+
+import dev.keelson.store.checkpoint.Checkpoint;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.wal.WalFrame.Place;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the write-ahead log at start-up, and judges how it ends. */
+public final class WalReader {
+  /** Takes the records of a frame. False if they make no sense, which ends the log. */
+  public interface Visitor {
+    boolean visit(long position, ByteBuffer records) throws IOException;
+  }
+
+  private static final int SCAN_BYTES = 1 << 20;
+  private static final int MAX_PLAUSIBLE_FILE = 900_000_000;
+
+  private final Disk disk;
+  private final WalSectors sectors;
+  private final long salt;
+  private final long fileBytes;
+  private Place place;
+  private int highestFile;
+  private @Nullable String damage;
+
+  public WalReader(Disk disk, Checkpoint checkpoint) {
+    this.disk = disk;
+    this.sectors = new WalSectors(disk);
+    this.salt = checkpoint.salt();
+    this.fileBytes = checkpoint.walFileBytes();
+    this.place = checkpoint.replayFrom();
+  }
+
+  /** The end of the longest sound prefix. */
+  public long end() {
+    return place.position();
+  }
+
+  /** The highest number of a file that the log led to, whether or not it exists. */
+  public int highestFile() {
+    return highestFile;
+  }
+
+  /** Why something that was once durable may be gone; null if at worst the tail was torn. */
+  public @Nullable String damage() {
+    return damage;
+  }
+
+  public void read(List<Integer> files, Visitor visitor) throws IOException {
+    boolean more = true;
+    while (more) {
+      if (place.file() < MAX_PLAUSIBLE_FILE) {
+        highestFile = Math.max(highestFile, place.file());
+      }
+      String name = WalFiles.name(place.file());
+      if (!files.contains(place.file())) {
+        damage = name + " is missing";
+        return;
+      }
+      try (Disk.File file = disk.open(name)) {
+        if (file.size() < fileBytes) {
+          damage = name + " has been cut short";
+        }
+        more = readFrames(file, visitor);
+      }
+    }
+    for (int i = 0; i < files.size() && damage == null; i++) {
+      lookForLaterSync(files.get(i));
+    }
+  }
+
+  /** True if the log goes on in another file. */
+  private boolean readFrames(Disk.File file, Visitor visitor) throws IOException {
+    while (true) {
+      ByteBuffer first = read(file, place.offset(), sectors.sectorBytes);
+      if (!isSound(first, 0)) {
+        return false;
+      }
+      WalFrame frame = WalFrame.parse(sectors.contents(first, 0), salt);
+      if (frame == null) {
+        return makesNoSense();
+      }
+      ByteBuffer records = readRecords(file, frame.length());
+      if (records == null) {
+        return false;
+      }
+      if (!visitor.visit(place.position(), records)) {
+        return makesNoSense();
+      }
+      place = frame.placeOfNext(place, sectors.size(frame.length()));
+      if (frame.nextFile() != WalFrame.SAME_FILE) {
+        return true;
+      }
+    }
+  }
+
+  /** Null unless every sector of the frame is sound. */
+  private @Nullable ByteBuffer readRecords(Disk.File file, int length) throws IOException {
+    // One sector beyond the end of the file is enough to fail on, whatever length is claimed.
+    long left = file.size() - place.offset() + sectors.sectorBytes;
+    int count = (int) (Math.min(sectors.size(length), left) / sectors.sectorBytes);
+    ByteBuffer bytes = read(file, place.offset(), count * sectors.sectorBytes);
+    ByteBuffer contents = ByteBuffer.allocate(count * sectors.contentBytes);
+    for (int index = 0; index < count; index++) {
+      if (!isSound(bytes, index)) {
+        return null;
+      }
+      contents.put(sectors.contents(bytes, index * sectors.sectorBytes));
+    }
+    return count * sectors.sectorBytes < sectors.size(length)
+        ? null
+        : contents.slice(WalFrame.HEADER_BYTES, length);
+  }
+
+  /**
+   * The first sector that is not sound decides. Syncs count only in order, so if that one was never
+   * finished, nothing from there on was called durable.
+   */
+  private boolean isSound(ByteBuffer frame, int index) {
+    int at = index * sectors.sectorBytes;
+    WalSectors.State state = sectors.judge(frame, at, place.position(), index);
+    if (state == WalSectors.State.DAMAGED) {
+      damagedAt(place.offset() + at);
+    }
+    return state == WalSectors.State.SOUND;
+  }
+
+  private boolean makesNoSense() {
+    damage = "the write-ahead log makes no sense at position " + place.position();
+    return false;
+  }
+
+  private void damagedAt(long offset) {
+    if (damage == null) {
+      damage = WalFiles.name(place.file()) + " is damaged at byte " + offset;
+    }
+  }
+
+  /**
+   * A sector that the disk has zeroed, or never stored, looks unfinished. A power cut can leave
+   * sound frames after such a one, but none that was written after its sync returned. That frame
+   * would be later in the same file, or early in another.
+   */
+  private void lookForLaterSync(int number) throws IOException {
+    try (Disk.File file = disk.open(WalFiles.name(number))) {
+      boolean last = number == place.file();
+      long end = last ? file.size() : Math.min(file.size(), SCAN_BYTES);
+      for (long from = last ? place.offset() : 0; from < end; from += SCAN_BYTES) {
+        ByteBuffer bytes = read(file, from, (int) Math.min(end - from, SCAN_BYTES));
+        for (int at = 0; at + sectors.sectorBytes <= bytes.limit(); at += sectors.sectorBytes) {
+          WalFrame frame = WalFrame.parse(sectors.contents(bytes, at), salt);
+          if (frame != null
+              && frame.durablePosition() > place.position()
+              && sectors.isWhole(bytes, at)) {
+            damagedAt(place.offset());
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** What lies beyond the end of the file reads as zeros: a large frame may have had to grow it. */
+  private ByteBuffer read(Disk.File file, long offset, int length) {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    try {
+      file.read(bytes, offset);
+    } catch (IOException e) {
+      damage = "the write-ahead log cannot be read (" + e + ")";
+    }
+    return bytes.clear();
+  }
+}

@@ -1,0 +1,141 @@
+package dev.keelson.store.wal;
+
+import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.StoredLog.Snapshot;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** One change in the write-ahead log, laid out as its whole length, its type, and its fields. */
+public sealed interface WalRecord {
+  /** A bound on every length that is read from a file, before its checksum can vouch for it. */
+  int MAX_BYTES = 32 << 20;
+
+  /** What precedes the {@link EntryBody} in an {@link Append}. */
+  int APPEND_PREFIX_BYTES = 21;
+
+  /** The ordinal is stored, so new types go at the end. */
+  enum Type {
+    APPEND,
+    TRUNCATE,
+    CREATE,
+    RESET,
+    DELETE,
+    NOTE,
+    INCARNATION,
+    PROBE,
+    GENERATION
+  }
+
+  /** The commit index rides behind the entries that it covers, and so is never ahead of them. */
+  record Append(long log, long commitIndex, ByteBuffer body) implements WalRecord {
+    /** Appending is the hot path, so its fields go to memory without passing through a record. */
+    static ByteBuffer putPrefix(ByteBuffer into, long log, long commitIndex, int bodyBytes) {
+      return begin(into, Type.APPEND, APPEND_PREFIX_BYTES + bodyBytes)
+          .putLong(log)
+          .putLong(commitIndex);
+    }
+  }
+
+  /** Any change but an append. */
+  sealed interface Rare extends WalRecord {}
+
+  record Truncate(long log, long afterIndex) implements Rare {}
+
+  record Create(long log, long generation) implements Rare {}
+
+  record Reset(long log, Base base, Snapshot snapshot) implements Rare {}
+
+  record Delete(long log) implements Rare {}
+
+  record Generation(long log, long generation) implements Rare {}
+
+  record Note(String key, ByteBuffer value) implements Rare {}
+
+  record Incarnation(int number) implements Rare {}
+
+  record Probe() implements Rare {}
+
+  static ByteBuffer encode(Rare record) {
+    ByteBuffer bytes =
+        switch (record) {
+          case Truncate(long log, long index) ->
+              allocate(Type.TRUNCATE, 16).putLong(log).putLong(index);
+          case Create(long log, long generation) ->
+              allocate(Type.CREATE, 16).putLong(log).putLong(generation);
+          case Reset(long log, Base base, Snapshot snapshot) ->
+              allocate(Type.RESET, 40 + snapshot.state().length)
+                  .putLong(log)
+                  .putLong(base.index())
+                  .putLong(base.term())
+                  .putLong(base.offset())
+                  .putLong(snapshot.index())
+                  .put(snapshot.state());
+          case Generation(long log, long generation) ->
+              allocate(Type.GENERATION, 16).putLong(log).putLong(generation);
+          case Delete(long log) -> allocate(Type.DELETE, 8).putLong(log);
+          case Note(String key, ByteBuffer value) -> {
+            byte[] name = key.getBytes(StandardCharsets.UTF_8);
+            yield allocate(Type.NOTE, 4 + name.length + value.remaining())
+                .putInt(name.length)
+                .put(name)
+                .put(value.duplicate());
+          }
+          case Incarnation(int number) -> allocate(Type.INCARNATION, 4).putInt(number);
+          case Probe _ -> allocate(Type.PROBE, 0);
+        };
+    return bytes.flip();
+  }
+
+  /** Takes the next record from {@code frame}, or returns null if it is malformed. */
+  static @Nullable WalRecord decode(ByteBuffer frame) {
+    try {
+      ByteBuffer in = take(frame, frame.getInt() - Integer.BYTES);
+      return switch (Type.values()[in.get()]) {
+        case APPEND -> new Append(in.getLong(), in.getLong(), in.slice());
+        case TRUNCATE -> new Truncate(in.getLong(), in.getLong());
+        case CREATE -> new Create(in.getLong(), in.getLong());
+        case RESET ->
+            new Reset(
+                in.getLong(),
+                new Base(in.getLong(), in.getLong(), in.getLong()),
+                new Snapshot(in.getLong(), copy(in)));
+        case GENERATION -> new Generation(in.getLong(), in.getLong());
+        case DELETE -> new Delete(in.getLong());
+        case NOTE ->
+            new Note(new String(copy(take(in, in.getInt())), StandardCharsets.UTF_8), in.slice());
+        case INCARNATION -> new Incarnation(in.getInt());
+        case PROBE -> new Probe();
+      };
+    } catch (BufferUnderflowException | IndexOutOfBoundsException malformed) {
+      return null;
+    }
+  }
+
+  /** The bytes from position to limit. */
+  static byte[] copy(ByteBuffer bytes) {
+    byte[] copy = new byte[bytes.remaining()];
+    bytes.get(bytes.position(), copy);
+    return copy;
+  }
+
+  private static ByteBuffer take(ByteBuffer from, int length) {
+    ByteBuffer taken = from.slice(from.position(), length);
+    from.position(from.position() + length);
+    return taken;
+  }
+
+  private static ByteBuffer allocate(Type type, int fieldBytes) {
+    int length = Integer.BYTES + 1 + fieldBytes;
+    return begin(ByteBuffer.allocate(length), type, length);
+  }
+
+  private static ByteBuffer begin(ByteBuffer into, Type type, int length) {
+    if (length > MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "cannot store %d bytes at once; the limit is %d".formatted(length, MAX_BYTES));
+    }
+    return into.putInt(length).put((byte) type.ordinal());
+  }
+}

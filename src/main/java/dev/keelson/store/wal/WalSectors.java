@@ -1,0 +1,114 @@
+package dev.keelson.store.wal;
+
+import dev.keelson.store.disk.Disk;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * How a frame lies in sectors, so that damage can be told from a write that never finished. A frame
+ * has its sectors to itself, and each is laid out as:
+ *
+ * <pre>mark | contents | checksum of both | mark again</pre>
+ *
+ * Marks rise along the log. A sector that a write has not reached, or not to its end, therefore
+ * still has a lower one at one end at least: zero in a new file, an earlier frame's in a reused
+ * one. A sector that fails its checksum and has no such mark was changed by something else.
+ */
+final class WalSectors {
+  /** What has become of one sector of a frame. */
+  enum State {
+    SOUND,
+    UNFINISHED,
+    DAMAGED
+  }
+
+  private static final int MARK_BYTES = Long.BYTES;
+  private static final int TRAILER_BYTES = Integer.BYTES + MARK_BYTES;
+
+  /**
+   * Marks are stored multiplied by this, so that a changed one does not look like a lower one. Any
+   * single flipped bit moves a mark by more than 2^58.
+   */
+  private static final long SCRAMBLE = 0x9e3779b97f4a7c15L;
+
+  private static final long UNSCRAMBLE = 0xf1de83e19937733dL;
+
+  final int sectorBytes;
+  final int contentBytes;
+  private final byte[] zeros;
+  private final CRC32C crc = new CRC32C();
+
+  /** For one thread at a time. */
+  WalSectors(Disk disk) {
+    this.sectorBytes = disk.sectorBytes();
+    this.contentBytes = sectorBytes - MARK_BYTES - TRAILER_BYTES;
+    this.zeros = new byte[contentBytes];
+  }
+
+  /** The space that a frame with {@code length} bytes of records takes in its file. */
+  int size(int length) {
+    return Math.ceilDiv(WalFrame.HEADER_BYTES + length, contentBytes) * sectorBytes;
+  }
+
+  /** Lays out a frame from the start of {@code into}, and leaves that ready to be written. */
+  void encode(WalFrame frame, long position, WalMemory.View records, ByteBuffer into) {
+    into.clear();
+    long next = position;
+    long end = position + frame.length();
+    for (int index = 0; next < end; index++) {
+      int start = into.position();
+      int contentsEnd = start + MARK_BYTES + contentBytes;
+      long mark = mark(position, index);
+      into.putLong(mark);
+      if (index == 0) {
+        frame.put(into);
+      }
+      int piece = (int) Math.min(end - next, contentsEnd - into.position());
+      records.copy(next, piece, into);
+      next += piece;
+      into.put(zeros, 0, contentsEnd - into.position());
+      int checksum = checksum(into, start);
+      into.position(contentsEnd).putInt(checksum).putLong(mark);
+    }
+    into.flip();
+  }
+
+  /** Judges the sector at {@code at}, as number {@code index} of the frame at {@code position}. */
+  State judge(ByteBuffer bytes, int at, long position, int index) {
+    long first = bytes.getLong(at);
+    long last = bytes.getLong(at + sectorBytes - MARK_BYTES);
+    if (first == mark(position, index) && isWhole(bytes, at)) {
+      return State.SOUND;
+    }
+    return isOlder(first, position) || isOlder(last, position) ? State.UNFINISHED : State.DAMAGED;
+  }
+
+  /** Whether the sector at {@code at} is as some frame wrote it. */
+  boolean isWhole(ByteBuffer bytes, int at) {
+    return checksum(bytes, at) == bytes.getInt(at + sectorBytes - TRAILER_BYTES);
+  }
+
+  ByteBuffer contents(ByteBuffer bytes, int at) {
+    return bytes.slice(at + MARK_BYTES, contentBytes);
+  }
+
+  /**
+   * Moves the position of {@code bytes}: a slice for each sector would be garbage on the hot path.
+   */
+  private int checksum(ByteBuffer bytes, int at) {
+    int limit = bytes.limit();
+    crc.reset();
+    crc.update(bytes.limit(at + sectorBytes - TRAILER_BYTES).position(at));
+    bytes.limit(limit);
+    return (int) crc.getValue();
+  }
+
+  /** A frame has more bytes than sectors, so none of its marks exceeds the next one's position. */
+  private static long mark(long position, int index) {
+    return (position + 1 + index) * SCRAMBLE;
+  }
+
+  private static boolean isOlder(long mark, long position) {
+    return Long.compareUnsigned(mark * UNSCRAMBLE, position) <= 0;
+  }
+}

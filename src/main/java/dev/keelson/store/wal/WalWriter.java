@@ -1,0 +1,165 @@
+package dev.keelson.store.wal;
+
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.wal.WalFrame.Place;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the write-ahead log's threads do, in turns: one write and one sync for all that the loop has
+ * published.
+ */
+public final class WalWriter {
+  /** With two syncs under way, half a sync apart, an entry waits a quarter of one for its turn. */
+  public static final int THREADS = 2;
+
+  /**
+   * What one turn made durable, and the files that it moved on to.
+   *
+   * @param syncs one for each file that it wrote to
+   */
+  record Synced(Place next, List<Integer> enteredFiles, int syncs) {}
+
+  private final Disk disk;
+  private final WalMemory memory;
+  private final WalFiles files;
+  private final WalSectors sectors;
+  private final long salt;
+  private final int frameBytes;
+  private final long rollOffset;
+  private final ByteBuffer buffer;
+  private final List<Handle> handles = new ArrayList<>();
+  private volatile boolean turnQueued;
+  private volatile long published;
+  private volatile long confirmed;
+  private Place place;
+  private @Nullable WalEndFile endFile;
+
+  WalWriter(
+      Disk disk, StoreSettings settings, WalMemory memory, WalFiles files, long salt, Place start) {
+    this.disk = disk;
+    this.memory = memory;
+    this.files = files;
+    this.sectors = new WalSectors(disk);
+    this.salt = salt;
+    this.frameBytes = settings.chunkBytes();
+    this.rollOffset = settings.walFileBytes() - settings.walFileBytes() / 16;
+    this.buffer = disk.allocate(sectors.size(frameBytes));
+    this.published = start.position();
+    this.confirmed = start.position();
+    this.place = start;
+    while (handles.size() < THREADS) {
+      handles.add(new Handle());
+    }
+  }
+
+  /**
+   * Called on the loop. True if a turn must be queued; otherwise one that has yet to start will
+   * take this too, so a busy thread goes from sync to sync without waiting for the loop.
+   */
+  boolean publish(long position) {
+    published = position;
+    if (turnQueued) {
+      return false;
+    }
+    turnQueued = true;
+    return true;
+  }
+
+  /** Called on the loop, once this position and all before it are known to be durable. */
+  void confirm(long position) {
+    confirmed = position;
+  }
+
+  /** Turns write one at a time, but their syncs may overlap. */
+  Synced takeTurn(int thread) throws IOException {
+    Handle handle = handles.get(thread);
+    Synced synced = write(handle);
+    handle.sync();
+    return synced;
+  }
+
+  private synchronized Synced write(Handle handle) throws IOException {
+    // In this order, the loop either finds the flag clear or has its position read here.
+    turnQueued = false;
+    long end = published;
+    WalMemory.View view = memory.view();
+    List<Integer> entered = new ArrayList<>(0);
+    int syncs = 1;
+    while (place.position() < end) {
+      Disk.File file = handle.forWriting(place.file());
+      handle.unsynced = true;
+      WalFrame frame = writeFrame(file, view, frameLength(view, end));
+      place = frame.placeOfNext(place, sectors.size(frame.length()));
+      if (frame.nextFile() != WalFrame.SAME_FILE) {
+        entered.add(place.file());
+        syncs += place.position() < end ? 1 : 0;
+      }
+    }
+    if (endFile == null) {
+      endFile = new WalEndFile(disk);
+    }
+    endFile.write(place.position());
+    return new Synced(place, entered, syncs);
+  }
+
+  /** As many whole records as the buffer holds, and one at least. */
+  private int frameLength(WalMemory.View view, long end) {
+    long start = place.position();
+    if (end - start <= frameBytes) {
+      return (int) (end - start);
+    }
+    int length = 0;
+    while (true) {
+      int next = view.slice(start + length, Integer.BYTES).getInt(0);
+      if (length + next > frameBytes) {
+        return length == 0 ? next : length;
+      }
+      length += next;
+    }
+  }
+
+  /** The frame that fills a file names the next, so moving on costs no write or sync of its own. */
+  private WalFrame writeFrame(Disk.File into, WalMemory.View view, int length) throws IOException {
+    int size = sectors.size(length);
+    ByteBuffer bytes = length <= frameBytes ? buffer : ByteBuffer.allocate(size);
+    int nextFile = place.offset() + size >= rollOffset ? files.take() : WalFrame.SAME_FILE;
+    WalFrame frame = new WalFrame(salt, confirmed, length, nextFile);
+    sectors.encode(frame, place.position(), view, bytes);
+    into.write(bytes, place.offset());
+    return frame;
+  }
+
+  /**
+   * One thread's own descriptor. The kernel reports a failed write once to each, so with a shared
+   * one a sync could succeed because another had taken its error.
+   */
+  private final class Handle {
+    private Disk.@Nullable File file;
+    private int number;
+    private boolean unsynced;
+
+    Disk.File forWriting(int wanted) throws IOException {
+      if (file == null || number != wanted) {
+        sync();
+        if (file != null) {
+          file.close();
+        }
+        file = disk.openOrCreate(WalFiles.name(wanted));
+        number = wanted;
+      }
+      return file;
+    }
+
+    void sync() throws IOException {
+      if (file != null && unsynced) {
+        file.sync();
+        unsynced = false;
+      }
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package dev.keelson.cluster.controller;
+
+import static dev.keelson.cluster.metadata.Verdict.ALREADY_EXISTS;
+import static dev.keelson.cluster.metadata.Verdict.DONE;
+import static dev.keelson.cluster.metadata.Verdict.NOT_DRAINED;
+import static dev.keelson.cluster.metadata.Verdict.NOT_ENOUGH_NODES;
+import static dev.keelson.cluster.metadata.Verdict.NOT_FOUND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataUpdate;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.cluster.placement.Fleet;
+import dev.keelson.partition.Partitions;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ControllerLogicTest {
+  private final ControllerRig desk = new ControllerRig(4);
+
+  @Test
+  void eachTopicOfACommandIsJudgedByItself() {
+    var usual = TopicSettings.DEFAULT;
+    var command =
+        new Command.CreateTopics(
+            List.of(
+                NewTopic.named("scans"),
+                NewTopic.named("scans"),
+                NewTopic.named("no spaces"),
+                new NewTopic("empty", 0, 3, usual),
+                new NewTopic("none", 1, 0, usual),
+                new NewTopic("wide", 1, 5, usual),
+                new NewTopic("odd", 1, 3, new TopicSettings(-2, -1, 1, false)),
+                new NewTopic("huge", Integer.MAX_VALUE, 3, usual)));
+
+    assertThat(desk.submit(command))
+        .containsExactly(
+            DONE,
+            ALREADY_EXISTS,
+            Verdict.INVALID_NAME,
+            Verdict.INVALID_PARTITIONS,
+            Verdict.INVALID_REPLICAS,
+            NOT_ENOUGH_NODES,
+            Verdict.INVALID_SETTINGS,
+            Verdict.TOO_LARGE);
+    assertThat(desk.metadata().topics()).extracting(Topic::name).containsExactly("scans");
+  }
+
+  @Test
+  void validatingCreatesNothing() {
+    long version = desk.cache.version();
+
+    assertThat(desk.submit(new Command.CreateTopics(List.of(NewTopic.named("scans")), true)))
+        .containsExactly(DONE);
+    assertThat(desk.cache.version()).isEqualTo(version);
+  }
+
+  @Test
+  void aRepeatedCreateIsDoneOnceEvenIfTheTopicHasSinceBeenDeleted() {
+    var first = desk.firstSending(create("scans"));
+    List<ControllerReply> answer = desk.decide(first);
+
+    assertThat(desk.decide(repeat(first))).isEqualTo(answer);
+    desk.submit(new Command.DeleteTopics(List.of(topic("scans").id())));
+    assertThat(desk.decide(repeat(first))).isEqualTo(answer);
+    assertThat(desk.metadata().topics()).isEmpty();
+  }
+
+  @Test
+  void aSendingThatArrivesAfterItsRepeatWasRefusedIsRefusedToo() {
+    desk.submit(create("scans"));
+    var delayed = desk.firstSending(create("scans"));
+    List<ControllerReply> refusal = desk.decide(repeat(delayed));
+    desk.submit(new Command.DeleteTopics(List.of(topic("scans").id())));
+
+    assertThat(desk.decide(delayed)).isEqualTo(refusal);
+  }
+
+  @Test
+  void aRepeatWhoseReceiptIsGoneIsNotGuessedAt() {
+    var first = desk.firstSending(create("scans"));
+    desk.decide(first);
+    for (int i = 0; i < 10_000; i++) {
+      desk.submit(put("counter", "" + i, false));
+    }
+
+    assertThat(desk.decide(repeat(first))).containsExactly(new ControllerReply.Forgotten());
+  }
+
+  @Test
+  void aStreamIdIsNotUsedAgainEvenAfterASnapshot() {
+    desk.submit(create("scans"));
+    long old = topic("scans").partitionId(0);
+    desk.submit(new Command.DeleteTopics(List.of(topic("scans").id())));
+    desk.cache.replace(
+        ((MetadataUpdate.Snapshot) MetadataUpdate.decode(desk.cache.snapshot())).toMetadata());
+    desk.submit(create("parcels"));
+
+    assertThat(topic("parcels").partitionId(0)).isGreaterThan(old);
+    assertThat(desk.metadata().placement(old)).isNull();
+  }
+
+  @Test
+  void requestsInOneDeltaSeeEachOther() {
+    desk.submit(create("scans"));
+    var old = topic("scans").id();
+
+    List<ControllerReply> replies =
+        desk.decide(
+            desk.firstSending(new Command.AddPartitions(old, 3)),
+            desk.firstSending(new Command.DeleteTopics(List.of(old))),
+            desk.firstSending(new Command.AddPartitions(old, 5)),
+            desk.firstSending(create("scans")));
+
+    assertThat(replies.subList(0, 3))
+        .extracting(reply -> ((ControllerReply.Decided) reply).verdicts().getFirst())
+        .containsExactly(DONE, DONE, NOT_FOUND);
+    assertThat(replies.getLast())
+        .as("the name is not free yet")
+        .isEqualTo(new ControllerReply.NotNow());
+    assertThat(desk.metadata().placements()).hasSize(1);
+  }
+
+  @Test
+  void alteringOneSettingLeavesTheOthers() {
+    desk.submit(create("scans"));
+    desk.submit(new Command.AlterSettings(topic("scans").id(), 1000L, null, null));
+    desk.submit(new Command.AlterSettings(topic("scans").id(), null, null, 99));
+
+    assertThat(topic("scans").settings()).isEqualTo(new TopicSettings(1000, -1, 99, false));
+  }
+
+  @Test
+  void theFirstTopicWaitsForTheFoundersRatherThanGetFewerReplicas() {
+    var young = new ControllerRig(2);
+
+    assertThat(young.decide(young.firstSending(create("scans"))))
+        .containsExactly(new ControllerReply.NotNow());
+  }
+
+  @Test
+  void aNodeIsRemovedOnlyOnceDrainedAndThenStaysOutUntilItsDiskIsEmptied() {
+    assertThat(desk.submit(new Command.RemoveNode(4))).containsExactly(NOT_DRAINED);
+    assertThat(desk.submit(new Command.DrainNode(4))).containsExactly(DONE);
+    assertThat(desk.submit(new Command.DrainNode(3))).containsExactly(NOT_ENOUGH_NODES);
+    assertThat(desk.submit(new Command.RemoveNode(4))).containsExactly(DONE);
+
+    Node old = Fleet.node(4, "");
+    desk.decide(new ControllerRequest.Register(List.of(old)));
+    assertThat(desk.metadata().node(4)).isNull();
+
+    var emptied =
+        new Node(4, "", 99, old.kafka(), old.http(), old.peer(), old.maxReplicas(), old.state());
+    desk.decide(new ControllerRequest.Register(List.of(emptied)));
+    assertThat(desk.metadata().node(4)).isEqualTo(emptied);
+  }
+
+  @Test
+  void onlyTheLatestRemovalsAreRememberedAndASnapshotKeepsTheirOrder() {
+    var metadata = new Metadata(7, 0, 0);
+    for (int id = Metadata.MAX_REMOVED_NODES + 1; id > 1; id--) {
+      metadata.apply(1, List.of(new Change.NodePut(Fleet.node(id, "").in(Node.State.REMOVED))));
+    }
+    Metadata restored = MetadataUpdate.Snapshot.of(metadata).toMetadata();
+
+    restored.apply(2, List.of(new Change.NodePut(Fleet.node(1, "").in(Node.State.REMOVED))));
+
+    assertThat(restored.removedNode(Metadata.MAX_REMOVED_NODES + 1)).isNull();
+    assertThat(restored.asChanges()).hasSize(Metadata.MAX_REMOVED_NODES);
+  }
+
+  @Test
+  void aDrainAndATopicThatNeedsEveryNodeAreNotBothAcceptedInOneDelta() {
+    var wide = new Command.CreateTopics(List.of(new NewTopic("all", 1, 4, TopicSettings.DEFAULT)));
+    var drain = new Command.DrainNode(4);
+
+    for (var order : List.<List<Command>>of(List.of(wide, drain), List.of(drain, wide))) {
+      var fresh = new ControllerRig(4);
+
+      assertThat(fresh.decide(fresh.firstSending(order.get(0)), fresh.firstSending(order.get(1))))
+          .extracting(reply -> ((ControllerReply.Decided) reply).verdicts().getFirst())
+          .containsExactly(DONE, NOT_ENOUGH_NODES);
+    }
+  }
+
+  @Test
+  void valuesAreListedByPrefix() {
+    desk.submit(put("user/ann", "1", true));
+    desk.submit(put("user/bob", "2", true));
+    desk.submit(put("users", "3", true));
+
+    assertThat(desk.submit(put("user/ann", "4", true))).containsExactly(ALREADY_EXISTS);
+    assertThat(desk.submit(new Command.DeleteValue("user/bob"))).containsExactly(DONE);
+    assertThat(desk.submit(new Command.DeleteValue("user/bob"))).containsExactly(NOT_FOUND);
+    assertThat(desk.metadata().values("user/"))
+        .containsOnlyKeys("user/ann")
+        .containsValue(UTF_8.encode("1"));
+  }
+
+  @Test
+  void theLargestMetadataThatIsAllowedFitsInOneBatch() {
+    List<Verdict> verdicts = List.of();
+    for (int round = 0; !verdicts.contains(Verdict.TOO_LARGE); round++) {
+      String prefix = "depot-" + round + "-";
+      verdicts =
+          desk.submit(
+              create(IntStream.range(0, 5000).mapToObj(i -> prefix + i).toArray(String[]::new)));
+    }
+
+    assertThat(desk.metadata().topics()).hasSizeGreaterThan(45_000);
+    assertThat(desk.cache.snapshot().remaining())
+        .isLessThan(Partitions.MAX_BATCH_BYTES - (1 << 20));
+  }
+
+  private Topic topic(String name) {
+    return requireNonNull(desk.metadata().topic(name));
+  }
+
+  private static Command create(String... names) {
+    return new Command.CreateTopics(Stream.of(names).map(NewTopic::named).toList());
+  }
+
+  private static Command put(String key, String value, boolean onlyIfAbsent) {
+    return new Command.PutValue(key, UTF_8.encode(value), onlyIfAbsent);
+  }
+
+  private static ControllerRequest repeat(ControllerRequest.Submit first) {
+    return new ControllerRequest.Submit(first.id(), first.sinceVersion(), true, first.command());
+  }
+}

@@ -1,0 +1,70 @@
+package dev.keelson.cluster.controller;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Change;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.MetadataDelta;
+import dev.keelson.cluster.metadata.MetadataUpdate;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.cluster.placement.Fleet;
+import dev.keelson.cluster.placement.Placer;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** A controller with no log or network: each delta is encoded, decoded and applied at once. */
+public final class ControllerRig {
+  public final MetadataCache cache = new MetadataCache();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Placer placer = new Placer(_ -> true);
+
+  /** Nodes 1 to 3 are the founders, and nodes 1 to {@code registered} have registered. */
+  public ControllerRig(int registered) {
+    List<ReplicaSlot> slots =
+        List.of(new ReplicaSlot(1, 0), new ReplicaSlot(2, 0), new ReplicaSlot(3, 0));
+    var first = new Metadata(7, 0, 0);
+    first.apply(0, List.of(new Change.Placed(new Placement(0, 0, slots, List.of(), List.of()))));
+    cache.replace(first);
+    for (int id = 1; id <= registered; id++) {
+      decide(new ControllerRequest.Register(List.of(Fleet.node(id, ""))));
+    }
+  }
+
+  public Metadata metadata() {
+    return cache.metadata();
+  }
+
+  public ControllerRequest.Submit firstSending(Command command) {
+    return new ControllerRequest.Submit(random.nextLong(), cache.version(), false, command);
+  }
+
+  public List<Verdict> submit(Command command) {
+    return ((ControllerReply.Decided) decide(firstSending(command)).getFirst()).verdicts();
+  }
+
+  /** Decides the requests in one delta. */
+  public List<ControllerReply> decide(ControllerRequest... requests) {
+    var delta = new MetadataDelta(metadata(), cache.version() + 1);
+    var decider = new ControllerLogic(delta, placer, _ -> true, random);
+    List<ControllerReply> replies =
+        Stream.of(requests)
+            .map(
+                request ->
+                    ControllerReply.decode(
+                        decider.decide(ControllerRequest.decode(request.encode())).encode()))
+            .toList();
+    if (!delta.changes().isEmpty()) {
+      ByteBuffer bytes =
+          new MetadataUpdate.Delta(delta.version(), cache.version(), delta.changes()).encode();
+      cache.accept(MetadataUpdate.decode(bytes), bytes);
+    }
+    if (delta.upsetsLayouts()) {
+      placer.forget();
+    }
+    return replies;
+  }
+}

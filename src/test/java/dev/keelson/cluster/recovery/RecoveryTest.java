@@ -1,0 +1,434 @@
+package dev.keelson.cluster.recovery;
+
+import static dev.keelson.cluster.Operator.partOf;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.Recoveries.Outcome;
+import dev.keelson.cluster.Recoveries.Scope;
+import dev.keelson.cluster.RecoveryPlan;
+import dev.keelson.cluster.RecoveryPlan.Loss;
+import dev.keelson.cluster.RecoveryPlan.Obstacle;
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.raft.Raft;
+import dev.keelson.sim.Publish;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Partitions that have lost their majority. The simulator fails any run in which a log forks. */
+class RecoveryTest {
+  private Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private Operator operator = new Operator(cluster);
+  private final SimNode survivor = cluster.node(3);
+  private final List<SimNode> others = List.of(cluster.node(1), cluster.node(2));
+
+  @Test
+  void twoOfThreeDisksAreLost() {
+    saveEverywhere("parcel 1");
+    others.forEach(SimNode::wipe);
+    others.forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    assertThat(cluster.currentLeaderOf(partitionId())).isNull();
+    assertThat(survivor.core().replicaManager().holdups().needRecovery()).isEqualTo(2);
+
+    RecoveryPlan plan = operator.recover(cluster.node(1));
+
+    assertThat(plan.partitions()).hasSize(2);
+    assertThat(partOf(plan, "scans"))
+        .isEqualTo(
+            new RecoveryPlan.Partition(
+                "scans",
+                0,
+                3,
+                1,
+                1,
+                Loss.UNKNOWN,
+                List.of(),
+                List.of(1, 2),
+                placement().replicas(),
+                2));
+    operator.save("scans", "parcel 2");
+    operator.awaitWhole();
+    survivor.crash();
+    assertThat(cluster.withStream("returns").readAll("scans"))
+        .containsExactly("parcel 1", "parcel 2");
+  }
+
+  @Test
+  void foldersThatWereAllMovedLoseNothingAndCopyNothing() {
+    for (int i = 0; i < 200; i++) {
+      operator.save("scans", "x".repeat(10_000));
+    }
+    moveEveryFolder();
+    long sentBefore = sentBytes();
+
+    RecoveryPlan plan = operator.recover(survivor);
+    operator.awaitWhole();
+
+    assertThat(plan.partitions()).hasSize(2).allMatch(each -> each.loss() == Loss.NONE_KNOWN);
+    assertThat(sentBytes() - sentBefore).isLessThan(200_000);
+    assertThat(cluster.readAll("scans")).hasSize(200);
+  }
+
+  @Test
+  void aChangeThatIsOnlyInTheControllersLogIsKept() {
+    cluster.runFor(seconds(2));
+    cluster.withStream("first").withStream("last");
+    operator.save("last", "parcel 1");
+    moveEveryFolder();
+    assertThat(cluster.nodes()).allMatch(node -> node.metadata().topic("last") == null);
+
+    operator.recover(survivor);
+    cluster.runFor(seconds(1));
+    operator.recover(survivor);
+
+    assertThat(cluster.readAll("last")).containsExactly("parcel 1");
+  }
+
+  @Test
+  void aPartitionThatHasItsMajorityIsLeftAlone() {
+    assertThat(operator.plan(survivor).partitions()).isEmpty();
+
+    others.forEach(SimNode::crash);
+    cluster.runFor(seconds(1));
+    RecoveryPlan withoutThem = operator.plan(survivor);
+    others.getLast().start();
+    cluster.runFor(millis(200));
+
+    assertThat(withoutThem.partitions()).hasSize(2);
+    assertThat(operator.confirm(survivor, Scope.ALL, withoutThem))
+        .isEqualTo(new Recoveries.Outdated());
+    assertThat(placement().recovery().version()).isZero();
+  }
+
+  @Test
+  void votersThatCannotYetElectAreNotGivenUp() {
+    cluster.nodes().forEach(SimNode::crash);
+    others.forEach(node -> node.restartOnSnapshot(node.disk().backup()));
+    cluster.runFor(seconds(2)); // They wait for the third node.
+
+    RecoveryPlan plan = operator.plan(others.getFirst());
+
+    assertThat(plan.partitions()).isEmpty();
+    assertThat(plan.skipped()).isNotEmpty().allMatch(each -> each.why() == Obstacle.HAS_MAJORITY);
+  }
+
+  @Test
+  void noMessageIsSavedOnTheSurvivorAloneWhileOthersAreBeingRebuilt() {
+    saveEverywhere("parcel 1");
+    others.forEach(SimNode::wipe);
+    others.forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+    RecoveryPlan plan = operator.plan(survivor);
+    operator.begin(survivor, Scope.ALL, plan);
+    cluster.leaderOf("scans");
+    others.forEach(node -> node.disk().freeze());
+
+    Publish publish = cluster.publish(survivor, "scans", "parcel 2");
+    cluster.runFor(seconds(3));
+    assertThat(publish.isAnswered()).isFalse();
+    assertThat(survivor.core().replicaManager().holdups().stuck()).isOne();
+
+    others.forEach(node -> node.disk().thaw());
+    cluster.await("the publish", publish::isSaved);
+  }
+
+  @Test
+  void anOldMajorityThatRestartsTogetherDoesNotForkTheLog() {
+    int incarnation = others.getFirst().store().incarnation();
+    loseTheOthersAfter(() -> operator.save("scans", "lost"));
+    assertThat(partOf(operator.recover(survivor), "scans").minCopies()).isOne();
+    operator.save("scans", "parcel 2");
+
+    survivor.host().setLagNanos(millis(100)); // Time enough to elect before the metadata comes.
+    others.forEach(SimNode::start);
+    for (int i = 0; i < 100; i++) {
+      cluster.publish(others.getFirst(), "scans", "late");
+      cluster.runFor(millis(20));
+    }
+    survivor.host().setLagNanos(0);
+    operator.awaitWhole();
+
+    survivor.crash();
+    assertThat(cluster.readAll("scans")).startsWith("parcel 1", "parcel 2").doesNotContain("lost");
+    assertThat(others.getFirst().store().incarnation()).isEqualTo(incarnation);
+  }
+
+  /** Their volumes have stayed mounted, so no wait after a restart holds them back. */
+  @Test
+  void anOldMajorityElectsNobodyWhileItFetchesTheMetadata() {
+    cluster = Simulation.ofNodes(4).withStream("scans");
+    operator = new Operator(cluster);
+    saveEverywhere("parcel 1");
+    List<SimNode> replicas = cluster.replicasOf("scans");
+    List<SimNode> old = replicas.subList(0, 2);
+    SimNode spare =
+        cluster.nodes().stream().filter(node -> !replicas.contains(node)).findFirst().orElseThrow();
+    old.forEach(SimNode::crash);
+    cluster.runFor(seconds(2));
+    operator.recover(spare);
+    operator.save("scans", "parcel 2");
+    replicas.getLast().crash();
+
+    // The only node that knows is so far away that its metadata comes after the roll call.
+    spare.host().setLagNanos(millis(100));
+    old.forEach(SimNode::start);
+    cluster.await("links", () -> old.stream().allMatch(n -> n.core().peers().isUp(spare.id())));
+
+    spare.host().setLagNanos(millis(300));
+
+    assertThat(cluster.runUntil(() -> old.stream().anyMatch(this::leads), seconds(5))).isFalse();
+    assertThat(old).allMatch(node -> node.metadata().version() == spare.metadata().version());
+  }
+
+  @Test
+  void anOldMajorityElectsNobodyWhileItsReplicasWaitToBeDeleted() {
+    saveEverywhere("parcel 1");
+    survivor.host().isolate();
+    cluster.runFor(seconds(3));
+    saveEverywhere("lost");
+    others.forEach(SimNode::crash);
+    survivor.host().rejoin();
+    operator.recover(survivor);
+
+    survivor.host().setLagNanos(millis(50));
+    others.forEach(SimNode::start);
+    cluster.runFor(millis(100));
+    others.forEach(node -> node.disk().freeze()); // So the metadata is never saved.
+
+    assertThat(cluster.runUntil(() -> others.stream().anyMatch(this::leads), seconds(5))).isFalse();
+    assertThat(others).allMatch(node -> node.metadata().version() == survivor.metadata().version());
+  }
+
+  @Test
+  void partitionsThatWereNotRecoveredKeepWhatTheirMajorityBringsBack() {
+    cluster.withStream("returns");
+    loseTheOthersAfter(() -> operator.save("returns", "kept"));
+
+    RecoveryPlan plan = operator.recover(survivor, new Scope("scans", 0));
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(plan.partitions())
+        .extracting(RecoveryPlan.Partition::stream)
+        .containsExactly(null, "scans");
+    assertThat(cluster.readAll("returns")).containsExactly("kept");
+  }
+
+  @Test
+  void aReturningReplicaThatIsNotAheadKeepsItsData() {
+    for (int i = 0; i < 200; i++) {
+      operator.save("scans", "x".repeat(10_000));
+    }
+    loseTheOthersAfter(() -> {});
+    operator.recover(survivor);
+    long sentBefore = sentBytes();
+
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(sentBytes() - sentBefore).isLessThan(200_000);
+  }
+
+  @Test
+  void idsAndVersionsThatOnlyTheLostNodesKnewAreNotUsedAgain() {
+    long[] lost = new long[2];
+    loseTheOthersAfter(
+        () -> {
+          cluster.submit(
+              cluster.node(1), new Command.CreateTopics(List.of(NewTopic.named("lost"))));
+          lost[0] = requireNonNull(cluster.node(1).metadata().topic("lost")).partitionId(0);
+          lost[1] = cluster.node(1).metadata().version();
+        });
+
+    operator.recover(survivor);
+    cluster.withStream("new", 1);
+    others.forEach(SimNode::start);
+    operator.awaitWhole();
+
+    assertThat(cluster.partitionOf("new")).isGreaterThan(lost[0]);
+    assertThat(placement().slots()).allMatch(slot -> slot.generation() > lost[1]);
+    assertThat(others)
+        .allMatch(
+            node -> node.metadata().topic("lost") == null && node.core().raftOf(lost[0]) == null);
+  }
+
+  @Test
+  void replicasThatALostChangeDeletedDoNotReturnAsEmptyVoters() {
+    cluster.withStream("returns");
+    operator.save("returns", "kept");
+    var id = requireNonNull(cluster.metadata().topic("returns")).id();
+    loseTheOthersAfter(
+        () -> cluster.submit(cluster.node(1), new Command.DeleteTopics(List.of(id))));
+    operator.recover(survivor, new Scope("scans", 0));
+
+    others.forEach(node -> node.rot(_ -> {})); // They may now give up their incarnations.
+    others.forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+    assertThat(cluster.currentLeaderOf(cluster.partitionOf("returns"))).isNull();
+
+    operator.recover(survivor);
+    assertThat(cluster.readAll("returns")).containsExactly("kept");
+  }
+
+  @Test
+  void spareNodesTakeTheSlotsOfThoseThatAreGone() {
+    cluster = Simulation.ofNodes(6).withStreams("s", 12);
+    operator = new Operator(cluster);
+    saveEverywhere("s0", "parcel 1");
+    List<SimNode> replicas = cluster.replicasOf("s0");
+    replicas.subList(1, 3).forEach(SimNode::cutPower);
+    cluster.runFor(seconds(5));
+
+    RecoveryPlan plan = operator.recover(replicas.getFirst());
+    operator.save("s0", "parcel 2");
+
+    assertThat(partOf(plan, "s0").replicas())
+        .hasSize(3)
+        .doesNotContainAnyElementsOf(plan.unreachable());
+    cluster.runFor(seconds(3));
+    replicas.getFirst().crash();
+    assertThat(cluster.readAll("s0")).containsExactly("parcel 1", "parcel 2");
+  }
+
+  @Test
+  void theControllerGoesOnFromAnotherNodesCopyIfAllItsOwnAreGone() {
+    cluster = Simulation.ofNodes(6).withStream("scans");
+    operator = new Operator(cluster);
+    cluster.nodes().subList(0, 3).forEach(SimNode::cutPower);
+    cluster.runFor(seconds(5));
+
+    RecoveryPlan plan = operator.recover(cluster.node(6));
+
+    assertThat(plan.partitions().getFirst().replicas()).containsExactlyInAnyOrder(4, 5, 6);
+    assertThat(cluster.withStream("returns").metadata().topic("scans")).isNotNull();
+  }
+
+  @Test
+  void ofTwoOperatorsAtOnceOneRecoversEachPartition() {
+    saveEverywhere("parcel 1");
+    moveEveryFolder();
+    RecoveryPlan plan = operator.plan(survivor);
+
+    List<Outcome> first = operator.begin(cluster.node(1), Scope.ALL, plan);
+    List<Outcome> second = operator.begin(cluster.node(2), Scope.ALL, plan);
+    cluster.await("both answers", () -> !first.isEmpty() && !second.isEmpty());
+    operator.awaitWhole();
+
+    assertThat(List.of(first.getFirst(), second.getFirst()))
+        .filteredOn(Recoveries.Done.class::isInstance)
+        .hasSize(1);
+    assertThat(placement().recovery().previousVersion()).isZero();
+    assertThat(cluster.readAll("scans")).containsExactly("parcel 1");
+  }
+
+  @Test
+  void aLoneSurvivorDoesNotWaitForEverAfterAReboot() {
+    loseTheOthersAfter(() -> {});
+    survivor.cutPower();
+    survivor.start();
+    cluster.runFor(seconds(1));
+    operator.recover(survivor);
+    operator.save("scans", "parcel 2");
+
+    survivor.cutPower();
+    survivor.start();
+
+    assertThat(cluster.readAll("scans")).containsExactly("parcel 1", "parcel 2");
+  }
+
+  @Test
+  void aLoneSurvivorThatIsRolledBackWaitsForThoseWhoMayHaveJoinedItSince() {
+    loseTheOthersAfter(() -> {});
+    operator.recover(survivor);
+    cluster.runFor(seconds(1));
+    var snapshot = survivor.disk().syncedOnly();
+    cluster.nodes().forEach(SimNode::start);
+    cluster.runFor(seconds(10));
+    operator.save("scans", "parcel 2");
+    cluster.runFor(seconds(3));
+
+    cluster.nodes().forEach(SimNode::crash);
+    survivor.restartOnSnapshot(snapshot);
+    cluster.runFor(seconds(10));
+    assertThat(survivor.leadership(cluster.partitionOf("scans"))).isNull();
+    cluster.nodes().forEach(SimNode::start);
+
+    assertThat(cluster.readAll("scans")).containsExactly("parcel 1", "parcel 2");
+  }
+
+  @Test
+  void aStreamWhoseOnlyDiskIsLostStartsAgainEmpty() {
+    cluster.withStream("single", 1);
+    operator.save("single", "lost");
+    SimNode only = cluster.leaderOf("single");
+    int epoch = requireNonNull(only.leadership(cluster.partitionOf("single"))).epoch();
+    only.wipe();
+    cluster.runFor(seconds(3));
+    SimNode other = cluster.node(only.id() % 3 + 1);
+    assertThat(operator.plan(other).skipped())
+        .containsExactly(new RecoveryPlan.Skipped("single", 0, Obstacle.NO_REPLICA));
+    only.start();
+    cluster.runFor(seconds(5));
+
+    assertThat(partOf(operator.recover(other), "single").loss()).isEqualTo(Loss.UNKNOWN);
+    operator.save("single", "parcel 1");
+
+    assertThat(cluster.readAll("single")).containsExactly("parcel 1");
+    assertThat(
+            requireNonNull(other.core().cluster().leaderOf(cluster.partitionOf("single"))).epoch())
+        .isGreaterThan(epoch);
+  }
+
+  /** The survivor is cut off, and the others do something more before their power fails. */
+  private void loseTheOthersAfter(Runnable unseen) {
+    saveEverywhere("parcel 1");
+    survivor.host().isolate();
+    cluster.runFor(seconds(3));
+    unseen.run();
+    cluster.runFor(seconds(2));
+    others.forEach(SimNode::cutPower);
+    survivor.host().rejoin();
+    cluster.runFor(seconds(1));
+  }
+
+  private void moveEveryFolder() {
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(node -> node.restartOnCopyOf(node.disk().backup()));
+    cluster.runFor(seconds(3));
+  }
+
+  private void saveEverywhere(String text) {
+    saveEverywhere("scans", text);
+  }
+
+  private void saveEverywhere(String stream, String text) {
+    operator.save(stream, text);
+    cluster.runFor(seconds(2));
+  }
+
+  private boolean leads(SimNode node) {
+    Raft raft = node.core().raftOf(partitionId());
+    return raft != null && raft.isLeader();
+  }
+
+  private long sentBytes() {
+    return cluster.nodes().stream().mapToLong(node -> node.host().sentBytes()).sum();
+  }
+
+  private long partitionId() {
+    return cluster.partitionOf("scans");
+  }
+
+  private Placement placement() {
+    return requireNonNull(cluster.metadata().placement(partitionId()));
+  }
+}

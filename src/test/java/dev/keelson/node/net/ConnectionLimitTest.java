@@ -1,0 +1,68 @@
+package dev.keelson.node.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.loop.HeapAccount;
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ConnectionLimitTest {
+  private final ConnectionLimit limit =
+      new ConnectionLimit(100, HeapAccount.unlimited().lastingShare(1000));
+
+  @Test
+  void aHostThatFillsTheNodeLocksOutOnlyItself() {
+    Channel earlier = connect("a device", 100);
+    List<Channel> hog = Stream.generate(() -> connect("hog", 100)).limit(20).toList();
+
+    Channel later = connect("another device", 200);
+
+    assertThat(List.of(earlier, later)).allMatch(Channel::isOpen);
+    assertThat(hog).filteredOn(Channel::isOpen).isEqualTo(hog.subList(0, 7));
+    assertThat(limit.usedBytes()).isEqualTo(1000);
+  }
+
+  @Test
+  void aNodeThatIsFullOfEqualsKeepsThemAndRefusesNewcomers() {
+    List<Channel> fleet = Stream.generate(() -> connect(new Object(), 1)).limit(100).toList();
+
+    assertThat(connect("newcomer", 1).isOpen()).isFalse();
+    assertThat(fleet).allMatch(Channel::isOpen);
+
+    fleet.getFirst().close();
+    assertThat(connect("newcomer", 1).isOpen()).isTrue();
+  }
+
+  @Test
+  void anotherBudgetsOverdraftCostsOneConnectionForEachNewcomerAndNoMore() {
+    var heap = new HeapAccount(1000);
+    var shared = new ConnectionLimit(100, heap.lastingShare(1000));
+    for (int i = 0; i < 50; i++) {
+      shared.admit(new EmbeddedChannel(), "fleet", 10);
+    }
+    heap.share(1000).charge(5000);
+
+    assertThat(shared.admit(new EmbeddedChannel(), "fleet", 10)).isFalse();
+    assertThat(shared.admit(new EmbeddedChannel(), "newcomer", 10)).isTrue();
+    assertThat(shared.connections()).isEqualTo(50);
+  }
+
+  @Test
+  void theDocumentedMemoryAdmitsThirtyThousandClients() {
+    assertThat(new Memory(640L << 20).connectionBytes() / Memory.KAFKA_CONNECTION_BYTES)
+        .isGreaterThan(30_000);
+    long costliestBytes = Memory.HTTP_CONNECTION_BYTES + Memory.TLS_BYTES;
+    assertThat(new Memory(2L << 30).connectionBytes() / costliestBytes).isGreaterThan(30_000);
+  }
+
+  private Channel connect(Object address, long bytes) {
+    var channel = new EmbeddedChannel();
+    if (!limit.admit(channel, address, bytes)) {
+      channel.close();
+    }
+    return channel;
+  }
+}

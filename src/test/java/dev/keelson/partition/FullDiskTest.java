@@ -1,0 +1,103 @@
+package dev.keelson.partition;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.sim.PublishAssert.assertThat;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.sim.Publish;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Disks that fill. The store's reserve here is a little over 2 MiB. */
+class FullDiskTest {
+  private static final long CAPACITY_BYTES = 5 << 20;
+  private static final String MESSAGE = "x".repeat(2_000);
+
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans").withStream("bulk");
+
+  @Test
+  void fillingDiskHandsOffAndLaterCatchesUpAndLeadsAgain() {
+    SimNode filling = cluster.leaderOf("scans");
+    filling.disk().setCapacityBytes(CAPACITY_BYTES);
+    var producer = cluster.producer("scans").via(() -> filling).sendSteadily(200, 2_000);
+
+    cluster.runFor(seconds(20));
+
+    assertThat(fitnessOf(filling)).isEqualTo(Fitness.FULL);
+    assertThat(cluster.leaderOf("scans")).isNotEqualTo(filling);
+
+    filling.disk().setCapacityBytes(10 * CAPACITY_BYTES);
+    cluster.await("it to lead again", () -> filling.equals(cluster.leaderOf("scans")));
+
+    assertThat(producer.errors()).isZero();
+    assertThat(producer.timings()).allMatch(timing -> timing.waitNanos() < millis(20));
+  }
+
+  @Test
+  void fullClusterRefusesWritesServesReadsAndRecoversWhenATopicIsDeleted() {
+    int saved = fillUp();
+
+    assertThat(publish("scans")).isRefused(Outcome.Reason.DISK_FULL);
+    assertThat(cluster.readAll("bulk")).hasSize(saved);
+
+    var bulk = requireNonNull(cluster.metadata().topic("bulk"));
+    assertThat(cluster.submit(new Command.DeleteTopics(List.of(bulk.id()))))
+        .isEqualTo(new CommandResult.Decided(List.of(Verdict.DONE)));
+    cluster.runFor(seconds(2));
+
+    assertThat(publish("scans")).isSavedAt(0);
+  }
+
+  @Test
+  void fullClusterRecoversWhenRetentionIsShortened() {
+    fillUp();
+
+    var bulk = requireNonNull(cluster.metadata().topic("bulk"));
+    cluster.submit(new Command.AlterSettings(bulk.id(), null, 100_000L, null));
+    cluster.runFor(seconds(2));
+
+    assertThat(publish("bulk")).isSaved();
+  }
+
+  @Test
+  void fullClusterRestartsAndStillServesReads() {
+    int saved = fillUp();
+
+    cluster.nodes().forEach(SimNode::cutPower);
+    cluster.nodes().forEach(SimNode::start);
+
+    assertThat(cluster.readAll("bulk")).hasSize(saved);
+    fillUp(); // A start frees the spare log files.
+    assertThat(publish("bulk")).isRefused(Outcome.Reason.DISK_FULL);
+  }
+
+  /** Returns how many messages that took. */
+  private int fillUp() {
+    cluster.nodes().forEach(node -> node.disk().setCapacityBytes(CAPACITY_BYTES));
+    int saved = 0;
+    while (publish("bulk").isSaved()) {
+      saved++;
+    }
+    cluster.runFor(seconds(1));
+    assertThat(cluster.nodes()).allMatch(SimNode::isRunning);
+    return saved;
+  }
+
+  private Publish publish(String name) {
+    Publish publish = cluster.publish(name, MESSAGE);
+    cluster.await("an answer", publish::isAnswered);
+    return publish;
+  }
+
+  private static Fitness fitnessOf(SimNode node) {
+    return node.core().replicaManager().disk().fitness();
+  }
+}

@@ -1,0 +1,108 @@
+package dev.keelson.partition;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.sim.Producer;
+import dev.keelson.sim.SimNetwork;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A partition with a healthy, connected majority takes writes, whatever is wrong elsewhere. */
+class HealthyMajorityTest {
+  private static final long RESUME_WITHIN_NANOS = seconds(2);
+
+  /** Too long for one packet. */
+  private static final int MESSAGE_BYTES = 2 * SimNetwork.MTU_BYTES;
+
+  private Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+
+  @Test
+  void writesResumeWhenTheLeadersDataConnectionsStall() {
+    Producer producer = writeThrough(cluster.followersOf("scans").getFirst());
+
+    cluster.leaderOf("scans").stallDataConnections();
+
+    assertThatWritesGoOn(producer);
+  }
+
+  @Test
+  void writesResumeWhenEveryNewDataConnectionOfTheLeaderStallsToo() {
+    Producer producer = writeThrough(cluster.followersOf("scans").getFirst());
+
+    cluster.leaderOf("scans").blockDataConnections();
+
+    assertThatWritesGoOn(producer);
+  }
+
+  @Test
+  void writesResumeWhenTheLeadersLargePacketsVanish() {
+    Producer producer = writeThrough(cluster.followersOf("scans").getFirst());
+
+    cluster.leaderOf("scans").loseLargePackets();
+
+    assertThatWritesGoOn(producer);
+  }
+
+  @Test
+  void writesGoOnWhenTheLeadersDiskIsFrozenAndSoAreHalfOfItsPeers() {
+    cluster = Simulation.ofNodes(5).withStream("scans").withStreams("other", 10);
+    SimNode leader = cluster.leaderOf("scans");
+    List<SimNode> followers = cluster.followersOf("scans");
+    Producer producer = writeThrough(leader);
+
+    cluster.nodes().stream()
+        .filter(node -> !followers.contains(node))
+        .forEach(node -> node.disk().freeze());
+
+    assertThatWritesGoOn(producer);
+    assertThat(cluster.leaderOf("scans")).isIn(followers);
+  }
+
+  @Test
+  void followerThatIsCutOnlyFromTheLeaderTakesWrites() {
+    SimNode follower = cluster.followersOf("scans").getFirst();
+    Producer producer = writeThrough(follower);
+
+    follower.cutFrom(cluster.leaderOf("scans"));
+
+    assertThatWritesGoOn(producer);
+  }
+
+  @Test
+  void nodeWithNoReplicaThatIsCutOnlyFromTheLeaderTakesWrites() {
+    cluster = Simulation.ofNodes(4).withStream("scans");
+    List<SimNode> replicas = cluster.replicasOf("scans");
+    SimNode outsider =
+        cluster.nodes().stream().filter(node -> !replicas.contains(node)).findFirst().orElseThrow();
+    Producer producer = writeThrough(outsider);
+
+    outsider.cutFrom(cluster.leaderOf("scans"));
+
+    assertThatWritesGoOn(producer);
+  }
+
+  /** Like an HTTP client, the producer knows only one node. */
+  private Producer writeThrough(SimNode node) {
+    Producer producer = cluster.producer("scans").via(() -> node).patience(seconds(30), millis(50));
+    producer.sendSteadily(100, MESSAGE_BYTES);
+    cluster.runFor(seconds(1));
+    return producer;
+  }
+
+  /** It runs long enough for a frozen node's memory to fill, and for a sick node to lead again. */
+  private void assertThatWritesGoOn(Producer producer) {
+    cluster.runFor(seconds(60));
+    producer.stop();
+    cluster.runFor(RESUME_WITHIN_NANOS);
+
+    assertThat(producer.unsaved()).as("messages that were never saved").isZero();
+    assertThat(
+            producer.timings().stream().mapToLong(Producer.Timing::waitNanos).max().orElseThrow())
+        .as("the longest wait")
+        .isLessThan(RESUME_WITHIN_NANOS);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.keelson.partition;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A folder is copied, its node leaves a stream and is given it again, and the copy is put back. */
+class RegivenSlotTest {
+  /** With this seed, the plans bring the stream back to the node, which is not the controller's. */
+  private static final int SEED = 1;
+
+  private final SplittableRandom random = new SplittableRandom(SEED);
+  private final Simulation cluster =
+      Simulation.setup(5 + random.nextInt(3)).seed(SEED).start().withStreams("s", 14);
+  private final String name = "s" + random.nextInt(14);
+  private final long partitionId = cluster.partitionOf(name);
+
+  @Test
+  void replicaForTheNewSlotWaitsForItsWitnessThoughItIsMadeLate() {
+    var others = cluster.metadata().topics().stream().filter(t -> !t.name().equals(name));
+    submit(new Command.DeleteTopics(others.map(Topic::id).toList()));
+    cluster.publish(name, "first");
+    cluster.runFor(seconds(5));
+    List<SimNode> founders = cluster.replicasOf(name);
+    SimNode suspect = founders.get(random.nextInt(3));
+    suspect.host().isolate();
+    cluster.runFor(seconds(2));
+    var backup = suspect.disk().backup();
+
+    submit(new Command.DrainNode(suspect.id()));
+    cluster.await("the move away", () -> isSettled() && !holds(suspect));
+    SimNode witness =
+        cluster.replicasOf(name).stream()
+            .filter(n -> !founders.contains(n))
+            .findAny()
+            .orElseThrow();
+    List<SimNode> rest =
+        cluster.nodes().stream().filter(n -> n != suspect && n != witness).toList();
+    suspect.host().rejoin();
+    rest.forEach(suspect::cutFrom);
+    slowEachLeaderUntilItIs(witness);
+    submit(new Command.ResumeNode(suspect.id()));
+    cluster.runFor(seconds(2));
+    List<SimNode> stale = rest.stream().filter(this::holds).toList();
+    submit(new Command.DrainNode(stale.get(random.nextInt(2)).id()));
+    cluster.await("the move back", () -> isSettled() && holds(suspect));
+    cluster.runFor(seconds(3));
+    rest.forEach(node -> node.disk().setSyncNanos(millis(2)));
+    rest.forEach(witness::cutFrom);
+    cluster.runFor(seconds(3));
+    cluster.await("the publish", cluster.publish(witness, name, "parcel")::isSaved);
+    cluster.runFor(seconds(3));
+
+    witness.cutPower();
+    suspect.crash();
+    cluster.network().heal();
+    cluster.runFor(seconds(3));
+    // So much has changed that it is sent a snapshot, and hears of both moves at once.
+    for (int i = 0; i < 1_100; i++) {
+      submit(new Command.PutValue("key", ByteBuffer.allocate(1_000), false));
+    }
+    suspect.disk().setSyncNanos(millis(600));
+    suspect.restartOnCopyOf(backup);
+    cluster.runFor(seconds(20));
+    witness.start();
+    cluster.runFor(seconds(20));
+
+    assertThat(cluster.readAll(name)).contains("parcel");
+  }
+
+  private void slowEachLeaderUntilItIs(SimNode wanted) {
+    for (int tries = 0; tries < 100 && cluster.leaderOf(name) != wanted; tries++) {
+      cluster.leaderOf(name).disk().setSyncNanos(millis(300));
+      cluster.publish(name, "filler");
+      cluster.runFor(millis(200));
+    }
+  }
+
+  private void submit(Command command) {
+    cluster.submit(cluster.node(1), command);
+  }
+
+  private boolean holds(SimNode node) {
+    return cluster.replicasOf(name).contains(node);
+  }
+
+  private boolean isSettled() {
+    return cluster.metadata().placements().stream()
+        .noneMatch(p -> p.partitionId() == partitionId && p.isMoving());
+  }
+}

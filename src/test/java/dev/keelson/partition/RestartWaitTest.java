@@ -1,0 +1,407 @@
+package dev.keelson.partition;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.peer.identity.RestartWait;
+import dev.keelson.raft.Raft;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.store.Store;
+import dev.keelson.store.disk.SimDisk;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node restarts while the only peer that could know its disk to be old is away. */
+class RestartWaitTest extends OnePartition {
+  @Test
+  void oldDiskThatOnlyAnAbsentPeerHasSeenDoesNotHelpAStaleNodeToWin() {
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
+    assertNothingIsLostIfTheLeaderReturnsAfter(RestartWait.DEFAULT_NANOS - seconds(1));
+  }
+
+  @Test
+  void waitCanBeMadeAsLongAsOneLikes() {
+    form(Simulation.setup(3).restartWaitNanos(FOR_EVER_NANOS));
+
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(300));
+  }
+
+  @Test
+  void copiedFolderWaitsBeyondTheLimit() {
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnCopyOf);
+    assertNothingIsLostIfTheLeaderReturnsAfter(3 * RestartWait.DEFAULT_NANOS);
+  }
+
+  @Test
+  void copiedFolderIsANewDiskEvenIfTheWaitIsZero() {
+    form(Simulation.setup(3).restartWaitNanos(0));
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnCopyOf);
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".wal"})
+  void filesThatArePutBackAroundTheSealCountAsARemount(String suffix) {
+    rollBackBehindTheStaleNodesBack(
+        (node, backup) -> {
+          int incarnation = node.store().incarnation();
+          node.crash();
+          node.tamper(disk -> disk.restoreSome(backup, name -> name.endsWith(suffix)));
+          node.start();
+          assertThat(node.store().incarnation()).as("the seal is whole").isEqualTo(incarnation);
+        });
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(RestartWait.DEFAULT_NANOS - seconds(1));
+  }
+
+  @Test
+  void twoRestoredFoldersDoNotVouchForEachOther() {
+    stale.host().isolate();
+    cluster.runFor(seconds(1));
+    var leaders = leader.disk().backup();
+    var suspects = suspect.disk().backup();
+    saveParcelVia(leader);
+
+    leader.crash();
+    suspect.restartOnCopyOf(suspects);
+    leader.restartOnCopyOf(leaders);
+    stale.host().rejoin();
+    cluster.runFor(3 * RestartWait.DEFAULT_NANOS);
+
+    assertThat(leaderNow()).as("no copy that is left has the parcel").isNull();
+  }
+
+  @Test
+  void processesThatCrashTogetherResumeAtOnceWithTheThirdNodeGone() {
+    leader.cutPower();
+    cluster.runFor(seconds(5));
+    stale.crash();
+    suspect.crash();
+    cluster.runFor(seconds(1));
+    stale.start();
+    suspect.start();
+
+    assertServesWithin(millis(1_500));
+  }
+
+  @Test
+  void crashDoesNotCutShortTheWaitThatARemountBegan() {
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
+    cluster.runFor(seconds(3));
+    suspect.restart();
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(20));
+  }
+
+  @Test
+  void peerThatWasHeardSinceTheRemountIsNotAwaitedAgainAfterACrash() {
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(seconds(2));
+    leader.cutPower();
+    suspect.restart();
+
+    assertServesWithin(millis(1_500));
+  }
+
+  @Test
+  void processThatWasDownForLongResumesAtOnceOnTheSameMount() {
+    leader.cutPower();
+    cluster.runFor(seconds(1));
+    suspect.crash();
+    cluster.runFor(seconds(60));
+
+    suspect.start();
+
+    assertServesWithin(seconds(2));
+  }
+
+  @Test
+  void timeSpentCutOffIsNoPartOfTheWait() {
+    rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
+    suspect.host().isolate();
+    cluster.runFor(2 * RestartWait.DEFAULT_NANOS);
+    suspect.host().rejoin();
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
+  }
+
+  @Test
+  void nodeThatRebootsWaitsThoughAPeerSawItGo() {
+    leader.cutPower();
+    cluster.runFor(seconds(2));
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(RestartWait.DEFAULT_NANOS - seconds(1));
+
+    assertThat(leaderNow()).isNull();
+  }
+
+  /** The peer looks away for less than a blink, but the node was running all the while. */
+  @Test
+  void closedPortAfterASilenceIsNotWitnessEnough() {
+    cluster.runFor(seconds(2));
+    stale.host().isolate();
+    var backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    cluster.runUntil(() -> !stale.core().peers().isUp(suspect.id()), seconds(1));
+    leader.pause();
+    suspect.crash();
+    stale.host().rejoin();
+    cluster.runFor(seconds(2));
+
+    suspect.restartOnSnapshot(backup);
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
+  }
+
+  /** On waking, the peer reads old heartbeats, and then finds the port closed. */
+  @Test
+  void closedPortAfterAPauseIsNotWitnessEnough() {
+    cluster.runFor(seconds(2));
+    stale.pause();
+    cluster.runFor(seconds(1));
+    var backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    cluster.runFor(seconds(2));
+    leader.pause();
+    suspect.crash();
+    stale.resume();
+    cluster.runFor(seconds(2));
+
+    suspect.restartOnSnapshot(backup);
+
+    assertNothingIsLostIfTheLeaderReturnsAfter(seconds(10));
+  }
+
+  @Test
+  void majorityGoesOnAfterTheWaitWhenOneNodeNeverReturnsFromAPowerCut() {
+    cluster.nodes().forEach(SimNode::cutPower);
+
+    stale.start();
+    suspect.start();
+
+    assertServesWithin(RestartWait.DEFAULT_NANOS + seconds(2));
+  }
+
+  @Test
+  void nobodyWaitsWhenAllReturnFromAPowerCut() {
+    cluster.nodes().forEach(SimNode::cutPower);
+
+    cluster.nodes().forEach(SimNode::start);
+
+    assertServesWithin(seconds(1));
+  }
+
+  /** Its own log names a voter that will never be heard, and only a leader can tell it better. */
+  @Test
+  void copiedFolderRejoinsAStreamWhoseVotersHaveChangedMeanwhile() {
+    cluster = Simulation.ofNodes(5).withStream("scans", 5);
+    SimNode moved = cluster.followersOf("scans").getFirst();
+    SimNode wiped = cluster.followersOf("scans").getLast();
+    cluster.runFor(seconds(2));
+    moved.crash();
+    var copy = moved.disk().backup();
+    wiped.wipe();
+    wiped.start();
+    cluster.runFor(seconds(10));
+
+    moved.tamper(disk -> disk.restore(copy));
+    moved.start();
+    cluster.runFor(seconds(20));
+
+    assertThat(moved.core().isWaitingAfterRestart(partitionId())).isFalse();
+    assertThat(cluster.leaderOf("scans").core().replicaManager().replicas())
+        .flatMap(ReplicaStatus::followers)
+        .allMatch(follower -> follower.lagEntries() == 0);
+  }
+
+  /** Its log already has the move's version, and still names the node that was to leave. */
+  @Test
+  void copiedFolderThatStoppedDuringAMoveDoesNotWaitForTheNodeThatHasLeft() {
+    form(Simulation.setup(5));
+    SimNode leaving = stale;
+    cluster.runFor(seconds(5));
+    cluster.submit(leader, new Command.DrainNode(leaving.id()));
+    Raft raft = Objects.requireNonNull(suspect.core().raftOf(partitionId()));
+    cluster.await("the swap", () -> raft.membership().swapping());
+    cluster.runFor(millis(20));
+    suspect.crash();
+    cluster.runFor(seconds(60));
+    cluster.submit(leader, new Command.RemoveNode(leaving.id()));
+    assertThat(cluster.metadata().node(leaving.id())).isNull();
+    leaving.cutPower();
+
+    suspect.restartOnCopyOf(suspect.disk().backup());
+    cluster.runFor(seconds(20));
+
+    assertThat(suspect.core().isWaitingAfterRestart(partitionId())).isFalse();
+  }
+
+  @Test
+  void newcomersCopiedFolderDoesNotWaitForAVoterThatTheSameMoveHasReplaced() {
+    form(Simulation.setup(5));
+    cluster.runFor(seconds(5));
+    cluster.submit(leader, new Command.DrainNode(stale.id()));
+    cluster.submit(leader, new Command.DrainNode(suspect.id()));
+    Raft raft = Objects.requireNonNull(leader.core().raftOf(partitionId()));
+    cluster.await("the first swap", () -> raft.membership().swapping());
+    int first = Assignment.ReplicaSlot.nodeOf(raft.membership().successor());
+    SimNode second =
+        cluster.nodes().stream()
+            .filter(node -> !List.of(leader, stale, suspect, cluster.node(first)).contains(node))
+            .findFirst()
+            .orElseThrow();
+    cluster.await("its replica", () -> second.core().raftOf(partitionId()) != null);
+    cluster.runFor(millis(20));
+
+    second.restartOnCopyOf(second.disk().backup());
+    cluster.runFor(seconds(20));
+
+    assertThat(Objects.requireNonNull(cluster.metadata().placement(partitionId())).isMoving())
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void diskFromBeforeAMoveWaitsForTheWitnessThatItsOwnAssignmentDoesNotName(boolean isCopy) {
+    form(Simulation.setup(4));
+    cluster.runFor(seconds(5));
+    List<SimNode> old = List.of(leader, stale);
+    SimNode witness =
+        cluster.nodes().stream()
+            .filter(n -> !old.contains(n) && n != suspect)
+            .findAny()
+            .orElseThrow();
+    var backup = suspect.disk().backup();
+    suspect.disk().freeze(); // So the old replicas hear of nothing that the copy lacks.
+    cluster.submit(leader, new Command.DrainNode(leader.id()));
+    cluster.runFor(seconds(20));
+    assertThat(cluster.replicasOf("scans")).contains(witness).doesNotContain(leader);
+    old.forEach(suspect::cutFrom);
+    cluster.runFor(seconds(1));
+    suspect.disk().thaw();
+    cluster.runFor(seconds(5));
+    old.forEach(witness::cutFrom);
+    cluster.runFor(seconds(4));
+    saveParcelVia(witness);
+    cluster.runFor(seconds(3));
+
+    if (isCopy) {
+      witness.wipe();
+      witness.start();
+    } else {
+      witness.cutPower();
+    }
+    suspect.crash();
+    cluster.network().heal();
+    cluster.runFor(seconds(3));
+    suspect.host().setLagNanos(millis(30));
+    suspect.tamper(isCopy ? disk -> disk.restore(backup) : disk -> disk.revertTo(backup));
+    suspect.start();
+    cluster.runFor(seconds(20));
+
+    assertThat(leaderNow()).as("no copy within reach has the parcel").isNull();
+  }
+
+  @Test
+  void replicaThatIsBeingRefilledDoesNotWaitForAFounderThatWasRemoved() {
+    cluster = Simulation.ofNodes(5).withStreams("s", 15);
+    cluster.submit(new Command.DrainNode(5));
+    cluster.runFor(seconds(40));
+    cluster.submit(new Command.RemoveNode(5));
+    cluster.node(5).cutPower();
+    cluster.runFor(seconds(5));
+    SimNode refilled = cluster.node(4);
+    refilled.wipe();
+    refilled.start();
+    cluster.await("its replicas", () -> refilled.store().logs().size() > 3);
+    cluster.runFor(millis(20));
+
+    cluster.nodes().subList(0, 4).forEach(SimNode::crash);
+    cluster.nodes().subList(0, 4).forEach(SimNode::start);
+    cluster.runFor(seconds(5));
+
+    assertThat(refilled.store().logs())
+        .noneMatch(log -> refilled.core().isWaitingAfterRestart(log.id()));
+  }
+
+  @Test
+  void diskThatIsKnownToBeOldHasNobodyToWaitFor() {
+    var copy = suspect.disk().backup();
+    cluster.publish("scans", PARCEL);
+    cluster.runFor(seconds(2));
+    stale.cutPower();
+
+    suspect.restartOnCopyOf(copy);
+    cluster.runFor(seconds(3));
+
+    assertThat(suspect.core().isWaitingAfterRestart(partitionId())).isFalse();
+  }
+
+  @Test
+  void norHasAnEmptyDisk() {
+    stale.cutPower();
+    suspect.wipe();
+    suspect.start();
+    cluster.runFor(seconds(10));
+
+    assertThat(suspect.core().raftOf(partitionId())).isNotNull();
+    assertThat(suspect.core().isWaitingAfterRestart(partitionId())).isFalse();
+  }
+
+  @Test
+  void replicaThatIsGivenAfterTheRebootWaitsForNobody() {
+    form(Simulation.setup(5).restartWaitNanos(FOR_EVER_NANOS));
+    cluster.withStream("old", 5).runFor(seconds(2));
+    cluster.node(5).cutPower();
+    cluster.node(4).cutPower();
+    cluster.node(4).start();
+    cluster.runFor(seconds(3));
+
+    cluster.withStream("new", 5).runFor(seconds(1));
+
+    assertThat(cluster.node(4).core().isWaitingAfterRestart(cluster.partitionOf("old"))).isTrue();
+    assertThat(cluster.node(4).core().isWaitingAfterRestart(cluster.partitionOf("new"))).isFalse();
+  }
+
+  /** Its log may not name the other voters, so there is no knowing whom it has to hear. */
+  @Test
+  void replicaThatHasNoAssignmentWaits() {
+    Store store = suspect.store();
+    suspect.loop().execute(() -> store.create(1_000, Integer.MAX_VALUE));
+    cluster.runFor(seconds(2));
+
+    suspect.cutPower();
+    suspect.start();
+    cluster.runFor(seconds(3));
+
+    assertThat(suspect.core().isWaitingAfterRestart(1_000)).isTrue();
+  }
+
+  /** Leaves the parcel on the paused leader alone, with the other two able to elect. */
+  private void rollBackBehindTheStaleNodesBack(BiConsumer<SimNode, SimDisk.Backup> putBack) {
+    stale.host().isolate();
+    cluster.runFor(millis(500));
+    var backup = suspect.disk().backup();
+    saveParcelVia(leader);
+    cluster.runFor(seconds(2));
+
+    leader.pause();
+    putBack.accept(suspect, backup);
+    stale.host().rejoin();
+  }
+
+  private void assertServesWithin(long limitNanos) {
+
+    assertThat(cluster.runUntil(() -> leaderNow() != null, limitNanos)).isTrue();
+  }
+}

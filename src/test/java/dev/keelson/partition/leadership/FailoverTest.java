@@ -1,0 +1,156 @@
+package dev.keelson.partition.leadership;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.partition.Depot;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.sim.Publish;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that die or are cut off, and return. All limits are in simulated time. */
+class FailoverTest {
+  @Test
+  void nodeThatIsCutOffSendsAReaderElsewhereAtOnce() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode lonely = cluster.followersOf("scans").getFirst();
+    lonely.host().isolate();
+    cluster.runFor(seconds(1));
+
+    var results = new ArrayList<ReadResult>();
+    cluster.read(lonely, cluster.partitionOf("scans"), 0, 1000, seconds(1), results::add);
+    cluster.runFor(millis(10));
+
+    assertThat(results).containsExactly(new ReadResult.Unavailable());
+  }
+
+  @Test
+  void streamsAreServedAgainWithinHalfASecondOfAPowerCut() {
+    assertFailsOverWithin(millis(500), SimNode::cutPower);
+  }
+
+  @Test
+  void streamsAreServedAgainWithinHalfASecondOfAPartition() {
+    assertFailsOverWithin(millis(500), node -> node.host().isolate());
+  }
+
+  @Test
+  void closedConnectionsStartTheElectionsAtOnce() {
+    assertFailsOverWithin(millis(100), SimNode::crash);
+  }
+
+  private static void assertFailsOverWithin(long limitNanos, Consumer<SimNode> fault) {
+    var depot = new Depot(60, 20);
+    SimNode lost = depot.cluster.node(3);
+    List<String> led = depot.ledBy(lost);
+
+    fault.accept(lost);
+    depot.cluster.runFor(limitNanos);
+
+    assertThat(led).noneMatch(name -> lost.equals(leaderNow(depot, name)));
+    assertThat(led).allMatch(name -> leaderNow(depot, name) != null);
+    assertThat(depot.partitions)
+        .allMatch(name -> depot.leaderChangesOf(name) == (led.contains(name) ? 1 : 0));
+  }
+
+  private static @Nullable SimNode leaderNow(Depot depot, String name) {
+    return depot.cluster.currentLeaderOf(depot.cluster.partitionOf(name));
+  }
+
+  @Test
+  void publishThatWasBeingForwardedToADeadLeaderGoesToTheNextAtOnce() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode forwarder = cluster.followersOf("scans").getLast();
+    var producer = cluster.producer("scans").via(() -> forwarder).sendSteadily(1000, 100);
+    cluster.runFor(seconds(1));
+
+    cluster.leaderOf("scans").crash();
+    cluster.runFor(seconds(3));
+
+    assertThat(producer.errors()).isZero();
+    assertThat(producer.timings()).allMatch(timing -> timing.waitNanos() < millis(200));
+  }
+
+  /** It wakes to find its successor's state in place of its log, with that very index committed. */
+  @Test
+  void deposedLeaderThatIsRefilledDoesNotAcknowledgeWhatItHeld() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode deposed = cluster.leaderOf("scans");
+    deposed.host().isolate();
+    Publish lost = cluster.publish(deposed, "scans", "parcel 7 left the depot");
+    cluster.runFor(millis(1));
+    deposed.pause();
+    cluster.runFor(seconds(1));
+    cluster.producer("scans").sendSteadily(100, 1_000);
+    cluster.runFor(seconds(3));
+    cluster.trimBefore(cluster.partitionOf("scans"), 200);
+    cluster.followersOf("scans").forEach(deposed::cutFrom);
+    deposed.host().rejoin();
+    cluster.runFor(seconds(5));
+
+    deposed.resume();
+    cluster.runFor(seconds(1));
+
+    assertThat(lost.outcome()).isEqualTo(new Outcome.Unknown());
+  }
+
+  @Test
+  void restartedFollowerChangesNoLeaderAndDelaysNoPublish() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode leader = cluster.leaderOf("scans");
+    var leadership = leader.leadership(cluster.partitionOf("scans"));
+    var producer = cluster.producer("scans").sendSteadily(200, 100);
+
+    cluster.followersOf("scans").getFirst().restart();
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.electionsOf("scans")).as("it re-elects itself, once").isEqualTo(2);
+    assertThat(leader.leadership(cluster.partitionOf("scans"))).isSameAs(leadership);
+    assertThat(producer.errors()).isZero();
+    assertThat(producer.timings()).allMatch(timing -> timing.waitNanos() < millis(20));
+  }
+
+  @Test
+  void restartedNodeGetsItsStreamsBackSlowlyAtFirstAndThenQuickly() {
+    var cluster = Simulation.ofNodes(3).withStreams("s", 60);
+    SimNode node = cluster.node(3);
+    long led = countLedBy(node);
+
+    for (int restarts = 0; restarts < 2; restarts++) {
+      node.crash();
+      cluster.runFor(seconds(1));
+      node.start();
+      cluster.await("its first stream", () -> countLedBy(node) > 0);
+      cluster.runFor(millis(400));
+      assertThat(countLedBy(node)).as("one from each peer").isLessThanOrEqualTo(2);
+      cluster.runFor(seconds(2));
+      assertThat(countLedBy(node)).isEqualTo(led);
+    }
+  }
+
+  private static long countLedBy(SimNode node) {
+    return node.store().logs().stream().filter(log -> node.leadership(log.id()) != null).count();
+  }
+
+  @Test
+  void cutOffNodeKnowsItAndComesBack() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    SimNode node = cluster.leaderOf("scans");
+
+    node.host().isolate();
+    cluster.runFor(millis(500));
+    assertThat(node.core().partitions().isCutOff()).isTrue();
+
+    node.host().rejoin();
+    cluster.runFor(seconds(3));
+    assertThat(node.core().partitions().isCutOff()).isFalse();
+  }
+}

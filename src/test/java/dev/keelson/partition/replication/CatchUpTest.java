@@ -1,0 +1,90 @@
+package dev.keelson.partition.replication;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.sim.Producer;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.store.StoreSettings;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A catch-up shares its links with live publishes. All limits are in simulated time. */
+class CatchUpTest {
+  private static final int MESSAGE_BYTES = 20_000;
+
+  @Test
+  void forwardedPublishesWaitLittleWhenTheLinkNarrowsUnderACatchUp() {
+    var cluster = Simulation.setup(3).store(CatchUpTest::store).start().withStream("scans");
+    SimNode behind = cluster.leaderOf("scans");
+    cluster.producer("scans").window(5).sendSteadily(200, MESSAGE_BYTES);
+    fallBehind(cluster, behind, seconds(11));
+    cluster.runFor(millis(500));
+
+    behind.host().setBytesPerSecond(10_000_000);
+    Producer forwarded = cluster.producer("scans").via(() -> behind).window(5);
+    forwarded.sendSteadily(100, 100);
+    cluster.runFor(seconds(1));
+
+    assertThat(lagOf(cluster, behind)).as("still catching up").isGreaterThan(100);
+    assertThat(forwarded.timings()).isNotEmpty().allMatch(t -> t.waitNanos() < millis(35));
+  }
+
+  @Test
+  void farAwayFollowerGainsOnAStreamThatGrowsByMoreThanAWindowEachRoundTrip() {
+    var cluster = Simulation.setup(3).store(CatchUpTest::store).start().withStream("scans");
+    SimNode far = cluster.followersOf("scans").getFirst();
+    cluster.producer("scans").window(5).sendSteadily(75, MESSAGE_BYTES);
+    far.host().setLagNanos(millis(100));
+
+    fallBehind(cluster, far, seconds(10));
+    cluster.runFor(seconds(15));
+
+    assertThat(lagOf(cluster, far)).isLessThan(50);
+  }
+
+  @Test
+  void receiptSaysHowManyLeadersFeedTheNodeNow() {
+    var cluster = Simulation.ofNodes(3).withStream("scans");
+    var counts = new ArrayList<Integer>();
+
+    for (int leader : List.of(1, 2, 2, 2, 2)) {
+      cluster
+          .node(leader)
+          .<Integer>request(
+              (core, done) -> ((ReplicaHost) core.replicaManager()).receipts.ask(3, done::accept),
+              0,
+              counts::add);
+      cluster.runFor(millis(120));
+    }
+
+    assertThat(counts).containsExactly(1, 2, 2, 1, 1);
+  }
+
+  private static void fallBehind(Simulation cluster, SimNode node, long forNanos) {
+    node.disk().freeze();
+    cluster.runFor(forNanos);
+    node.disk().thaw();
+  }
+
+  /** In entries, on the stream where it is furthest behind. */
+  private static long lagOf(Simulation cluster, SimNode node) {
+    return cluster.nodes().stream()
+        .flatMap(leader -> leader.core().replicaManager().replicas().stream())
+        .flatMap(replica -> replica.followers().stream())
+        .filter(follower -> follower.node() == node.id())
+        .mapToLong(ReplicaStatus.Follower::lagEntries)
+        .max()
+        .orElseThrow();
+  }
+
+  private static StoreSettings store(int node) {
+    return new StoreSettings(
+        node, 8 << 20, 64 << 10, 1 << 20, 8 << 20, 4 << 10, 4 << 20, 24 << 20, seconds(2));
+  }
+}

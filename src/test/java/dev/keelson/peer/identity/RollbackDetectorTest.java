@@ -1,0 +1,40 @@
+package dev.keelson.peer.identity;
+
+import static dev.keelson.loop.Nanos.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.peer.identity.RollbackDetector.Mark;
+import dev.keelson.sim.Scheduler;
+import dev.keelson.sim.SimLoop;
+import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.engine.DiskStore;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class RollbackDetectorTest {
+  private final Scheduler scheduler = new Scheduler(1);
+  private final SimLoop loop = new SimLoop(scheduler);
+
+  @Test
+  void lowerPositionThatIsHeardLaterDoesNotExcuseALoss() throws IOException {
+    DiskStore store = storeOf(1);
+    var firstRun = new RollbackDetector(1, loop, store);
+    loop.execute(() -> firstRun.recordBoot(() -> {}));
+    scheduler.runFor(seconds(1));
+    var peer = new RollbackDetector(2, loop, storeOf(2));
+    Mark mark = peer.open(1, store.incarnation(), firstRun.boot());
+    var secondRun = new RollbackDetector(1, loop, store);
+    peer.heard(mark, store.durablePosition());
+    assertThat(secondRun.provesLoss(mark)).isFalse();
+
+    peer.heard(mark, store.durablePosition() + 1);
+    peer.heard(mark, store.durablePosition());
+
+    assertThat(secondRun.provesLoss(mark)).isTrue();
+  }
+
+  private DiskStore storeOf(int node) throws IOException {
+    var disk = new SimDisk(new SimLoop(scheduler));
+    return DiskStore.open(loop, disk, disk.lanes(loop), SimDisk.settings(node, 256 << 10), _ -> {});
+  }
+}

@@ -1,0 +1,28 @@
+package dev.keelson.peer.transport;
+
+import dev.keelson.peer.Address;
+import dev.keelson.peer.identity.RollbackDetector.Boot;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** For tests, in other packages, that knock at a peer port. */
+public final class Handshakes {
+  private Handshakes() {}
+
+  /** The first frame of a caller that wants only to know who is there. Every node answers it. */
+  public static ByteBuffer whoIsThere() {
+    var nowhere = new Address("127.0.0.1", 1);
+    return new HandshakeMessage.Hello(
+            HandshakeMessage.NO_SESSION,
+            99,
+            HandshakeMessage.ANY_SEED,
+            1,
+            new Boot(1, 1),
+            nowhere,
+            0,
+            null,
+            0,
+            List.of())
+        .encode();
+  }
+}

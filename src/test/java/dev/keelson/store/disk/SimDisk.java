@@ -1,0 +1,422 @@
+package dev.keelson.store.disk;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.store.StoreSettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/**
+ * A disk in memory and in simulated time, which does the worst that {@link Disk} allows. It
+ * outlives the processes that use it: after {@link #crash} or {@link #cutPower}, open a new store.
+ */
+public final class SimDisk implements Disk {
+  /** The kinds of file that a store keeps. */
+  public enum Kind {
+    WAL(".wal"),
+    CHECKPOINT(".checkpoint"),
+    SEGMENT(".segment"),
+    INDEX(".index");
+
+    private final String suffix;
+
+    Kind(String suffix) {
+      this.suffix = suffix;
+    }
+  }
+
+  /** A copy of all files. */
+  public static final class Backup {
+    private final Map<String, SimFile> files = new TreeMap<>();
+  }
+
+  /** Thrown out of start-up by {@link #interruptAfter}. Follow it with a crash or a power cut. */
+  public static final class Interrupted extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static final long CALL_NANOS = Nanos.micros(10);
+
+  private final RandomGenerator random;
+  private final SimDiskQueues lanes;
+  private final SimFolder folder = new SimFolder();
+  private final Map<String, SimFile> visible = folder.visible;
+  private LongSupplier syncNanos = () -> Nanos.millis(2);
+  private long capacityBytes = 1L << 40;
+  private boolean failNextSync;
+  private long callsUntilInterrupt = -1;
+  private long filesMade;
+  private long mounts = 1;
+
+  /** {@code world} gives time and randomness, and goes on when a node is paused or dead. */
+  public SimDisk(Loop world) {
+    this.random = world.random();
+    this.lanes = new SimDiskQueues(world);
+  }
+
+  /** Sizes so small that files roll, and checkpoints and retention happen, all the time. */
+  public static StoreSettings settings(int nodeId, long memoryBytes) {
+    return new StoreSettings(
+        nodeId,
+        memoryBytes,
+        4 << 10,
+        16 << 10,
+        8 << 10,
+        512,
+        Math.max(32 << 10, memoryBytes / 8),
+        2 * memoryBytes + (128 << 10),
+        Nanos.millis(200));
+  }
+
+  /** Lanes for one process, whose completions run on {@code node}. */
+  public DiskQueue.Source lanes(Loop node) {
+    return _ -> lanes.open(node);
+  }
+
+  /** Sets how long syncs take from now on; at first, 2 ms. */
+  public void setSyncNanos(long nanos) {
+    syncNanos = () -> nanos;
+  }
+
+  /** As above, asking for each sync. */
+  public void setSyncNanos(LongSupplier nanos) {
+    syncNanos = nanos;
+  }
+
+  /** How long the jobs under way have left. They go on at the speed at which they began. */
+  public long busyForNanos() {
+    return lanes.busyForNanos();
+  }
+
+  /** Stops all I/O, including what is under way. Only start-up is not held. */
+  public void freeze() {
+    lanes.freeze();
+  }
+
+  public boolean isFrozen() {
+    return lanes.isFrozen();
+  }
+
+  public void thaw() {
+    lanes.thaw();
+  }
+
+  /** The next sync of a file fails, and no later one saves the writes that it covered. */
+  public void failNextSync() {
+    failNextSync = true;
+  }
+
+  /** A write that would take the files beyond this size stops there, and fails. */
+  public void setCapacityBytes(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  public long usedBytes() {
+    return visible.values().stream().mapToLong(SimFile::size).sum();
+  }
+
+  /** Throws {@link Interrupted} after so many more calls, to stop a start-up. -1 means never. */
+  public void interruptAfter(int calls) {
+    callsUntilInterrupt = calls;
+  }
+
+  /** Kills the process. What it wrote stays in the page cache, readable but not durable. */
+  public void crash() {
+    lanes.kill();
+    folder.crash(lanes.nowNanos());
+  }
+
+  /** As {@link #crash}, but the last write to each file may have been under way. */
+  public void crashInMidWrite() {
+    crash();
+    for (SimFile file : visible.values()) {
+      if (random.nextBoolean()) {
+        file.cutLastWriteShort(random);
+      }
+    }
+  }
+
+  /** Kills the process, and keeps none, some, most or all of what was not synced. */
+  public void cutPower() {
+    mounts++;
+    crashInMidWrite();
+    double[] chances = {0, 0.5, 0.9, 1};
+    folder.loseCache(chances[random.nextInt(chances.length)], random);
+  }
+
+  /** Kills the process and empties the disk. */
+  public void wipe() {
+    restore(new Backup());
+  }
+
+  /** Copies the files as they are now. Take it while no process is running. */
+  public Backup backup() {
+    Backup backup = new Backup();
+    visible.forEach((name, file) -> backup.files.put(name, file.copy(file.stamp)));
+    return backup;
+  }
+
+  /** Copies only what has been synced: the least that a power cut now could leave. */
+  public Backup syncedOnly() {
+    folder.settle(lanes.nowNanos());
+    Backup backup = new Backup();
+    folder.durable.forEach(
+        (name, file) -> backup.files.put(name, file.syncedOnly(lanes.nowNanos())));
+    return backup;
+  }
+
+  /** Kills the process and copies older files back, as cp, tar or rsync would. */
+  public void restore(Backup backup) {
+    replaceFiles(backup, file -> file.copy(- ++filesMade));
+  }
+
+  /** Kills the process and takes the whole volume back to a snapshot, which leaves no trace. */
+  public void revertTo(Backup backup) {
+    mounts++;
+    replaceFiles(backup, file -> file.copy(file.stamp));
+  }
+
+  private void replaceFiles(Backup backup, UnaryOperator<SimFile> copy) {
+    lanes.kill();
+    Map<String, SimFile> copies = new TreeMap<>();
+    backup.files.forEach((name, file) -> copies.put(name, copy.apply(file)));
+    folder.become(copies);
+  }
+
+  /** Kills the process and copies back some files, passing over empty ones as rsync would. */
+  public void restoreSome(Backup backup, Predicate<String> names) {
+    crash();
+    Map<String, SimFile> files = new TreeMap<>(visible);
+    backup.files.forEach(
+        (name, old) -> {
+          SimFile present = visible.get(name);
+          if (names.test(name) && (present == null || present.size() > 0)) {
+            files.put(name, old.copy(- ++filesMade));
+          }
+        });
+    folder.become(files);
+  }
+
+  /** The files of a kind that are not empty. */
+  public List<String> files(Kind kind) {
+    return visible.entrySet().stream()
+        .filter(file -> file.getKey().endsWith(kind.suffix) && file.getValue().size() > 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Flips one bit of one file of a kind. False if there is none. */
+  public boolean flipBit(Kind kind) {
+    return damage(kind, name -> flipBit(name, random.nextInt(file(name).size())));
+  }
+
+  public void flipBit(String name, int position) {
+    file(name).flip(position, random.nextInt(8));
+  }
+
+  /** After a crash, flips one bit of the last write to the log that was synced, if there is one. */
+  public void flipBitOfLastWrite() {
+    files(Kind.WAL).stream()
+        .map(this::file)
+        .max(Comparator.comparingLong(SimFile::lastSyncedNanos))
+        .ifPresent(file -> file.flipBitOfLastSynced(random));
+  }
+
+  /** Cuts the end off one file of a kind. False if there is none. */
+  public boolean truncate(Kind kind) {
+    return damage(kind, name -> file(name).become(file(name), random.nextInt(file(name).size())));
+  }
+
+  /** Removes one file of a kind. False if there is none. */
+  public boolean remove(Kind kind) {
+    return damage(kind, this::remove);
+  }
+
+  public void remove(String name) {
+    SimFile file = file(name);
+    folder.durable.values().remove(file);
+    folder.change(lanes.nowNanos(), files -> files.remove(name, file));
+  }
+
+  private boolean damage(Kind kind, Consumer<String> how) {
+    List<String> names = files(kind);
+    if (!names.isEmpty()) {
+      how.accept(names.get(random.nextInt(names.size())));
+    }
+    return !names.isEmpty();
+  }
+
+  private SimFile file(String name) {
+    SimFile file = visible.get(name);
+    if (file == null) {
+      throw new IllegalArgumentException("no file " + name);
+    }
+    return file;
+  }
+
+  /** Counts one call, and returns the time at which it takes effect. */
+  private long call() {
+    if (callsUntilInterrupt >= 0 && callsUntilInterrupt-- == 0) {
+      throw new Interrupted();
+    }
+    return lanes.spend(CALL_NANOS);
+  }
+
+  private void sync(List<SimFile> files) throws IOException {
+    long startNanos = call();
+    long endNanos = lanes.spend(syncNanos.getAsLong());
+    if (failNextSync) {
+      failNextSync = false;
+      files.forEach(SimFile::failSync);
+      throw new IOException("Input/output error");
+    }
+    for (SimFile file : files) {
+      file.sync(startNanos, endNanos);
+      file.settle(lanes.nowNanos());
+    }
+  }
+
+  @Override
+  public File openOrCreate(String name) {
+    if (!visible.containsKey(name)) {
+      SimFile created = new SimFile(++filesMade);
+      folder.change(call(), files -> files.put(name, created));
+    }
+    return new OpenFile(file(name));
+  }
+
+  @Override
+  public File open(String name) throws IOException {
+    call();
+    if (!visible.containsKey(name)) {
+      throw new NoSuchFileException(name);
+    }
+    return new OpenFile(file(name));
+  }
+
+  @Override
+  public List<String> list() {
+    call();
+    return List.copyOf(visible.keySet());
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    SimFile file = visible.get(from);
+    if (file == null) {
+      throw new NoSuchFileException(from);
+    }
+    folder.change(
+        call(),
+        files -> {
+          files.remove(from);
+          files.put(to, file);
+        });
+  }
+
+  @Override
+  public void delete(String name) {
+    folder.change(call(), files -> files.remove(name));
+  }
+
+  @Override
+  public void syncFolder() {
+    long startNanos = call();
+    long endNanos = lanes.spend(syncNanos.getAsLong());
+    folder.sync(startNanos, endNanos);
+    folder.settle(lanes.nowNanos());
+  }
+
+  @Override
+  public void syncTogether(List<String> names) throws IOException {
+    sync(names.stream().filter(visible::containsKey).map(this::file).toList());
+  }
+
+  @Override
+  public long stamp(String name) throws IOException {
+    open(name).close();
+    return file(name).stamp;
+  }
+
+  @Override
+  public long createSeal(String name) throws IOException {
+    openOrCreate(name).close();
+    return stamp(name);
+  }
+
+  @Override
+  public long mountId() {
+    return mounts;
+  }
+
+  @Override
+  public int sectorBytes() {
+    return SimFile.SECTOR_BYTES;
+  }
+
+  @Override
+  public long freeBytes() {
+    call();
+    return Math.max(0, capacityBytes - usedBytes());
+  }
+
+  @Override
+  public ByteBuffer allocate(int bytes) {
+    return ByteBuffer.allocate(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return "the simulated folder";
+  }
+
+  private final class OpenFile implements File {
+    private final SimFile file;
+
+    OpenFile(SimFile file) {
+      this.file = file;
+    }
+
+    @Override
+    public void read(ByteBuffer into, long position) {
+      call();
+      file.read(into, position);
+    }
+
+    @Override
+    public void write(ByteBuffer from, long position) throws IOException {
+      long growth = position + from.remaining() - file.size();
+      if (growth > 0 && capacityBytes < 1L << 40 && usedBytes() + growth > capacityBytes) {
+        long fits = from.remaining() - growth + Math.max(0, capacityBytes - usedBytes());
+        if (fits > 0) {
+          file.write(from.slice(from.position(), (int) fits), position, call());
+        }
+        throw new IOException("No space left on device");
+      }
+      file.write(from, position, call());
+    }
+
+    @Override
+    public long size() {
+      return file.size();
+    }
+
+    @Override
+    public void sync() throws IOException {
+      SimDisk.this.sync(List.of(file));
+    }
+
+    @Override
+    public void close() {}
+  }
+}

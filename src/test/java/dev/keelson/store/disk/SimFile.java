@@ -1,0 +1,196 @@
+package dev.keelson.store.disk;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The contents of a simulated file: what a read sees, and what the medium holds. */
+public final class SimFile {
+  /** Smaller than a real sector, so that small writes tear too. */
+  public static final int SECTOR_BYTES = 128;
+
+  /** A write in the page cache. A failed sync leaves it readable, but no later sync takes it. */
+  private static final class Write {
+    final long atNanos;
+    final int position;
+    final byte[] bytes;
+    long durableAtNanos = Long.MAX_VALUE;
+    boolean dropped;
+
+    Write(long atNanos, int position, byte[] bytes) {
+      this.atNanos = atNanos;
+      this.position = position;
+      this.bytes = bytes;
+    }
+  }
+
+  private static final class Bytes {
+    byte[] array = new byte[0];
+    int size;
+
+    void put(int position, byte[] from, int offset, int length) {
+      size = Math.max(size, position + length);
+      if (size > array.length) {
+        array = Arrays.copyOf(array, Math.max(size, 2 * array.length));
+      }
+      System.arraycopy(from, offset, array, position, length);
+    }
+
+    void put(Write write) {
+      put(write.position, write.bytes, 0, write.bytes.length);
+    }
+
+    Bytes copy(int newSize) {
+      Bytes copy = new Bytes();
+      copy.size = Math.min(size, newSize);
+      copy.array = Arrays.copyOf(array, copy.size);
+      return copy;
+    }
+  }
+
+  private final List<Write> cached = new ArrayList<>();
+  private Bytes medium = new Bytes();
+  private Bytes visible = new Bytes();
+
+  /** The newest write that has been synced, other than one of zeros. */
+  private @Nullable Write lastSynced;
+
+  /** See {@link Disk#stamp}. */
+  final long stamp;
+
+  SimFile(long stamp) {
+    this.stamp = stamp;
+  }
+
+  int size() {
+    return visible.size;
+  }
+
+  void read(ByteBuffer into, long position) {
+    if (position < visible.size) {
+      int length = (int) Math.min(into.remaining(), visible.size - position);
+      into.put(visible.array, (int) position, length);
+    }
+  }
+
+  void write(ByteBuffer from, long position, long atNanos) {
+    Write write = new Write(atNanos, Math.toIntExact(position), new byte[from.remaining()]);
+    from.get(write.bytes);
+    cached.add(write);
+    visible.put(write);
+  }
+
+  void sync(long startNanos, long endNanos) {
+    for (Write write : cached) {
+      if (write.atNanos <= startNanos && !write.dropped) {
+        write.durableAtNanos = Math.min(write.durableAtNanos, endNanos);
+      }
+    }
+  }
+
+  void failSync() {
+    cached.forEach(write -> write.dropped |= write.durableAtNanos == Long.MAX_VALUE);
+  }
+
+  /** Moves the oldest writes to the medium, as far as their syncs have returned. */
+  void settle(long nowNanos) {
+    int settled = 0;
+    while (settled < cached.size() && cached.get(settled).durableAtNanos <= nowNanos) {
+      Write write = cached.get(settled++);
+      medium.put(write);
+      for (int i = 0; i < write.bytes.length && lastSynced != write; i++) {
+        lastSynced = write.bytes[i] == 0 ? lastSynced : write;
+      }
+    }
+    cached.subList(0, settled).clear();
+  }
+
+  /** Undoes what the process had not yet done. The page cache stays. */
+  void crash(long nowNanos) {
+    settle(nowNanos);
+    cached.removeIf(write -> write.atNanos > nowNanos);
+    visible = medium.copy(medium.size);
+    for (Write write : cached) {
+      if (write.durableAtNanos > nowNanos) {
+        write.durableAtNanos = Long.MAX_VALUE;
+      }
+      visible.put(write);
+    }
+  }
+
+  /** After a {@link #crash}, makes it one that struck at any byte of the last unsynced write. */
+  void cutLastWriteShort(RandomGenerator random) {
+    if (!cached.isEmpty() && cached.getLast().durableAtNanos == Long.MAX_VALUE) {
+      Write whole = cached.removeLast();
+      byte[] prefix = Arrays.copyOf(whole.bytes, random.nextInt(whole.bytes.length + 1));
+      cached.add(new Write(whole.atNanos, whole.position, prefix));
+      visible = medium.copy(medium.size);
+      cached.forEach(visible::put);
+    }
+  }
+
+  /** After a {@link #crash}, keeps each sector of each unsynced write with the given chance. */
+  void loseCache(double keepChance, RandomGenerator random) {
+    for (Write write : cached) {
+      boolean synced = write.durableAtNanos != Long.MAX_VALUE;
+      int offset = 0;
+      while (offset < write.bytes.length) {
+        int position = write.position + offset;
+        int length = Math.min(write.bytes.length - offset, SECTOR_BYTES - position % SECTOR_BYTES);
+        if (synced || random.nextDouble() < keepChance) {
+          medium.put(position, write.bytes, offset, length);
+        }
+        offset += length;
+      }
+    }
+    cached.clear();
+    visible = medium.copy(medium.size);
+  }
+
+  /** What a read sees now, all durable. */
+  SimFile copy(long newStamp) {
+    return new SimFile(newStamp).become(this, size());
+  }
+
+  SimFile syncedOnly(long nowNanos) {
+    SimFile copy = new SimFile(stamp);
+    copy.medium = medium.copy(medium.size);
+    cached.stream().filter(write -> write.durableAtNanos <= nowNanos).forEach(copy.medium::put);
+    copy.visible = copy.medium;
+    return copy;
+  }
+
+  long lastSyncedNanos() {
+    return lastSynced == null ? Long.MIN_VALUE : lastSynced.atNanos;
+  }
+
+  void flipBitOfLastSynced(RandomGenerator random) {
+    if (lastSynced != null) {
+      flip(lastSynced.position + random.nextInt(lastSynced.bytes.length), random.nextInt(8));
+    }
+  }
+
+  void flip(int position, int bit) {
+    visible.array[position] ^= (byte) (1 << bit);
+    if (position < medium.size) {
+      medium.array[position] ^= (byte) (1 << bit);
+    }
+    for (Write write : cached) {
+      if (position >= write.position && position < write.position + write.bytes.length) {
+        write.bytes[position - write.position] ^= (byte) (1 << bit);
+      }
+    }
+  }
+
+  /** Becomes the first {@code size} bytes that a read of {@code other} sees, all durable. */
+  SimFile become(SimFile other, int size) {
+    medium = other.visible.copy(size);
+    visible = medium.copy(size);
+    cached.clear();
+    lastSynced = null;
+    return this;
+  }
+}

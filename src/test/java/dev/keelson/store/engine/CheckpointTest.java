@@ -1,0 +1,49 @@
+package dev.keelson.store.engine;
+
+import static dev.keelson.store.engine.StoreRig.entries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.store.StoredLog;
+import org.junit.jupiter.api.Test;
+
+/** Stories of a checkpoint that does not finish. */
+class CheckpointTest {
+  @Test
+  void failedSyncOfASegmentIsNotFollowedByACheckpointThatTrustsIt() {
+    for (long seed = 0; seed < 10; seed++) {
+      StoreRig rig = committedButNotSpilled(seed);
+      rig.disk.failNextSync();
+      rig.runMillis(1_000);
+      assertThat(rig.failures).hasSize(1);
+
+      assertNothingIsLostToAPowerCut(rig);
+    }
+  }
+
+  @Test
+  void powerCutAtAnyMomentOfACheckpointLosesNothing() {
+    for (long micros = 0; micros < 15_000; micros += 50) {
+      StoreRig rig = committedButNotSpilled(micros);
+      rig.store.close(() -> {});
+      rig.scheduler.runFor(Nanos.micros(micros));
+
+      assertNothingIsLostToAPowerCut(rig);
+    }
+  }
+
+  private static StoreRig committedButNotSpilled(long seed) {
+    StoreRig rig = new StoreRig(seed);
+    StoredLog log = rig.newLog(1);
+    entries(1, 25).forEach(log::append);
+    rig.sync();
+    log.commit(25);
+    return rig;
+  }
+
+  private static void assertNothingIsLostToAPowerCut(StoreRig rig) {
+    rig.cutPowerAndStart();
+    rig.log(1).commit(25);
+    assertThat(rig.readAll(rig.log(1))).isEqualTo(entries(1, 25));
+  }
+}

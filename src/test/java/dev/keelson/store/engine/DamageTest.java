@@ -1,0 +1,108 @@
+package dev.keelson.store.engine;
+
+import static dev.keelson.store.engine.StoreRig.entries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Read;
+import dev.keelson.store.disk.SimDisk.Kind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Stories of files that have been damaged, or are gone. */
+class DamageTest {
+  private final StoreRig rig = new StoreRig(1);
+
+  @Test
+  void flippedBitInASegmentIsNeverServedAndIsReportedUntilRepaired() {
+    StoredLog log = rig.logInSegments();
+    rig.disk.flipBit("stream1-0.segment", 1_000);
+
+    rig.runUntil(() -> rig.damageReports.size() == 3);
+    assertThat(rig.damageReports).containsOnly(5L);
+    assertThat(rig.read(log, 5, 0)).isEqualTo(new Read.Damaged());
+    assertThat(rig.readAll(log)).isEqualTo(entries(1, 4));
+
+    log.repair(entries(5, 5), () -> {});
+    rig.runMillis(10);
+    assertThat(rig.readAll(log)).isEqualTo(entries(1, 300));
+  }
+
+  @Test
+  void scrubReachesTheLastSegmentsOfANodeThatNeverRunsForAWholeRound() {
+    rig.logInSegments();
+    rig.close();
+    List<String> segments = rig.disk.files(Kind.SEGMENT);
+    rig.disk.flipBit(segments.get(segments.size() - 2), 1_000);
+
+    for (int starts = 0; starts < 100 && rig.damageReports.isEmpty(); starts++) {
+      rig.start();
+      rig.owned(rig.log(1));
+      rig.runMillis(3_040);
+      rig.close();
+    }
+
+    assertThat(rig.damageReports).isNotEmpty();
+  }
+
+  @Test
+  void missingSegmentCostsNeitherTheTailNorTheIncarnation() {
+    rig.logInSegments();
+    int incarnation = rig.store.incarnation();
+    rig.close();
+    rig.disk.remove("stream1-0.segment");
+    rig.start();
+    StoredLog log = rig.owned(rig.log(1));
+
+    assertThat(rig.store.incarnation()).isEqualTo(incarnation);
+    assertThat(log.lastIndex()).isEqualTo(300);
+    assertThat(rig.read(log, 1, 0)).isEqualTo(new Read.Damaged());
+    log.repair(entries(1, 100), () -> {});
+    rig.runMillis(100);
+    assertThat(rig.readAll(log)).isEqualTo(entries(1, 300));
+  }
+
+  @Test
+  void lostIndexIsRebuiltWithoutTroublingTheOwner() {
+    StoredLog log = rig.logInSegments();
+    rig.disk.remove("stream1-0.index");
+
+    assertThat(rig.read(log, 20, 0)).isEqualTo(new Read.Entries(38, entries(20, 20)));
+    rig.runMillis(10);
+    assertThat(rig.disk.files(Kind.INDEX)).contains("stream1-0.index");
+    assertThat(rig.damageReports).isEmpty();
+  }
+
+  @Test
+  void damageBeforeTheTailKeepsThePrefixAndRenewsTheIncarnation() {
+    int incarnation = rig.store.incarnation();
+    rig.save(rig.newLog(1), 10);
+    rig.disk.cutPower();
+    rig.disk.flipBit("0.wal", 1_300);
+    rig.start();
+
+    assertThat(rig.log(1).lastIndex()).isEqualTo(3);
+    int renewed = rig.store.incarnation();
+    assertThat(renewed).isNotEqualTo(incarnation);
+    rig.cutPowerAndStart();
+    assertThat(rig.store.incarnation()).isEqualTo(renewed);
+  }
+
+  @Test
+  void eitherCopyOfTheCheckpointWillDoButWithNeitherTheNodeStartsAfresh() {
+    rig.logInSegments();
+    int incarnation = rig.store.incarnation();
+    rig.disk.cutPower();
+    rig.disk.flipBit("a.checkpoint", 14);
+    rig.start();
+    assertThat(rig.store.incarnation()).isEqualTo(incarnation);
+    assertThat(rig.log(1).lastIndex()).isEqualTo(300);
+
+    rig.disk.cutPower();
+    rig.disk.flipBit("a.checkpoint", 50);
+    rig.disk.remove("b.checkpoint");
+    rig.start();
+    assertThat(rig.store.incarnation()).isNotEqualTo(incarnation);
+    assertThat(rig.store.logs()).isEmpty();
+  }
+}

@@ -1,0 +1,221 @@
+package dev.keelson.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.node.net.DrivenLoop;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Read;
+import dev.keelson.store.UnusableFolderException;
+import dev.keelson.store.checkpoint.FolderFingerprint;
+import dev.keelson.store.disk.DiskThreads;
+import dev.keelson.store.disk.FaultyDisk;
+import dev.keelson.store.disk.FileDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The store on real files and real threads, with the settings of a server. */
+@Timeout(300)
+class RealFilesTest {
+  private static final int LOGS = 20;
+  private static final StoreSettings SETTINGS = StoreSettings.of(1, 32 << 20);
+
+  @TempDir Path folder;
+
+  /** One run of a process. */
+  private final class Run implements AutoCloseable {
+    final DrivenLoop driver = new DrivenLoop();
+    final FileDisk files = FileDisk.lock(folder);
+    final FaultyDisk disk = new FaultyDisk(files, 0);
+    final DiskStore store =
+        DiskStore.open(
+            driver.loop(),
+            disk,
+            new DiskThreads(driver.executor()),
+            SETTINGS,
+            failure -> {
+              throw new AssertionError(failure);
+            });
+
+    Run() throws IOException {}
+
+    void sync() throws InterruptedException {
+      driver.runUntil(() -> store.durablePosition() == store.appendedPosition());
+    }
+
+    void shutDown() throws InterruptedException {
+      boolean[] closed = {false};
+      store.close(() -> closed[0] = true);
+      driver.runUntil(() -> closed[0]);
+    }
+
+    @Override
+    public void close() throws IOException {
+      files.close();
+    }
+  }
+
+  private static Entry entry(long log, long index) {
+    var random = new SplittableRandom(log << 32 | index);
+    byte[] payload = new byte[log == 0 && index == 100 ? 8 << 20 : random.nextInt(8_000)];
+    random.nextBytes(payload);
+    return new Entry(index, 1, Entry.Kind.DATA, 1, index, ByteBuffer.wrap(payload));
+  }
+
+  @Test
+  void gentleSyncKeepsToItsPaceAndSkipsAFileThatIsGone() throws IOException {
+    int bytes = (1 << 20) + 100;
+    Files.write(folder.resolve("grown"), new byte[bytes]);
+    try (FileDisk disk = FileDisk.lock(folder)) {
+      long beganNanos = System.nanoTime();
+      long sentBytes = disk.syncGently("grown", 100, 10 << 20);
+
+      // Only lower bounds: on a slow machine it gives up trickling, and syncs the rest.
+      assertThat(sentBytes).isBetween(256L << 10, (long) bytes);
+      assertThat(System.nanoTime() - beganNanos)
+          .isGreaterThan(Nanos.seconds(sentBytes - (512 << 10)) / (10 << 20));
+      assertThat(disk.syncGently("deleted", 7, 10 << 20)).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void moreThanFitsInMemoryIsReadBackAfterARestart() throws Exception {
+    try (Run run = new Run()) {
+      List<StoredLog> logs =
+          LongStream.range(0, LOGS).mapToObj(id -> run.store.create(id, 1)).toList();
+      logs.forEach(log -> log.attach(new StatelessOwner(log, new ArrayList<>())));
+      for (long index = 1; index <= 1_000; index++) {
+        run.driver.runUntil(() -> run.store.roomBytes() > 16 << 20);
+        for (StoredLog log : logs) {
+          log.append(entry(log.id(), index));
+          log.commit(index);
+        }
+      }
+      run.shutDown();
+    }
+    try (Run run = new Run()) {
+      assertThat(run.store.logs()).hasSize(LOGS);
+      for (StoredLog log : run.store.logs()) {
+        for (long index = 1; index <= 1_000; ) {
+          List<Read> answer = new ArrayList<>();
+          log.readFromIndex(index, 1 << 20, Priority.BACKGROUND, answer::add);
+          run.driver.runUntil(() -> !answer.isEmpty());
+          for (Entry entry : ((Read.Entries) answer.getFirst()).entries()) {
+            assertThat(entry).isEqualTo(entry(log.id(), index++));
+          }
+        }
+      }
+      run.shutDown();
+    }
+  }
+
+  @Test
+  void stalledDiskHoldsWritesUntilItHeals() throws Exception {
+    try (Run run = new Run()) {
+      run.disk.stall();
+      StoredLog log = run.store.create(1, 1);
+      log.append(entry(1, 1));
+      run.driver.runUntil(() -> run.store.oldestPendingWriteNanos() > Nanos.millis(100));
+      assertThat(log.durableIndex()).isZero();
+
+      run.disk.heal();
+      run.sync();
+      assertThat(log.durableIndex()).isEqualTo(1);
+      run.shutDown();
+    }
+  }
+
+  @Test
+  void renamedFolderIsTheSameOneButFilesCopiedBackOverItAreNot() throws Exception {
+    Path root = folder;
+    folder = root.resolve("first");
+    try (Run run = new Run()) {
+      run.shutDown();
+    }
+    folder = Files.move(folder, root.resolve("renamed"));
+    Path backup = Files.createDirectory(root.resolve("backup"));
+    try (Run run = new Run()) {
+      assertThat(run.store.hasNewIncarnation()).isFalse();
+      copyFiles(folder, backup);
+      run.shutDown();
+    }
+    copyFiles(backup, folder);
+    try (Run run = new Run()) {
+      assertThat(run.store.hasNewIncarnation()).isTrue();
+    }
+  }
+
+  @Test
+  void sealThatIsWrittenOverInPlaceIsBroken() throws Exception {
+    Path data = folder.resolve("data");
+    Path backup = Files.createDirectory(folder.resolve("backup"));
+    try (FileDisk disk = FileDisk.lock(data)) {
+      FolderFingerprint seal = FolderFingerprint.create(disk, 1);
+      copyFiles(data, backup);
+      awaitLaterFileTimeThan(data.resolve(FolderFingerprint.name(1)));
+
+      copyFiles(backup, data);
+
+      assertThat(seal.isBroken(disk)).isTrue();
+    }
+  }
+
+  @Test
+  void newModeDoesNotBreakASeal() throws Exception {
+    assumeTrue(Set.of("ext4", "xfs", "btrfs").contains(Files.getFileStore(folder).type()));
+    try (FileDisk disk = FileDisk.lock(folder)) {
+      FolderFingerprint seal = FolderFingerprint.create(disk, 1);
+      Path file = folder.resolve(FolderFingerprint.name(1));
+      awaitLaterFileTimeThan(file);
+
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
+
+      assertThat(seal.isBroken(disk)).isFalse();
+    }
+  }
+
+  /** The kernel's clock for files moves in steps of some milliseconds. */
+  private void awaitLaterFileTimeThan(Path file) throws IOException {
+    var changed = (FileTime) Files.getAttribute(file, "unix:ctime");
+    Path probe = folder.resolve("probe");
+    do {
+      Files.writeString(probe, "x");
+    } while (Files.getLastModifiedTime(probe).compareTo(changed) <= 0);
+  }
+
+  /** Keeps the inodes of files that exist, and the times that can be kept, as cp -p does. */
+  private static void copyFiles(Path from, Path to) throws IOException {
+    try (var files = Files.newDirectoryStream(from)) {
+      for (Path file : files) {
+        Path copy = Files.write(to.resolve(file.getFileName()), Files.readAllBytes(file));
+        Files.setLastModifiedTime(copy, Files.getLastModifiedTime(file));
+      }
+    }
+  }
+
+  @Test
+  void folderInUseIsRefused() throws Exception {
+    try (FileDisk _ = FileDisk.lock(folder)) {
+      assertThatThrownBy(() -> FileDisk.lock(folder))
+          .isInstanceOf(UnusableFolderException.class)
+          .hasMessageContaining("is in use by another node");
+    }
+  }
+}

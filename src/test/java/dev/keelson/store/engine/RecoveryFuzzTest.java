@@ -1,0 +1,161 @@
+package dev.keelson.store.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.keelson.loop.Nanos;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.StoredLog;
+import dev.keelson.store.StoredLog.Base;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Snapshot;
+import dev.keelson.store.UnusableFolderException;
+import dev.keelson.store.disk.Checksum;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.SimDisk;
+import dev.keelson.store.disk.SimDisk.Kind;
+import dev.keelson.store.disk.SimFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Whatever its files hold, the store starts, allocates little, works, and starts again. An input is
+ * a list of edits to a used folder. Its first byte says whether the checksums are then made to
+ * match, without which few edits would get past them. {@code bin/fuzz} searches for input that
+ * breaks this; the test tries a fixed set.
+ */
+public class RecoveryFuzzTest {
+  private static final int EDIT_BYTES = 12;
+  private static final int CHECKPOINT_HEADER_BYTES = 20;
+  private static final long MAX_ALLOCATED_BYTES = 64 << 20;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final SimDisk.Backup USED = usedFolder();
+
+  @Test
+  void survivesRandomEdits() throws IOException {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 3_000; round++) {
+      byte[] input = new byte[1 + EDIT_BYTES * random.nextInt(1, 4)];
+      random.nextBytes(input);
+      fuzzerTestOneInput(input);
+    }
+  }
+
+  public static void fuzzerTestOneInput(byte[] input) throws IOException {
+    StoreRig rig = new StoreRig(1);
+    rig.disk.revertTo(USED);
+    ByteBuffer edits = ByteBuffer.wrap(input);
+    boolean reseal = edits.hasRemaining() && (edits.get() & 3) != 0;
+    List<String> names = rig.disk.list();
+    while (edits.remaining() >= EDIT_BYTES) {
+      edit(rig.disk, names.get(Byte.toUnsignedInt(edits.get()) % names.size()), edits);
+    }
+    if (reseal) {
+      reseal(rig.disk);
+    }
+
+    long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
+    try {
+      rig.start();
+    } catch (UncheckedIOException refused) {
+      assertThat(refused).hasCauseInstanceOf(UnusableFolderException.class);
+      return;
+    }
+    assertThat(THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore)
+        .isLessThan(MAX_ALLOCATED_BYTES);
+    use(rig);
+    int incarnation = rig.store.incarnation();
+    rig.cutPowerAndStart();
+    assertThat(rig.store.incarnation()).isEqualTo(incarnation);
+  }
+
+  /** Overwrites 1 to 8 bytes. */
+  private static void edit(SimDisk disk, String name, ByteBuffer edits) throws IOException {
+    try (Disk.File file = disk.open(name)) {
+      long position = edits.getChar() % Math.max(1, file.size());
+      int length = 1 + (edits.get() & 7);
+      file.write(
+          ByteBuffer.allocate(Long.BYTES).putLong(0, edits.getLong()).limit(length), position);
+    }
+  }
+
+  private static void reseal(SimDisk disk) throws IOException {
+    for (String name : disk.list()) {
+      try (Disk.File file = disk.open(name)) {
+        ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+        file.read(bytes, 0);
+        if (disk.files(Kind.CHECKPOINT).contains(name)) {
+          int end = bytes.limit() - Integer.BYTES;
+          bytes.putInt(
+              end, Checksum.of(bytes, CHECKPOINT_HEADER_BYTES, end - CHECKPOINT_HEADER_BYTES));
+        } else if (disk.files(Kind.WAL).contains(name)) {
+          resealSectors(bytes);
+        }
+        file.write(bytes.flip(), 0);
+      }
+    }
+  }
+
+  private static void resealSectors(ByteBuffer bytes) {
+    int checkedBytes = SimFile.SECTOR_BYTES - Integer.BYTES - Long.BYTES;
+    for (int at = 0; at + SimFile.SECTOR_BYTES <= bytes.limit(); at += SimFile.SECTOR_BYTES) {
+      bytes.putInt(at + checkedBytes, Checksum.of(bytes, at, checkedBytes));
+    }
+  }
+
+  private static void use(StoreRig rig) {
+    for (StoredLog log : rig.store.logs()) {
+      log.replay(entry -> log.termAt(entry.index()));
+      rig.owned(log);
+      rig.read(log, log.baseIndex() + 1, 1_000);
+      rig.await(done -> log.readFromOffset(log.endOffset() - 1, 1_000, Priority.URGENT, done));
+      rig.await(done -> log.findByTime(5, 0, done));
+      append(log, 1);
+    }
+    rig.close();
+    assertThat(rig.failures).isEmpty();
+  }
+
+  private static void append(StoredLog log, int count) {
+    for (int i = 0; i < count; i++) {
+      long index = log.lastIndex() + 1;
+      log.append(new Entry(index, index / 4, Entry.Kind.DATA, 1, index, ByteBuffer.allocate(8)));
+      log.commit(index - 1);
+    }
+  }
+
+  /** Small, so that most bytes mean something, and with every kind of record. */
+  private static SimDisk.Backup usedFolder() {
+    StoreRig rig = new StoreRig(1);
+    rig.settings =
+        new StoreSettings(1, 1 << 16, 256, 1 << 10, 1 << 10, 256, 1 << 16, 0, Nanos.seconds(1));
+    rig.cutPowerAndStart();
+    List<StoredLog> logs = LongStream.range(0, 3).mapToObj(id -> rig.store.create(id, 1)).toList();
+    for (StoredLog log : logs) {
+      rig.owned(log);
+      append(log, 12);
+    }
+    rig.store.putNote("before", new byte[3], () -> {});
+    rig.runMillis(3_000);
+    logs.get(0).truncateAfter(11);
+    logs.get(1).reset(new Base(20, 3, 20), new Snapshot(21, new byte[4]));
+    logs.get(2).delete();
+    rig.store.putNote("after", new byte[3], () -> {});
+    rig.store.renewIncarnation(() -> {});
+    for (StoredLog log : List.of(logs.get(0), logs.get(1), rig.store.create(2, 2))) {
+      for (int batch = 0; batch < 3; batch++) {
+        append(log, 2);
+        rig.sync();
+      }
+    }
+    rig.disk.cutPower();
+    return rig.disk.backup();
+  }
+}
