@@ -21,7 +21,8 @@ public interface Cluster {
 
   /**
    * True once the metadata shows this node as it now is, and it has heard who leads what. It also
-   * waits until {@link #isChecked}, but only for a few seconds: partitions work with no controller.
+   * waits until {@link #isSyncedWithController}, but only for a few seconds: partitions work with
+   * no controller.
    */
   boolean isReady();
 
@@ -30,7 +31,7 @@ public interface Cluster {
    * Until then a power cut may have taken the newest changes from it and from all its neighbours,
    * so nothing may be said not to exist.
    */
-  boolean isChecked();
+  boolean isSyncedWithController();
 
   /**
    * The newest leader heard of, which may since have died; before any, the preferred one at epoch

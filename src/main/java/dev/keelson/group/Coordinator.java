@@ -163,7 +163,7 @@ final class Coordinator {
   /** The offset of a deleted topic would make a consumer skip the start of its namesake. */
   private void fetchOffsets(
       OffsetFetchRequestData request, GroupReply<ApiMessage> reply, long deadlineNanos) {
-    if (cluster.isChecked()) {
+    if (cluster.isSyncedWithController()) {
       reply.answer(offsets.fetch(request));
     } else if (loop.nanos() < deadlineNanos && !leadership.isOver()) {
       loop.schedule(GroupStateLog.RETRY_NANOS, () -> fetchOffsets(request, reply, deadlineNanos));

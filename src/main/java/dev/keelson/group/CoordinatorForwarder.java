@@ -142,7 +142,7 @@ final class CoordinatorForwarder {
       List.copyOf(errands).forEach(e -> finish(e, Answer.refusal(Errors.NOT_COORDINATOR)));
       return;
     }
-    for (ReplicaSlot slot : placement.holders()) {
+    for (ReplicaSlot slot : placement.allSlots()) {
       peers
           .rpc()
           .call(

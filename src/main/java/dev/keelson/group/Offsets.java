@@ -177,7 +177,7 @@ final class Offsets {
   }
 
   private Errors unknownPartition() {
-    return cluster.isChecked()
+    return cluster.isSyncedWithController()
         ? Errors.UNKNOWN_TOPIC_OR_PARTITION
         : Errors.COORDINATOR_LOAD_IN_PROGRESS;
   }

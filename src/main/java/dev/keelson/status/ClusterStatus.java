@@ -192,7 +192,7 @@ public record ClusterStatus(
   }
 
   private static boolean hasMajority(Placement placement, Set<Integer> nodes) {
-    long among = placement.holders().stream().filter(slot -> nodes.contains(slot.node())).count();
+    long among = placement.allSlots().stream().filter(slot -> nodes.contains(slot.node())).count();
     return 2 * among > placement.slots().size();
   }
 

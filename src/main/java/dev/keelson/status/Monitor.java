@@ -147,7 +147,7 @@ public final class Monitor {
         ? 0
         : cluster.metadata().placements().stream()
             .filter(
-                placement -> placement.holders().stream().allMatch(s -> down.contains(s.node())))
+                placement -> placement.allSlots().stream().allMatch(s -> down.contains(s.node())))
             .count();
   }
 

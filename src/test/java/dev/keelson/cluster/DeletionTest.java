@@ -146,11 +146,11 @@ class DeletionTest {
     pendingDeletions.deleted(
         "scans", 3, new Placement(1, 1, slots, List.of(), List.of()).movedTo(List.of(1, 2, 4), 2));
 
-    pendingDeletions.saved(1, 3);
-    pendingDeletions.saved(4, 3);
+    pendingDeletions.checkpointed(1, 3);
+    pendingDeletions.checkpointed(4, 3);
     assertThat(pendingDeletions.of("scans")).isNotEmpty();
 
-    pendingDeletions.saved(3, 3);
+    pendingDeletions.checkpointed(3, 3);
     assertThat(pendingDeletions.of("scans")).isEmpty();
   }
 
@@ -185,11 +185,11 @@ class DeletionTest {
     desk.cache.replace(
         ((MetadataUpdate.Snapshot) MetadataUpdate.decode(desk.cache.snapshot())).toMetadata());
 
-    desk.decide(new ControllerRequest.Saved(holder, before));
+    desk.decide(new ControllerRequest.Checkpointed(holder, before));
     assertThat(desk.decide(desk.firstSending(createTopic("one"))))
         .containsExactly(new ControllerReply.NotNow());
 
-    desk.decide(new ControllerRequest.Saved(holder, desk.cache.version()));
+    desk.decide(new ControllerRequest.Checkpointed(holder, desk.cache.version()));
     assertThat(desk.submit(createTopic("one"))).containsExactly(Verdict.DONE);
   }
 }

@@ -53,7 +53,7 @@ public final class ScriptedCluster implements Cluster {
     var slots = List.of(new ReplicaSlot(1, 0), new ReplicaSlot(2, 0), new ReplicaSlot(3, 0));
     var partitionIds = new ArrayList<Long>();
     for (int partition = 0; partition < partitions; partition++) {
-      long partitionId = metadata.nextPartition();
+      long partitionId = metadata.nextPartitionId();
       partitionIds.add(partitionId);
       leaders.put(partitionId, new LeaderAndEpoch(1, 0));
       apply(new Change.Placed(new Placement(partitionId, 0, slots, List.of(), List.of())));
@@ -93,7 +93,7 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
-  public boolean isChecked() {
+  public boolean isSyncedWithController() {
     return checked;
   }
 

@@ -84,7 +84,7 @@ record Majority(Simulation simulation, Placement placement, List<SimNode> nodes)
     Stream<ReplicaSlot> assigned =
         Stream.of(placement, node.metadata().placement(placement.partitionId()))
             .filter(Objects::nonNull)
-            .flatMap(known -> known.holders().stream());
+            .flatMap(known -> known.allSlots().stream());
     return Stream.concat(
             electorates.stream().flatMap(List::stream).map(ReplicaSlot::nodeOf),
             assigned.map(ReplicaSlot::node))

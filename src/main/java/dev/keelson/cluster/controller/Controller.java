@@ -38,7 +38,7 @@ public final class Controller {
   private final LeaderHandle leadership;
   private final MetadataCache cache;
   private final NodeHealth health;
-  private final IdClaims takeovers;
+  private final IdClaims idClaims;
   private final ControllerLog log;
   private final Placer placer;
   private final ReplicaMover mover;
@@ -57,7 +57,7 @@ public final class Controller {
     this.leadership = leadership;
     this.cache = cache;
     this.health = health;
-    this.takeovers = takeovers;
+    this.idClaims = takeovers;
     log = new ControllerLog(loop, leadership, cache);
     placer = new Placer(health::canTakeReplicas);
     mover = new ReplicaMover(loop, health, placer, rebuildAfterNanos);
@@ -92,8 +92,8 @@ public final class Controller {
     } else if (!busy) {
       busy = true;
       if (!log.isReadToEnd()) {
-        placer.forget();
-        mover.reconsider();
+        placer.invalidateLayouts();
+        mover.replanSoon();
         log.read(this::finished);
       } else if (log.wantsCompaction()) {
         log.compact(this::finished);
@@ -112,7 +112,7 @@ public final class Controller {
       if (!next.checked()
           && next.request() instanceof ControllerRequest.Register(var nodes)
           && nodes.stream().anyMatch(node -> IdClaims.isTakeover(node, delta))) {
-        takeovers.check(nodes, delta, verdicts -> registerChecked(nodes, verdicts, next.reply()));
+        idClaims.check(nodes, delta, verdicts -> registerChecked(nodes, verdicts, next.reply()));
       } else {
         answers.add(new Answer(decider.decide(next.request()), next.reply()));
       }
@@ -146,11 +146,11 @@ public final class Controller {
   }
 
   private void answer(List<Answer> answers, boolean stands, MetadataDelta delta) {
-    if (!stands || delta.upsetsLayouts()) {
-      placer.forget();
+    if (!stands || delta.invalidatesLayouts()) {
+      placer.invalidateLayouts();
     }
     if (!stands) {
-      mover.reconsider();
+      mover.replanSoon();
     }
     for (Answer answer : answers) {
       answer.to().accept(stands ? answer.reply() : new ControllerReply.Interrupted());

@@ -65,9 +65,9 @@ final class ControllerLogic {
             delta.versionSoFar(), nodes.stream().map(_ -> Verdict.DONE).toList());
       }
       case ControllerRequest.Settled(var arrivals) -> arrivals.forEach(this::settle);
-      case ControllerRequest.Saved(int node, long version) -> {
+      case ControllerRequest.Checkpointed(int node, long version) -> {
         if (delta.committed().pendingDeletions().awaits(node, version)) {
-          delta.add(new Change.Saved(node, version));
+          delta.add(new Change.Checkpointed(node, version));
         }
       }
     }
@@ -104,20 +104,20 @@ final class ControllerLogic {
         && controller.replicas().stream().anyMatch(node -> committed.node(node) == null);
   }
 
-  private boolean isHeld(String name) {
+  private boolean isReserved(String name) {
     return delta.topic(name) == null
-        && (delta.committed().topic(name) != null || !remnantsOf(name).isEmpty());
+        && (delta.committed().topic(name) != null || !pendingDeletionsOf(name).isEmpty());
   }
 
   /** Nodes that are up will soon say that they have dropped their replicas. */
   private boolean isAboutToBeFree(String name) {
-    return isHeld(name)
-        && remnantsOf(name).stream()
+    return isReserved(name)
+        && pendingDeletionsOf(name).stream()
             .allMatch(
-                r -> r.nodes().stream().filter(node -> !isUp.test(node)).count() < r.enough());
+                r -> r.nodes().stream().filter(node -> !isUp.test(node)).count() < r.quorum());
   }
 
-  private Set<Change.Remnant> remnantsOf(String name) {
+  private Set<Change.PendingDeletion> pendingDeletionsOf(String name) {
     return delta.committed().pendingDeletions().of(name);
   }
 
@@ -148,12 +148,12 @@ final class ControllerLogic {
       return Verdict.INVALID_NAME;
     } else if (delta.topic(topic.name()) != null) {
       return Verdict.ALREADY_EXISTS;
-    } else if (isHeld(topic.name())) {
+    } else if (isReserved(topic.name())) {
       return Verdict.BEING_DELETED;
     } else if (!topic.settings().isValid()) {
       return Verdict.INVALID_SETTINGS;
     }
-    Verdict verdict = judgeNewPartitions(topic.partitions(), replicas, topic.settings());
+    Verdict verdict = validateNewPartitions(topic.partitions(), replicas, topic.settings());
     if (verdict != Verdict.DONE || validateOnly) {
       return verdict;
     }
@@ -170,11 +170,11 @@ final class ControllerLogic {
     }
     int replicas = requireNonNull(delta.placement(topic.partitionId(0))).slots().size();
     Verdict verdict =
-        judgeNewPartitions((long) total - topic.partitions(), replicas, topic.settings());
+        validateNewPartitions((long) total - topic.partitions(), replicas, topic.settings());
     return verdict == Verdict.DONE ? grow(topic, total, replicas) : verdict;
   }
 
-  private Verdict judgeNewPartitions(long count, int replicas, TopicSettings settings) {
+  private Verdict validateNewPartitions(long count, int replicas, TopicSettings settings) {
     if (count < 1) {
       return Verdict.INVALID_PARTITIONS;
     } else if (replicas < 1 || replicas > MAX_REPLICAS) {
@@ -200,14 +200,14 @@ final class ControllerLogic {
       List<Integer> chosen = placer.place(replicas, delta);
       List<Integer> nodes = settings.internal() ? chosen : capacity.reserve(chosen);
       if (nodes == null) {
-        placer.forget();
+        placer.invalidateLayouts();
         return null;
       }
       asChosen &= nodes.equals(chosen);
       placed.add(nodes);
     }
     if (!asChosen) {
-      delta.upsetLayouts();
+      delta.invalidateLayouts();
     }
     return placed;
   }
@@ -226,7 +226,7 @@ final class ControllerLogic {
           slots.stream()
               .map(slot -> slot.member(requireNonNull(delta.node(slot.node())).incarnation()))
               .toList();
-      long partitionId = delta.nextPartition();
+      long partitionId = delta.nextPartitionId();
       partitionIds.add(partitionId);
       delta.add(
           new Change.Placed(
@@ -280,7 +280,7 @@ final class ControllerLogic {
       return Verdict.NOT_ENOUGH_NODES;
     }
     return new Capacity(delta, isUp).canDoWithout(id)
-        ? done(new Change.NodePut(node.in(State.DRAINING)))
+        ? done(new Change.NodePut(node.withState(State.DRAINING)))
         : Verdict.NO_CAPACITY;
   }
 
@@ -290,7 +290,7 @@ final class ControllerLogic {
       return Verdict.NOT_FOUND;
     }
     return node.state() == State.DRAINING
-        ? done(new Change.NodePut(node.in(State.ACTIVE)))
+        ? done(new Change.NodePut(node.withState(State.ACTIVE)))
         : Verdict.DONE;
   }
 
@@ -305,7 +305,7 @@ final class ControllerLogic {
         node.state() == State.DRAINING
             && node.equals(delta.committed().node(id))
             && delta.committed().partitionsOn(id) == 0;
-    return drained ? done(new Change.NodePut(node.in(State.REMOVED))) : Verdict.NOT_DRAINED;
+    return drained ? done(new Change.NodePut(node.withState(State.REMOVED))) : Verdict.NOT_DRAINED;
   }
 
   private Verdict recover(RecoveryOrder order) {
@@ -313,7 +313,7 @@ final class ControllerLogic {
     boolean stands =
         old != null
             && old.partitionId() != Cluster.CONTROLLER_PARTITION
-            && old.holders().equals(order.holders())
+            && old.allSlots().equals(order.expectedSlots())
             && order.nodes().stream()
                 .map(delta::node)
                 .allMatch(node -> node != null && node.state() != State.REMOVED);
@@ -343,12 +343,12 @@ final class ControllerLogic {
               case REMOVED ->
                   known.incarnation() == node.incarnation() ? State.REMOVED : State.ACTIVE;
             };
-    if (!node.in(state).equals(known)) {
-      delta.add(new Change.NodePut(node.in(state)));
+    if (!node.withState(state).equals(known)) {
+      delta.add(new Change.NodePut(node.withState(state)));
     }
   }
 
-  private void settle(ControllerRequest.Arrival arrival) {
+  private void settle(ControllerRequest.SettledMove arrival) {
     Placement placement = delta.placement(arrival.partitionId());
     if (placement != null && placement.isMoving() && placement.version() == arrival.version()) {
       delta.add(new Change.Placed(placement.settled()));

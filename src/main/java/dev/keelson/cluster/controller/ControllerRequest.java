@@ -27,20 +27,20 @@ public sealed interface ControllerRequest {
   /** Answered with a verdict for each node. */
   record Register(List<Node> nodes) implements ControllerRequest {}
 
-  record Settled(List<Arrival> arrivals) implements ControllerRequest {}
+  record Settled(List<SettledMove> moves) implements ControllerRequest {}
 
-  /** See {@link Change.Saved}. */
-  record Saved(int node, long version) implements ControllerRequest {}
+  /** See {@link Change.Checkpointed}. */
+  record Checkpointed(int node, long version) implements ControllerRequest {}
 
   /** A partition whose voters are now the slots that it was given at {@code version}. */
-  record Arrival(long partitionId, long version) {}
+  record SettledMove(long partitionId, long version) {}
 
   /** The ordinal is sent. */
   enum Kind {
     SUBMIT,
     REGISTER,
     SETTLED,
-    SAVED
+    CHECKPOINTED
   }
 
   /** The ordinal is sent. */
@@ -67,7 +67,8 @@ public sealed interface ControllerRequest {
       case Settled(var arrivals) ->
           out.constant(Kind.SETTLED)
               .list(arrivals, a -> out.number(a.partitionId).number(a.version));
-      case Saved(int node, long version) -> out.constant(Kind.SAVED).number(node).number(version);
+      case Checkpointed(int node, long version) ->
+          out.constant(Kind.CHECKPOINTED).number(node).number(version);
     }
     return out.written();
   }
@@ -77,8 +78,8 @@ public sealed interface ControllerRequest {
     return switch (in.constant(Kind.values())) {
       case SUBMIT -> new Submit(in.bits(), in.number(), in.flag(), readCommand(in));
       case REGISTER -> new Register(in.list(() -> ChangeFormat.readNode(in)));
-      case SETTLED -> new Settled(in.list(() -> new Arrival(in.number(), in.number())));
-      case SAVED -> new Saved(in.integer(), in.number());
+      case SETTLED -> new Settled(in.list(() -> new SettledMove(in.number(), in.number())));
+      case CHECKPOINTED -> new Checkpointed(in.integer(), in.number());
     };
   }
 

@@ -34,9 +34,9 @@ final class ReplicaMover {
   /** Nodes come and go in groups, and one plan for the lot moves less than one for each. */
   private static final long QUIET_NANOS = Nanos.seconds(3);
 
-  private static final long LOOK_GAP_NANOS = Nanos.millis(200);
+  private static final long CHECK_GAP_NANOS = Nanos.millis(200);
   private static final int MOVES_AT_ONCE_PER_NODE = 8;
-  private static final int CONTROLLER_SEATS = 3;
+  private static final int CONTROLLER_REPLICAS = 3;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Loop loop;
@@ -45,10 +45,10 @@ final class ReplicaMover {
   private final long rebuildAfterNanos;
   private final List<Move> planned = new ArrayList<>();
   private final Set<Long> moving = new TreeSet<>();
-  private final Map<Integer, Long> excusedUntilNanos = new HashMap<>();
+  private final Map<Integer, Long> graceUntilNanos = new HashMap<>();
   private List<Integer> unfit = List.of();
   private long planAtNanos;
-  private long lookAtNanos;
+  private long checkAtNanos;
 
   ReplicaMover(Loop loop, NodeHealth health, Placer placer, long rebuildAfterNanos) {
     this.loop = loop;
@@ -59,33 +59,33 @@ final class ReplicaMover {
   }
 
   /** Plans again soon. */
-  void reconsider() {
+  void replanSoon() {
     planAtNanos = Math.min(planAtNanos, loop.nanos() + QUIET_NANOS);
   }
 
   /** Adds what is due to a draft, after the requests. */
   void contribute(MetadataDelta delta) {
-    boolean looks = loop.nanos() >= lookAtNanos;
+    boolean looks = loop.nanos() >= checkAtNanos;
     if (looks) {
-      lookAtNanos = loop.nanos() + LOOK_GAP_NANOS;
+      checkAtNanos = loop.nanos() + CHECK_GAP_NANOS;
       watchNodes(delta);
     }
     if (delta.changesNodes()) {
       planned.clear();
       planAtNanos = loop.nanos() + QUIET_NANOS;
     } else if (delta.deletesTopics()) {
-      reconsider();
+      replanSoon();
     }
     if (looks && loop.nanos() >= planAtNanos) {
       plan(delta);
     }
-    if (placer.improvisedIn(delta)) {
-      reconsider();
+    if (placer.placedOffCopysetsIn(delta)) {
+      replanSoon();
     }
     if (looks && !(planned.isEmpty() && moving.isEmpty())) {
       startMoves(delta);
       if (planned.isEmpty()) {
-        reconsider();
+        replanSoon();
       }
     }
   }
@@ -96,28 +96,28 @@ final class ReplicaMover {
     // A node that is up and well again may be owed partitions. One that is not can only spoil a
     // plan.
     if (!unfitNow.containsAll(unfit) || (!unfitNow.equals(unfit) && !planned.isEmpty())) {
-      reconsider();
+      replanSoon();
     }
     unfit = unfitNow;
-    giveUpOnAbsentees(delta);
+    markLongDownNodesAway(delta);
   }
 
   /**
    * A node that has registered again is still suspected until a neighbour calls it, and none calls
    * one that is away. So its time starts anew.
    */
-  private void giveUpOnAbsentees(MetadataDelta delta) {
+  private void markLongDownNodesAway(MetadataDelta delta) {
     List<Integer> absent = health.downFor(rebuildAfterNanos);
-    excusedUntilNanos.keySet().retainAll(absent);
+    graceUntilNanos.keySet().retainAll(absent);
     for (int id : absent) {
       Node before = delta.committed().node(id);
       Node node = delta.node(id);
       if (before != null && before.state() == State.AWAY) {
-        excusedUntilNanos.put(id, loop.nanos() + rebuildAfterNanos);
+        graceUntilNanos.put(id, loop.nanos() + rebuildAfterNanos);
       } else if (node != null
           && node.state() == State.ACTIVE
-          && loop.nanos() >= excusedUntilNanos.getOrDefault(id, 0L)) {
-        delta.add(new Change.NodePut(node.in(State.AWAY)));
+          && loop.nanos() >= graceUntilNanos.getOrDefault(id, 0L)) {
+        delta.add(new Change.NodePut(node.withState(State.AWAY)));
       }
     }
   }
@@ -158,8 +158,8 @@ final class ReplicaMover {
         .filter(id -> !seated.contains(id) && health.keepsUp(id))
         .forEach(candidates::add);
     int wanted =
-        candidates.size() >= CONTROLLER_SEATS
-            ? Math.max(seated.size(), CONTROLLER_SEATS)
+        candidates.size() >= CONTROLLER_REPLICAS
+            ? Math.max(seated.size(), CONTROLLER_REPLICAS)
             : seated.size();
     if (candidates.size() >= wanted) {
       // The present slots are the first candidates, so one is given up only for a better spread.
@@ -177,7 +177,7 @@ final class ReplicaMover {
       Placement placement = requireNonNull(delta.placement(partitionId));
       // A move that cannot finish is no load on anybody, and must not hold up the others.
       if (canFinish(placement)) {
-        placement.holders().forEach(slot -> busy.incrementAndGet(slot.node()));
+        placement.allSlots().forEach(slot -> busy.incrementAndGet(slot.node()));
       }
     }
     var racks = new Racks(delta.committed().nodes());
@@ -197,7 +197,7 @@ final class ReplicaMover {
       if (fitted == null || next == null) {
         later.add(move);
       } else {
-        next.holders().forEach(slot -> busy.incrementAndGet(slot.node()));
+        next.allSlots().forEach(slot -> busy.incrementAndGet(slot.node()));
         moving.add(partitionId);
         delta.add(new Change.Placed(next));
         if (!next.replicas().equals(fitted.to())) {
@@ -214,7 +214,7 @@ final class ReplicaMover {
       Move move, Racks racks, long version, Int2IntCounterMap busy) {
     Placement whole = move.from().movedTo(move.to(), version);
     if (!canFinish(whole)
-        || whole.holders().stream().anyMatch(s -> busy.get(s.node()) >= MOVES_AT_ONCE_PER_NODE)) {
+        || whole.allSlots().stream().anyMatch(s -> busy.get(s.node()) >= MOVES_AT_ONCE_PER_NODE)) {
       return null;
     } else if (move.from().isMoving()) {
       return whole;

@@ -34,7 +34,7 @@ public final class GossipPeers implements Peers.Listener {
   static final int FORMAT = 1;
 
   private final Peers peers;
-  private final List<IntConsumer> greeters = new ArrayList<>();
+  private final List<IntConsumer> joinListeners = new ArrayList<>();
   private final Set<Integer> subscribers = new TreeSet<>();
   private final Set<Integer> members = new TreeSet<>();
   private Set<Integer> chosen = new TreeSet<>();
@@ -49,7 +49,7 @@ public final class GossipPeers implements Peers.Listener {
 
   /** {@code greeter} tells each newcomer enough for it to find out what it has missed. */
   void onJoin(IntConsumer greeter) {
-    greeters.add(greeter);
+    joinListeners.add(greeter);
   }
 
   public Set<Integer> chosen() {
@@ -82,7 +82,7 @@ public final class GossipPeers implements Peers.Listener {
     } else {
       subscribers.remove(node);
     }
-    review(node);
+    updateMembership(node);
   }
 
   /** Nothing is sent on a link that is down: the greeting makes up for it when it returns. */
@@ -92,7 +92,7 @@ public final class GossipPeers implements Peers.Listener {
     }
   }
 
-  void tellAllBut(int source, ByteBuffer message) {
+  void broadcastExcept(int source, ByteBuffer message) {
     for (int node : members()) {
       if (node != source) {
         send(node, message);
@@ -115,14 +115,14 @@ public final class GossipPeers implements Peers.Listener {
 
   private void subscribe(int node) {
     send(node, message(Kind.SUBSCRIBE).flag(chosen.contains(node)).written());
-    review(node);
+    updateMembership(node);
   }
 
-  private void review(int node) {
+  private void updateMembership(int node) {
     if (!peers.isUp(node) || !(chosen.contains(node) || subscribers.contains(node))) {
       members.remove(node);
     } else if (members.add(node)) {
-      greeters.forEach(greeter -> greeter.accept(node));
+      joinListeners.forEach(greeter -> greeter.accept(node));
     }
   }
 }

@@ -38,8 +38,8 @@ public final class LeaderGossip {
   private final CoalescedTask flood;
   private final Long2ObjectHashMap<LeaderAndEpoch> leaders = new Long2ObjectHashMap<>();
   private final List<LongConsumer> listeners = new ArrayList<>();
-  private final Set<Long> news = new LinkedHashSet<>();
-  private int newsSource;
+  private final Set<Long> unsent = new LinkedHashSet<>();
+  private int unsentSource;
 
   /** Equal on two nodes if their tables are, so a new link seldom has to carry a whole table. */
   private long digest;
@@ -82,8 +82,8 @@ public final class LeaderGossip {
     var leader = new LeaderAndEpoch(node, epoch);
     leaders.put(partitionId, leader);
     digest ^= digestOf(partitionId, known) ^ digestOf(partitionId, leader);
-    newsSource = news.isEmpty() || newsSource == source ? source : SEVERAL_SOURCES;
-    news.add(partitionId);
+    unsentSource = unsent.isEmpty() || unsentSource == source ? source : SEVERAL_SOURCES;
+    unsent.add(partitionId);
     flood.ask();
     // By index, because a listener may add another.
     for (int i = 0; i < listeners.size(); i++) {
@@ -123,9 +123,9 @@ public final class LeaderGossip {
   }
 
   private void flood() {
-    ByteBuffer message = encode(Kind.NEW_LEADERS, news);
-    news.clear();
-    gossipPeers.tellAllBut(newsSource, message);
+    ByteBuffer message = encode(Kind.NEW_LEADERS, unsent);
+    unsent.clear();
+    gossipPeers.broadcastExcept(unsentSource, message);
   }
 
   private ByteBuffer encode(Kind kind, Collection<Long> partitionIds) {

@@ -62,7 +62,7 @@ public final class NodeHealth {
   private final Map<Integer, Long> suspectedSinceNanos = new TreeMap<>();
   private final Map<Integer, Long> suspectAtNanos = new HashMap<>();
   private final Map<Integer, Long> firstLinkedAtNanos = new HashMap<>();
-  private final Set<Integer> news = new TreeSet<>();
+  private final Set<Integer> unsent = new TreeSet<>();
   private long checkedAtNanos;
   private long awakeAtCheckNanos;
 
@@ -177,7 +177,7 @@ public final class NodeHealth {
     } else {
       suspectedSinceNanos.remove(node);
     }
-    news.add(node);
+    unsent.add(node);
     flood.ask();
   }
 
@@ -196,9 +196,9 @@ public final class NodeHealth {
   }
 
   private void flood() {
-    ByteBuffer message = encode(news);
-    news.clear();
-    gossipPeers.tellAllBut(peers.self(), message);
+    ByteBuffer message = encode(unsent);
+    unsent.clear();
+    gossipPeers.broadcastExcept(peers.self(), message);
   }
 
   private ByteBuffer encode(Collection<Integer> nodes) {

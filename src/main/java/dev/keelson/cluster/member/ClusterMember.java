@@ -60,7 +60,7 @@ public final class ClusterMember implements Cluster {
   private final MetadataCache cache = new MetadataCache();
   private final Gossip gossip;
   private final CoalescedTask relink;
-  private final ReplicaReconciler holdings;
+  private final ReplicaReconciler reconciler;
   private final ControllerClient client;
   private final Registration registration;
   private final Recoveries recoveries;
@@ -86,7 +86,7 @@ public final class ClusterMember implements Cluster {
     cache.onChange(touched -> touched.nodes().forEach(this::locate));
     gossip = new Gossip(loop, peers, cache);
     client = new ControllerClient(loop, peers, cache, gossip.leaders);
-    holdings =
+    reconciler =
         new ReplicaReconciler(
             peers.self(), loop, store, replicaManager, cache, client, relink::ask);
     registration = new Registration(loop, peers, settings, cache, gossip.leaders);
@@ -94,7 +94,7 @@ public final class ClusterMember implements Cluster {
     peers
         .bootstrapRpc()
         .respond(
-            RegistrationForwarder::decode, (_, node, reply) -> introductions.visited(node, reply));
+            RegistrationForwarder::decode, (_, node, reply) -> introductions.handle(node, reply));
     replicaManager.consult(new PartitionDirectory(loop, this, gossip, client, registration));
     // After the holdings, which stop the replicas that a recovery has replaced.
     cache.onChange(
@@ -107,7 +107,7 @@ public final class ClusterMember implements Cluster {
         .respond(
             Service.CONTROLLER,
             ControllerRequest::decode,
-            (_, request, reply) -> called(request, reply));
+            (_, request, reply) -> handleControllerRequest(request, reply));
     peers.whenFounded(this::start);
   }
 
@@ -126,11 +126,11 @@ public final class ClusterMember implements Cluster {
     caughtUp = caughtUp || gossip.hasCaughtUp();
     return registration.isCurrent()
         && (caughtUp || metadata().nodes().size() == 1)
-        && (isChecked() || !awaitingController);
+        && (isSyncedWithController() || !awaitingController);
   }
 
   @Override
-  public boolean isChecked() {
+  public boolean isSyncedWithController() {
     return registration.wasAnswered();
   }
 
@@ -186,7 +186,7 @@ public final class ClusterMember implements Cluster {
   }
 
   private void start(Founding founding) {
-    holdings.recover(firstMetadata(founding));
+    reconciler.recover(firstMetadata(founding));
     warnIfOverloaded();
     loop.schedule(CONTROLLER_PATIENCE_NANOS, () -> awaitingController = false);
     loop.every(NodeHealth.CHECK_NANOS, this::check);
@@ -240,7 +240,7 @@ public final class ClusterMember implements Cluster {
 
   /** Links to co-replicas exist anyway, and shorten the way for news. */
   private void chooseNeighbours() {
-    Set<Integer> neighbours = holdings.coReplicas();
+    Set<Integer> neighbours = reconciler.coReplicas();
     neighbours.addAll(Rings.neighbours(self(), metadata().nodes(), this::isUp));
     isCutOff = isCutOffFrom(neighbours);
     if (isCutOff) {
@@ -263,7 +263,7 @@ public final class ClusterMember implements Cluster {
     }
   }
 
-  private void called(ControllerRequest request, Consumer<ByteBuffer> reply) {
+  private void handleControllerRequest(ControllerRequest request, Consumer<ByteBuffer> reply) {
     if (controller != null && !controller.isOver()) {
       controller.handle(request, answer -> reply.accept(answer.encode()));
       return;

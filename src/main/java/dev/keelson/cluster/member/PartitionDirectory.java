@@ -26,7 +26,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
   private final Registration registration;
   private final ControllerClient client;
   private final CoalescedTask report;
-  private final Set<ControllerRequest.Arrival> arrivals = new LinkedHashSet<>();
+  private final Set<ControllerRequest.SettledMove> arrivals = new LinkedHashSet<>();
   private boolean reporting;
 
   PartitionDirectory(
@@ -49,7 +49,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
 
   @Override
   public boolean hasCaughtUpWith(int node) {
-    return cluster.isChecked() || gossip.hasCaughtUpWith(node);
+    return cluster.isSyncedWithController() || gossip.hasCaughtUpWith(node);
   }
 
   @Override
@@ -85,7 +85,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
 
   @Override
   public void settled(long partitionId, long version) {
-    arrivals.add(new ControllerRequest.Arrival(partitionId, version));
+    arrivals.add(new ControllerRequest.SettledMove(partitionId, version));
     report.ask();
   }
 

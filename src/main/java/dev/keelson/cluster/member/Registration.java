@@ -48,7 +48,7 @@ final class Registration {
   private final MetadataCache cache;
   private final LeaderGossip leaders;
   private final Backoff pauses;
-  private Loop.Timer nextVisit = () -> {};
+  private Loop.Timer nextAttempt = () -> {};
   private @Nullable Address controller;
   private long firstAnsweredVersion = Long.MAX_VALUE;
   private long awaitedVersion;
@@ -56,10 +56,10 @@ final class Registration {
   private long inTouchAtNanos;
   private long warnAtNanos;
   private boolean registering;
-  private int turn;
+  private int nextAddress;
 
   /** Counts visits. Only the failure of the latest leads to another. */
-  private int visits;
+  private int attempts;
 
   Registration(
       Loop loop, Peers peers, ClusterSettings settings, MetadataCache cache, LeaderGossip leaders) {
@@ -93,7 +93,7 @@ final class Registration {
   }
 
   void check() {
-    if (loop.nanos() >= warnAtNanos && isDismissed()) {
+    if (loop.nanos() >= warnAtNanos && isRemoved()) {
       warnAtNanos = loop.nanos() + WARNING_GAP_NANOS;
       LOG.warn(
           "this node was removed from the cluster. Stop it, or start it with an empty folder.");
@@ -102,20 +102,20 @@ final class Registration {
       inTouchAtNanos = loop.nanos();
     }
     if (!registering && (cache.version() >= awaitedVersion || loop.nanos() >= awaitUntilNanos)) {
-      turn = 0;
+      nextAddress = 0;
       pauses.reset();
-      visit();
+      register();
     }
   }
 
-  private boolean isDismissed() {
+  private boolean isRemoved() {
     Node removed = cache.metadata().removedNode(peers.self());
     return removed != null && removed.incarnation() == peers.incarnation();
   }
 
   private boolean isNeeded() {
     boolean isAlone = loop.nanos() - inTouchAtNanos >= ALONE_NANOS;
-    return !isDismissed() && (isAlone || !wasAnswered() || !isCurrent());
+    return !isRemoved() && (isAlone || !wasAnswered() || !isCurrent());
   }
 
   /** A visit to a node that has died would otherwise wait out its time. */
@@ -125,31 +125,32 @@ final class Registration {
     if (address != null && !address.equals(controller)) {
       controller = address;
       if (registering) {
-        turn = 0;
+        nextAddress = 0;
         pauses.reset();
-        visitAfter(loop.random().nextLong(SPREAD_PER_NODE_NANOS * cache.metadata().nodes().size()));
+        registerAfter(
+            loop.random().nextLong(SPREAD_PER_NODE_NANOS * cache.metadata().nodes().size()));
       }
     }
   }
 
-  private void visitAfter(long delayNanos) {
-    visits++;
-    nextVisit.cancel();
-    nextVisit = loop.schedule(delayNanos, this::visit);
+  private void registerAfter(long delayNanos) {
+    attempts++;
+    nextAttempt.cancel();
+    nextAttempt = loop.schedule(delayNanos, this::register);
   }
 
-  private void visit() {
+  private void register() {
     registering = isNeeded();
     if (registering) {
-      int thisVisit = ++visits;
+      int thisVisit = ++attempts;
       var request = new Encoder().number(ControllerRequest.FORMAT);
       Node claim = self(State.ACTIVE);
       ChangeFormat.write(request, claim);
-      List<Address> hosts = whomToVisit();
+      List<Address> hosts = addressesToTry();
       peers
           .bootstrapRpc()
           .<ControllerReply>ask(
-              hosts.get(turn++ % hosts.size()),
+              hosts.get(nextAddress++ % hosts.size()),
               request.written(),
               ControllerReply::decode,
               reply -> answered(thisVisit, claim, reply));
@@ -163,19 +164,19 @@ final class Registration {
       awaitUntilNanos = loop.nanos() + AWAIT_METADATA_NANOS;
       inTouchAtNanos = loop.nanos();
       registering = false;
-      visits++;
-      nextVisit.cancel();
+      attempts++;
+      nextAttempt.cancel();
     } else if (reply instanceof ControllerReply.IdInUse(Address holder)
         // If it has drawn a new incarnation meanwhile, the other process may be this very one.
         && claim.incarnation() == peers.incarnation()) {
       peers.duplicateIds().giveWayTo(holder);
-    } else if (visit == visits) {
-      visitAfter(pauses.nextNanos());
+    } else if (visit == attempts) {
+      registerAfter(pauses.nextNanos());
     }
   }
 
   /** The seeds that a node was started with may all be gone, and so may the slots that it knows. */
-  private List<Address> whomToVisit() {
+  private List<Address> addressesToTry() {
     var hosts = new LinkedHashSet<Address>();
     if (controller != null) {
       hosts.add(controller);

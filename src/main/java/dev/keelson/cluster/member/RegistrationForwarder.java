@@ -31,12 +31,12 @@ final class RegistrationForwarder {
 
   private static final long LONGEST_GAP_NANOS = Nanos.millis(500);
 
-  private record Visitor(Node node, Consumer<ByteBuffer> reply) {}
+  private record Pending(Node node, Consumer<ByteBuffer> reply) {}
 
   private final Loop loop;
   private final MetadataCache cache;
   private final ControllerClient client;
-  private final SequencedMap<Integer, Visitor> waiting = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Pending> waiting = new LinkedHashMap<>();
   private boolean busy;
 
   RegistrationForwarder(Loop loop, MetadataCache cache, ControllerClient client) {
@@ -49,33 +49,33 @@ final class RegistrationForwarder {
     return ChangeFormat.readNode(new Decoder(request).format(ControllerRequest.FORMAT));
   }
 
-  void visited(Node node, Consumer<ByteBuffer> reply) {
+  void handle(Node node, Consumer<ByteBuffer> reply) {
     if (waiting.size() == MAX_WAITING) {
       reply.accept(new ControllerReply.NotNow().encode());
       return;
     }
-    waiting.put(node.id(), new Visitor(node, reply));
+    waiting.put(node.id(), new Pending(node, reply));
     if (!busy) {
-      introduce();
+      forward();
     }
   }
 
-  private void introduce() {
-    var party = new ArrayList<Visitor>();
+  private void forward() {
+    var party = new ArrayList<Pending>();
     while (!waiting.isEmpty() && party.size() < MAX_PER_REQUEST) {
       party.add(waiting.pollFirstEntry().getValue());
     }
     busy = !party.isEmpty();
     if (busy) {
-      var request = new ControllerRequest.Register(party.stream().map(Visitor::node).toList());
+      var request = new ControllerRequest.Register(party.stream().map(Pending::node).toList());
       client.send(request, result -> answer(party, result));
     }
   }
 
   /** By now this node's copy has reached the version in which the request was decided. */
-  private void answer(List<Visitor> party, CommandResult result) {
+  private void answer(List<Pending> party, CommandResult result) {
     for (int i = 0; i < party.size(); i++) {
-      Visitor visitor = party.get(i);
+      Pending visitor = party.get(i);
       ControllerReply reply =
           result instanceof CommandResult.Decided(var verdicts) && verdicts.size() == party.size()
               ? replyTo(visitor.node(), verdicts.get(i))
@@ -83,7 +83,7 @@ final class RegistrationForwarder {
       visitor.reply().accept(reply.encode());
     }
     long gapNanos = GAP_PER_NODE_NANOS * cache.metadata().nodes().size();
-    loop.schedule(Math.min(gapNanos, LONGEST_GAP_NANOS), this::introduce);
+    loop.schedule(Math.min(gapNanos, LONGEST_GAP_NANOS), this::forward);
   }
 
   private ControllerReply replyTo(Node visitor, Verdict verdict) {

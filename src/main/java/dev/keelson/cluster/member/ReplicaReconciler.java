@@ -30,13 +30,13 @@ import org.slf4j.LoggerFactory;
  * replica is created at once, but deleted only when a restart could no longer bring its slot back.
  */
 final class ReplicaReconciler {
-  private record Holding(Assignment assignment, long generation) {}
+  private record WantedReplica(Assignment assignment, long generation) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
   private static final long REPORT_GAP_NANOS = Nanos.millis(20);
 
   private final int self;
-  private final MetadataCheckpoint note;
+  private final MetadataCheckpoint checkpoint;
   private final ReplicaManager replicaManager;
   private final MetadataCache cache;
   private final ControllerClient client;
@@ -44,7 +44,7 @@ final class ReplicaReconciler {
   private final Runnable coReplicasChanged;
 
   /** What the metadata gives this node. */
-  private final Map<Long, Holding> wanted = new TreeMap<>();
+  private final Map<Long, WantedReplica> wanted = new TreeMap<>();
 
   /** How many slots of those partitions each node has. */
   private final Int2IntCounterMap slotsByNode = new Int2IntCounterMap(0);
@@ -69,7 +69,7 @@ final class ReplicaReconciler {
     this.client = client;
     this.coReplicasChanged = coReplicasChanged;
     report = new CoalescedTask(loop, REPORT_GAP_NANOS, this::reportDeletions);
-    note = new MetadataCheckpoint(loop, store, cache, this::deletionAsOfNow);
+    checkpoint = new MetadataCheckpoint(loop, store, cache, this::deletionAsOfNow);
     cache.onChange(
         touched -> {
           if (touched.partitionIds().stream().anyMatch(this::returnsOldSlot)) {
@@ -80,13 +80,13 @@ final class ReplicaReconciler {
           }
           touched.partitionIds().forEach(this::refresh);
           wantedVersion = cache.version();
-          note.save();
+          checkpoint.save();
         });
   }
 
   /** Starts from the note, or from the cluster's first metadata if there is none. */
   void recover(Metadata first) {
-    cache.replace(note.recover(first));
+    cache.replace(checkpoint.recover(first));
     deletionAsOfNow().run();
   }
 
@@ -106,7 +106,7 @@ final class ReplicaReconciler {
   private boolean returnsOldSlot(long partitionId) {
     Placement placement = cache.metadata().placement(partitionId);
     ReplicaSlot slot = placement == null ? null : placement.slotOf(self);
-    Holding before = wanted.get(partitionId);
+    WantedReplica before = wanted.get(partitionId);
     return slot != null
         && slot.generation() <= wantedVersion
         && (before == null || before.generation() != slot.generation());
@@ -117,8 +117,8 @@ final class ReplicaReconciler {
     if (placement != null) {
       replicaManager.salvage().fence(partitionId, placement.recovery().version());
     }
-    Holding holding = holdingOf(partitionId);
-    Holding before = wanted.get(partitionId);
+    WantedReplica holding = wantedReplicaOf(partitionId);
+    WantedReplica before = wanted.get(partitionId);
     if (Objects.equals(holding, before)) {
       return;
     }
@@ -133,7 +133,7 @@ final class ReplicaReconciler {
     coReplicasChanged.run();
   }
 
-  private void countSlots(@Nullable Holding holding, int sign) {
+  private void countSlots(@Nullable WantedReplica holding, int sign) {
     if (holding != null) {
       holding.assignment().slots().forEach(slot -> slotsByNode.addAndGet(slot.node(), sign));
       holding.assignment().leaving().forEach(slot -> slotsByNode.addAndGet(slot.node(), sign));
@@ -151,7 +151,7 @@ final class ReplicaReconciler {
     }
   }
 
-  private @Nullable Holding holdingOf(long partitionId) {
+  private @Nullable WantedReplica wantedReplicaOf(long partitionId) {
     Placement placement = cache.metadata().placement(partitionId);
     ReplicaSlot slot = placement == null ? null : placement.slotOf(self);
     if (placement == null || slot == null) {
@@ -168,7 +168,7 @@ final class ReplicaReconciler {
             topic == null ? -1 : topic.settings().retentionMillis(),
             topic == null ? -1 : topic.settings().retentionBytes(),
             placement.recovery());
-    return new Holding(assignment, slot.generation());
+    return new WantedReplica(assignment, slot.generation());
   }
 
   /** To be run once the present version is durable, whatever has changed by then. */
@@ -180,7 +180,7 @@ final class ReplicaReconciler {
       long before = savedVersion;
       savedVersion = version;
       replicaManager.deleteUnassigned(version, generations).forEach(this::takeNewSlot);
-      Holding controller = wanted.get(Cluster.CONTROLLER_PARTITION);
+      WantedReplica controller = wanted.get(Cluster.CONTROLLER_PARTITION);
       if (controller != null && before < controller.assignment().recovery().version()) {
         assign(controller.assignment());
       }
@@ -195,7 +195,7 @@ final class ReplicaReconciler {
     if (!reporting && cache.metadata().pendingDeletions().awaits(self, savedVersion)) {
       reporting = true;
       client.send(
-          new ControllerRequest.Saved(self, savedVersion),
+          new ControllerRequest.Checkpointed(self, savedVersion),
           _ -> {
             reporting = false;
             report.ask();
@@ -205,7 +205,7 @@ final class ReplicaReconciler {
 
   /** A slot that was given while the replica of an earlier one was still here has had to wait. */
   private void takeNewSlot(long partitionId) {
-    Holding holding = wanted.get(partitionId);
+    WantedReplica holding = wanted.get(partitionId);
     if (holding != null) {
       assign(holding.assignment());
     }

@@ -36,14 +36,16 @@ public sealed interface Change {
    * @param nameHash a long name in each would take more room than the deletion frees
    * @param version at which the topic was deleted
    * @param nodes that may still hold a replica
-   * @param enough how many of them could save a message
+   * @param quorum how many of them could save a message
    */
-  record Remnant(long nameHash, long version, List<Integer> nodes, int enough) implements Change {
-    Remnant without(int node) {
-      return new Remnant(nameHash, version, nodes.stream().filter(n -> n != node).toList(), enough);
+  record PendingDeletion(long nameHash, long version, List<Integer> nodes, int quorum)
+      implements Change {
+    PendingDeletion without(int node) {
+      return new PendingDeletion(
+          nameHash, version, nodes.stream().filter(n -> n != node).toList(), quorum);
     }
   }
 
   /** The node has this version on its disk, so no replica that was deleted by then can return. */
-  record Saved(int node, long version) implements Change {}
+  record Checkpointed(int node, long version) implements Change {}
 }

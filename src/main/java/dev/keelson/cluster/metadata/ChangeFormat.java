@@ -15,8 +15,8 @@ public final class ChangeFormat {
     VALUE_DELETED,
     COPYSETS,
     RECEIPT,
-    REMNANT,
-    SAVED,
+    PENDING_DELETION,
+    CHECKPOINTED,
     PLACED_SINCE_RECOVERY
   }
 
@@ -43,12 +43,12 @@ public final class ChangeFormat {
       }
       case Change.Receipt(long request, long version, var verdicts) ->
           out.constant(Kind.RECEIPT).bits(request).number(version).list(verdicts, out::constant);
-      case Change.Remnant(long nameHash, long version, var nodes, int enough) -> {
-        out.constant(Kind.REMNANT).bits(nameHash).number(version);
+      case Change.PendingDeletion(long nameHash, long version, var nodes, int enough) -> {
+        out.constant(Kind.PENDING_DELETION).bits(nameHash).number(version);
         out.list(nodes, node -> out.number(node)).number(enough);
       }
-      case Change.Saved(int node, long version) ->
-          out.constant(Kind.SAVED).number(node).number(version);
+      case Change.Checkpointed(int node, long version) ->
+          out.constant(Kind.CHECKPOINTED).number(node).number(version);
     }
   }
 
@@ -99,9 +99,9 @@ public final class ChangeFormat {
       case COPYSETS ->
           new Change.Copysets(in.integer(), in.bits(), in.list(() -> in.list(in::integer)));
       case RECEIPT -> new Change.Receipt(in.bits(), in.number(), readVerdicts(in));
-      case REMNANT ->
-          new Change.Remnant(in.bits(), in.number(), in.list(in::integer), in.integer());
-      case SAVED -> new Change.Saved(in.integer(), in.number());
+      case PENDING_DELETION ->
+          new Change.PendingDeletion(in.bits(), in.number(), in.list(in::integer), in.integer());
+      case CHECKPOINTED -> new Change.Checkpointed(in.integer(), in.number());
     };
   }
 

@@ -33,7 +33,7 @@ public final class Metadata {
 
   private final long clusterId;
   private long version;
-  private long nextPartition;
+  private long nextPartitionId;
   private long sizeBytes;
   private long lastRecoveryVersion;
 
@@ -54,7 +54,7 @@ public final class Metadata {
 
   public Metadata(long clusterId, long nextPartition, long receiptsForgottenUpTo) {
     this.clusterId = clusterId;
-    this.nextPartition = nextPartition;
+    this.nextPartitionId = nextPartition;
     this.receiptsForgottenUpTo = receiptsForgottenUpTo;
   }
 
@@ -170,18 +170,18 @@ public final class Metadata {
     return lastRecoveryVersion;
   }
 
-  public long nextPartition() {
-    return nextPartition;
+  public long nextPartitionId() {
+    return nextPartitionId;
   }
 
   /** False for a partition so new that this copy has not heard of it. */
   public boolean isDeleted(long partitionId) {
-    return partitionId < nextPartition && !placements.containsKey(partitionId);
+    return partitionId < nextPartitionId && !placements.containsKey(partitionId);
   }
 
   /** How many partitions have ever been deleted. */
   public long deletedPartitions() {
-    return nextPartition - placements.size();
+    return nextPartitionId - placements.size();
   }
 
   /** About what the topics and values take up in a snapshot. */
@@ -233,8 +233,9 @@ public final class Metadata {
       case Change.ValueDeleted(String key) -> delete(key);
       case Copysets table -> copysets.put(table.replicas(), table);
       case Receipt receipt -> put(receipt);
-      case Change.Remnant remnant -> pendingDeletions.add(remnant);
-      case Change.Saved(int node, long savedVersion) -> pendingDeletions.saved(node, savedVersion);
+      case Change.PendingDeletion remnant -> pendingDeletions.add(remnant);
+      case Change.Checkpointed(int node, long savedVersion) ->
+          pendingDeletions.checkpointed(node, savedVersion);
     }
   }
 
@@ -243,7 +244,8 @@ public final class Metadata {
     removedNodes.remove(node.id());
     (node.state() == Node.State.REMOVED ? removedNodes : nodes).put(node.id(), node);
     if (node.state() == Node.State.REMOVED) {
-      pendingDeletions.saved(node.id(), version); // The operator says that it is gone for good.
+      pendingDeletions.checkpointed(
+          node.id(), version); // The operator says that it is gone for good.
     }
     if (removedNodes.size() > MAX_REMOVED_NODES) {
       removedNodes.pollFirstEntry();
@@ -263,7 +265,7 @@ public final class Metadata {
   private void put(Placement placement) {
     count(placements.put(placement.partitionId(), placement), -1);
     count(placement, 1);
-    nextPartition = Math.max(nextPartition, placement.partitionId() + 1);
+    nextPartitionId = Math.max(nextPartitionId, placement.partitionId() + 1);
     lastRecoveryVersion = Math.max(lastRecoveryVersion, placement.recovery().version());
   }
 
@@ -305,7 +307,7 @@ public final class Metadata {
   private void count(@Nullable Placement placement, int sign) {
     if (placement != null) {
       sizeBytes += sign * sizeBytesOfPartition(placement.slots().size());
-      for (ReplicaSlot slot : placement.holders()) {
+      for (ReplicaSlot slot : placement.allSlots()) {
         replicasByNode.addAndGet(slot.node(), sign);
       }
     }

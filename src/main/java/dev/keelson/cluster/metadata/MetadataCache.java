@@ -19,11 +19,11 @@ public final class MetadataCache {
    * @param partitionIds including those that it deleted
    * @param delta its bytes, or null if it was a snapshot
    */
-  public record Touched(List<Node> nodes, List<Long> partitionIds, @Nullable ByteBuffer delta) {}
+  public record Changed(List<Node> nodes, List<Long> partitionIds, @Nullable ByteBuffer delta) {}
 
   private record Recent(long previous, ByteBuffer bytes) {}
 
-  private final List<Consumer<Touched>> listeners = new ArrayList<>();
+  private final List<Consumer<Changed>> listeners = new ArrayList<>();
   private final ArrayDeque<Recent> recent = new ArrayDeque<>();
   private int recentBytes;
   private Metadata metadata = new Metadata(0, 0, 0);
@@ -37,7 +37,7 @@ public final class MetadataCache {
     return metadata.version();
   }
 
-  public void onChange(Consumer<Touched> listener) {
+  public void onChange(Consumer<Changed> listener) {
     listeners.add(listener);
   }
 
@@ -67,7 +67,7 @@ public final class MetadataCache {
     metadata = newer;
     recent.clear();
     recentBytes = 0;
-    tell(new Touched(List.copyOf(newer.nodes()), partitionIds, null));
+    notifyListeners(new Changed(List.copyOf(newer.nodes()), partitionIds, null));
   }
 
   /** The whole of the present version, encoded once however many ask for it. */
@@ -103,7 +103,7 @@ public final class MetadataCache {
             partitionIds.addAll(partitionIdsOf(metadata.topic(topic.id())));
         case Change.TopicDeleted(var id) -> partitionIds.addAll(partitionIdsOf(metadata.topic(id)));
         case Change.ValuePut _, Change.ValueDeleted _, Change.Copysets _, Change.Receipt _ -> {}
-        case Change.Remnant _, Change.Saved _ -> {}
+        case Change.PendingDeletion _, Change.Checkpointed _ -> {}
       }
     }
     metadata.apply(delta.version(), delta.changes());
@@ -112,14 +112,14 @@ public final class MetadataCache {
     while (recentBytes > MAX_RECENT_BYTES) {
       recentBytes -= recent.remove().bytes().remaining();
     }
-    tell(new Touched(nodes, partitionIds, bytes));
+    notifyListeners(new Changed(nodes, partitionIds, bytes));
   }
 
   private static List<Long> partitionIdsOf(@Nullable Topic topic) {
     return topic == null ? List.of() : topic.partitionIds();
   }
 
-  private void tell(Touched touched) {
+  private void notifyListeners(Changed touched) {
     snapshot = null;
     // By index, because a listener may add another.
     for (int i = 0; i < listeners.size(); i++) {

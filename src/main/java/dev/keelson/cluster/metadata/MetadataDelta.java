@@ -30,7 +30,7 @@ public final class MetadataDelta {
   private final Map<Integer, Copysets> copysets = new HashMap<>();
   private final Map<Long, Receipt> receipts = new HashMap<>();
   private final Int2IntCounterMap addedPartitionsByNode = new Int2IntCounterMap(0);
-  private long nextPartition;
+  private long nextPartitionId;
   private long addedBytes;
   private boolean changesNodes;
   private boolean deletesTopics;
@@ -39,7 +39,7 @@ public final class MetadataDelta {
   public MetadataDelta(Metadata committed, long version) {
     this.committed = committed;
     this.version = version;
-    nextPartition = committed.nextPartition();
+    nextPartitionId = committed.nextPartitionId();
   }
 
   public Metadata committed() {
@@ -77,12 +77,12 @@ public final class MetadataDelta {
   }
 
   /** Whether it does anything to nodes or placements but add partitions. */
-  public boolean upsetsLayouts() {
+  public boolean invalidatesLayouts() {
     return changesNodes || deletesTopics || movesPartitions;
   }
 
   /** A partition has been put on other nodes than its layout chose. */
-  public void upsetLayouts() {
+  public void invalidateLayouts() {
     movesPartitions = true;
   }
 
@@ -125,8 +125,8 @@ public final class MetadataDelta {
     return receipts.getOrDefault(request, committed.receipt(request));
   }
 
-  public long nextPartition() {
-    return nextPartition;
+  public long nextPartitionId() {
+    return nextPartitionId;
   }
 
   public void add(Change change) {
@@ -152,12 +152,12 @@ public final class MetadataDelta {
       case Change.Placed(Placement placement) -> {
         Placement before = placement(placement.partitionId());
         if (before != null) {
-          before.holders().forEach(slot -> addedPartitionsByNode.decrementAndGet(slot.node()));
+          before.allSlots().forEach(slot -> addedPartitionsByNode.decrementAndGet(slot.node()));
         }
-        placement.holders().forEach(slot -> addedPartitionsByNode.incrementAndGet(slot.node()));
+        placement.allSlots().forEach(slot -> addedPartitionsByNode.incrementAndGet(slot.node()));
         placements.put(placement.partitionId(), placement);
-        movesPartitions |= placement.partitionId() < nextPartition;
-        nextPartition = Math.max(nextPartition, placement.partitionId() + 1);
+        movesPartitions |= placement.partitionId() < nextPartitionId;
+        nextPartitionId = Math.max(nextPartitionId, placement.partitionId() + 1);
         addedBytes += Metadata.sizeBytesOfPartition(placement.slots().size());
       }
       case Change.ValuePut(String key, ByteBuffer value) -> {
@@ -170,7 +170,8 @@ public final class MetadataDelta {
         receipts.put(receipt.request(), receipt);
         addedBytes += receipt.verdicts().size();
       }
-      case Change.Remnant _, Change.Saved _ -> {} // A name is free only once that has committed.
+      case Change.PendingDeletion _,
+          Change.Checkpointed _ -> {} // A name is free only once that has committed.
     }
   }
 }

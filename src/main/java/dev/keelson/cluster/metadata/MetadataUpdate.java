@@ -26,7 +26,7 @@ public sealed interface MetadataUpdate {
   record Snapshot(
       long version,
       long clusterId,
-      long nextPartition,
+      long nextPartitionId,
       long receiptsForgottenUpTo,
       List<Change> changes)
       implements MetadataUpdate {
@@ -35,13 +35,13 @@ public sealed interface MetadataUpdate {
       return new Snapshot(
           metadata.version(),
           metadata.clusterId(),
-          metadata.nextPartition(),
+          metadata.nextPartitionId(),
           metadata.receiptsForgottenUpTo(),
           metadata.asChanges());
     }
 
     public Metadata toMetadata() {
-      var metadata = new Metadata(clusterId, nextPartition, receiptsForgottenUpTo);
+      var metadata = new Metadata(clusterId, nextPartitionId, receiptsForgottenUpTo);
       metadata.apply(version, changes);
       return metadata;
     }
@@ -53,7 +53,7 @@ public sealed interface MetadataUpdate {
       case Delta delta -> out.flag(false).number(delta.previous());
       case Snapshot snapshot -> {
         out.flag(true).bits(snapshot.clusterId());
-        out.number(snapshot.nextPartition()).number(snapshot.receiptsForgottenUpTo());
+        out.number(snapshot.nextPartitionId()).number(snapshot.receiptsForgottenUpTo());
       }
     }
     out.list(changes(), change -> ChangeFormat.write(out, change));

@@ -30,7 +30,7 @@ public record Node(
     REMOVED
   }
 
-  public Node in(State newState) {
+  public Node withState(State newState) {
     return new Node(id, rack, incarnation, kafka, http, peer, maxReplicas, newState);
   }
 }

@@ -1,6 +1,6 @@
 package dev.keelson.cluster.metadata;
 
-import dev.keelson.cluster.metadata.Change.Remnant;
+import dev.keelson.cluster.metadata.Change.PendingDeletion;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,15 +15,15 @@ import java.util.Set;
  * that, or they would acknowledge what was meant for a new partition of the same name.
  */
 public final class PendingDeletions {
-  private final Map<Long, Set<Remnant>> byName = new LinkedHashMap<>();
-  private final Map<Integer, Set<Remnant>> byNode = new HashMap<>();
+  private final Map<Long, Set<PendingDeletion>> byName = new LinkedHashMap<>();
+  private final Map<Integer, Set<PendingDeletion>> byNode = new HashMap<>();
   private long sizeBytes;
 
-  public Set<Remnant> of(String name) {
+  public Set<PendingDeletion> of(String name) {
     return byName.getOrDefault(Hash.of(name), Set.of());
   }
 
-  public List<Remnant> all() {
+  public List<PendingDeletion> all() {
     return byName.values().stream().flatMap(Set::stream).toList();
   }
 
@@ -39,20 +39,20 @@ public final class PendingDeletions {
 
   /** Voters come and go in a move, but with three slots or more a majority is two at least. */
   public void deleted(String name, long version, Placement placement) {
-    List<Integer> nodes = placement.holders().stream().map(ReplicaSlot::node).sorted().toList();
-    add(new Remnant(Hash.of(name), version, nodes, placement.slots().size() < 3 ? 1 : 2));
+    List<Integer> nodes = placement.allSlots().stream().map(ReplicaSlot::node).sorted().toList();
+    add(new PendingDeletion(Hash.of(name), version, nodes, placement.slots().size() < 3 ? 1 : 2));
   }
 
-  void add(Remnant remnant) {
-    if (remnant.nodes().size() >= remnant.enough() && index(byName, remnant.nameHash(), remnant)) {
+  void add(PendingDeletion remnant) {
+    if (remnant.nodes().size() >= remnant.quorum() && index(byName, remnant.nameHash(), remnant)) {
       remnant.nodes().forEach(node -> index(byNode, node, remnant));
       sizeBytes += sizeBytesOf(remnant);
     }
   }
 
   /** The node has dropped, for good, every replica that was deleted up to that version. */
-  public void saved(int node, long savedVersion) {
-    for (Remnant remnant : droppedBy(node, savedVersion)) {
+  public void checkpointed(int node, long savedVersion) {
+    for (PendingDeletion remnant : droppedBy(node, savedVersion)) {
       unindex(byName, remnant.nameHash(), remnant);
       remnant.nodes().forEach(holder -> unindex(byNode, holder, remnant));
       sizeBytes -= sizeBytesOf(remnant);
@@ -60,21 +60,23 @@ public final class PendingDeletions {
     }
   }
 
-  private List<Remnant> droppedBy(int node, long savedVersion) {
+  private List<PendingDeletion> droppedBy(int node, long savedVersion) {
     return byNode.getOrDefault(node, Set.of()).stream()
         .filter(remnant -> remnant.version() <= savedVersion)
         .toList();
   }
 
-  private static long sizeBytesOf(Remnant remnant) {
+  private static long sizeBytesOf(PendingDeletion remnant) {
     return 16 + 4L * remnant.nodes().size();
   }
 
-  private static <K> boolean index(Map<K, Set<Remnant>> map, K key, Remnant remnant) {
+  private static <K> boolean index(
+      Map<K, Set<PendingDeletion>> map, K key, PendingDeletion remnant) {
     return map.computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(remnant);
   }
 
-  private static <K> void unindex(Map<K, Set<Remnant>> map, K key, Remnant remnant) {
+  private static <K> void unindex(
+      Map<K, Set<PendingDeletion>> map, K key, PendingDeletion remnant) {
     map.computeIfPresent(key, (_, set) -> set.remove(remnant) && set.isEmpty() ? null : set);
   }
 }

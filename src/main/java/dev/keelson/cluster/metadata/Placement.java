@@ -42,7 +42,7 @@ public record Placement(
   }
 
   /** Every slot whose node keeps a replica, wanted or leaving. */
-  public List<ReplicaSlot> holders() {
+  public List<ReplicaSlot> allSlots() {
     return isMoving() ? Stream.concat(slots.stream(), leaving.stream()).toList() : slots;
   }
 
@@ -51,14 +51,14 @@ public record Placement(
    * than its replicas, and any of them may have a vote.
    */
   public List<Integer> replicasBeforeMove() {
-    return holders().stream()
+    return allSlots().stream()
         .filter(slot -> slot.generation() < version)
         .map(ReplicaSlot::node)
         .toList();
   }
 
   public @Nullable ReplicaSlot slotOf(int node) {
-    for (ReplicaSlot slot : holders()) {
+    for (ReplicaSlot slot : allSlots()) {
       if (slot.node() == node) {
         return slot;
       }
@@ -73,7 +73,7 @@ public record Placement(
       ReplicaSlot held = slotOf(node);
       wanted.add(held == null ? new ReplicaSlot(node, newVersion) : held);
     }
-    var unwanted = holders().stream().filter(slot -> !wanted.contains(slot)).toList();
+    var unwanted = allSlots().stream().filter(slot -> !wanted.contains(slot)).toList();
     return new Placement(
         partitionId, newVersion, List.copyOf(wanted), unwanted, founders, recovery);
   }
@@ -82,7 +82,7 @@ public record Placement(
     return new Placement(partitionId, version, slots, List.of(), founders, recovery);
   }
 
-  public Placement at(long newVersion) {
+  public Placement withVersion(long newVersion) {
     return new Placement(partitionId, newVersion, slots, leaving, founders, recovery);
   }
 }

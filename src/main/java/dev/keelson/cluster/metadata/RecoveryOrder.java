@@ -7,8 +7,8 @@ import java.util.List;
 /**
  * The change of placement that recovers one partition.
  *
- * @param holders the placement's when the plan was made. Every recovery changes them, so an order
- *     cannot be carried out twice, or after a rival.
+ * @param expectedSlots the placement's when the plan was made. Every recovery changes them, so an
+ *     order cannot be carried out twice, or after a rival.
  * @param nodes that get the new slots
  * @param founders the first voters from then on, named as in generation 0: the survivor alone or,
  *     for the controller, all of {@code nodes} that answered
@@ -16,7 +16,7 @@ import java.util.List;
  */
 public record RecoveryOrder(
     long partitionId,
-    List<ReplicaSlot> holders,
+    List<ReplicaSlot> expectedSlots,
     List<Integer> nodes,
     List<Long> founders,
     RecoveryPoint point) {
@@ -38,7 +38,7 @@ public record RecoveryOrder(
   }
 
   public void write(Encoder out) {
-    ChangeFormat.writeSlots(out.number(partitionId), holders);
+    ChangeFormat.writeSlots(out.number(partitionId), expectedSlots);
     out.list(nodes, node -> out.number(node)).list(founders, out::bits);
     ChangeFormat.write(out, point);
   }

@@ -57,7 +57,7 @@ public final class Capacity {
     for (Placement placement : delta.committed().placements()) {
       wanted += placement.slots().size();
     }
-    long partitions = delta.nextPartition() - delta.committed().deletedPartitions();
+    long partitions = delta.nextPartitionId() - delta.committed().deletedPartitions();
     long room = 0;
     for (Node node : nodes()) {
       wanted += delta.partitionsOn(node.id()) - delta.committed().partitionsOn(node.id());
@@ -70,7 +70,7 @@ public final class Capacity {
 
   /** Takes room for a new partition, on those nodes or on stand-ins. Null if there is none. */
   public @Nullable List<Integer> reserve(List<Integer> chosen) {
-    List<Integer> nodes = withStandIns(chosen, node -> roomOn(node) > 0);
+    List<Integer> nodes = withSubstitutes(chosen, node -> roomOn(node) > 0);
     if (nodes != null) {
       nodes.forEach(reserved::incrementAndGet);
     }
@@ -89,12 +89,12 @@ public final class Capacity {
       return move;
     }
     boolean mustLeave = from.replicas().stream().anyMatch(id -> node(id).state() != State.ACTIVE);
-    List<Integer> to = mustLeave ? withStandIns(move.to(), hasRoom) : null;
+    List<Integer> to = mustLeave ? withSubstitutes(move.to(), hasRoom) : null;
     return to == null ? null : new Move(from, to);
   }
 
   /** A stand-in never brings two replicas into one rack: it is better to be refused. */
-  private @Nullable List<Integer> withStandIns(List<Integer> chosen, IntPredicate hasRoom) {
+  private @Nullable List<Integer> withSubstitutes(List<Integer> chosen, IntPredicate hasRoom) {
     var result = new ArrayList<>(chosen);
     for (int i = 0; i < result.size(); i++) {
       if (hasRoom.test(result.get(i))) {

@@ -164,7 +164,7 @@ final class CopysetDesign {
 
   /** Exchanges members between two sets, which leaves each node in as many sets as before. */
   private boolean swap(Copyset set, Member member) {
-    if (friction(set, member) == unavoidableFriction(set, member)) {
+    if (pairCost(set, member) == unavoidablePairCost(set, member)) {
       return false;
     }
     int start = draw(sets.size());
@@ -192,10 +192,10 @@ final class CopysetDesign {
 
   /** Returns the change in friction. */
   private long exchange(Copyset set, Member out, Member in) {
-    long before = friction(set, out);
+    long before = pairCost(set, out);
     set.remove(out);
     set.add(in);
-    return friction(set, in) - before;
+    return pairCost(set, in) - before;
   }
 
   private Member firstOutside(Copyset set) {
@@ -209,17 +209,17 @@ final class CopysetDesign {
   /** Neither {@code favourite} nor the result is in the set. */
   private Member cheapestFor(Copyset set, Member favourite) {
     Member best = favourite;
-    long bestCost = burden(favourite) + friction(set, favourite);
-    long unavoidable = unavoidableFriction(set, favourite);
+    long bestCost = loadCost(favourite) + pairCost(set, favourite);
+    long unavoidable = unavoidablePairCost(set, favourite);
     int start = draw(members.size());
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get((start + i) % members.size());
-      long burden = burden(member);
+      long burden = loadCost(member);
       // The cheaper tests come first, since this runs for every node and every place in a set.
       if (burden + unavoidable < bestCost
-          && burden + rackFriction(set, member) < bestCost
+          && burden + rackCost(set, member) < bestCost
           && !set.members.contains(member)) {
-        long cost = burden + friction(set, member);
+        long cost = burden + pairCost(set, member);
         if (cost < bestCost) {
           best = member;
           bestCost = cost;
@@ -229,21 +229,21 @@ final class CopysetDesign {
     return best;
   }
 
-  private static long burden(Member member) {
+  private static long loadCost(Member member) {
     return member.sets * COST_OF_EACH_SET;
   }
 
   /** No node could be with the set's other members at less friction than this. */
-  private long unavoidableFriction(Copyset set, Member member) {
+  private long unavoidablePairCost(Copyset set, Member member) {
     List<Integer> others = set.members.stream().filter(m -> m != member).map(m -> m.id).toList();
     int pairs = racks.fewestPairs(others.size() + 1) - racks.sharedPairs(others);
     return Math.max(0, pairs) * COST_OF_SHARED_RACK;
   }
 
   /** The cost of the member's being with the set's other members. */
-  private static long friction(Copyset set, Member member) {
+  private static long pairCost(Copyset set, Member member) {
     int here = set.members.contains(member) ? 1 : 0;
-    long cost = rackFriction(set, member);
+    long cost = rackCost(set, member);
     for (Member other : set.members) {
       if (other != member) {
         cost += (member.setsWith.get(other.id) - here) * COST_OF_REPEATED_PAIR;
@@ -252,7 +252,7 @@ final class CopysetDesign {
     return cost;
   }
 
-  private static long rackFriction(Copyset set, Member member) {
+  private static long rackCost(Copyset set, Member member) {
     long cost = 0;
     for (Member other : set.members) {
       cost += other != member && other.rack == member.rack ? COST_OF_SHARED_RACK : 0;

@@ -35,7 +35,7 @@ public final class Layout {
   private static final double LEAST_WEIGHT = 0.25;
 
   /** A copyset and how full it is. */
-  static final class Shelf {
+  static final class CopysetLoad {
     final List<Integer> nodes;
     int partitions;
 
@@ -45,7 +45,7 @@ public final class Layout {
     /** Whether all its nodes can take replicas now. */
     boolean open;
 
-    Shelf(List<Integer> nodes) {
+    CopysetLoad(List<Integer> nodes) {
       this.nodes = nodes;
     }
 
@@ -61,13 +61,13 @@ public final class Layout {
   }
 
   final int replicas;
-  final List<Shelf> shelves = new ArrayList<>();
+  final List<CopysetLoad> sets = new ArrayList<>();
   final List<Placement> partitions;
   final Racks racks;
 
   private final List<Node> nodes;
-  private final Map<List<Integer>, Shelf> shelvesByNodes = new HashMap<>();
-  private final Map<Integer, List<Shelf>> shelvesByNode = new HashMap<>();
+  private final Map<List<Integer>, CopysetLoad> setsByNodes = new HashMap<>();
+  private final Map<Integer, List<CopysetLoad>> setsByNode = new HashMap<>();
   private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
   private final Int2IntCounterMap holds = new Int2IntCounterMap(0);
   private IntPredicate canTakeReplicas = _ -> true;
@@ -79,10 +79,10 @@ public final class Layout {
     this.partitions = partitions;
     racks = new Racks(nodes);
     for (List<Integer> set : copysets) {
-      var shelf = new Shelf(set);
-      if (shelvesByNodes.putIfAbsent(sorted(set), shelf) == null) {
-        shelves.add(shelf);
-        set.forEach(node -> shelvesByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(shelf));
+      var shelf = new CopysetLoad(set);
+      if (setsByNodes.putIfAbsent(sorted(set), shelf) == null) {
+        sets.add(shelf);
+        set.forEach(node -> setsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(shelf));
       }
     }
     weigh();
@@ -95,16 +95,16 @@ public final class Layout {
    * in turn (iterative proportional fitting) finds weights that stay close to 1.
    */
   private void weigh() {
-    var nodesByRack = new TreeMap<String, List<List<Shelf>>>();
+    var nodesByRack = new TreeMap<String, List<List<CopysetLoad>>>();
     for (Node node : nodes) {
-      if (!shelvesOf(node.id()).isEmpty()) {
-        nodesByRack.computeIfAbsent(node.rack(), _ -> new ArrayList<>()).add(shelvesOf(node.id()));
+      if (!setsOf(node.id()).isEmpty()) {
+        nodesByRack.computeIfAbsent(node.rack(), _ -> new ArrayList<>()).add(setsOf(node.id()));
       }
     }
     for (int round = 0; round < WEIGHING_ROUNDS; round++) {
-      for (List<List<Shelf>> rack : nodesByRack.values()) {
+      for (List<List<CopysetLoad>> rack : nodesByRack.values()) {
         double fair = rack.stream().mapToDouble(Layout::weightOf).sum() / rack.size();
-        for (List<Shelf> ofNode : rack) {
+        for (List<CopysetLoad> ofNode : rack) {
           double load = weightOf(ofNode);
           double scale = Math.clamp(load, fair * (1 - TOLERANCE), fair * (1 + TOLERANCE)) / load;
           ofNode.forEach(shelf -> shelf.weight = Math.max(LEAST_WEIGHT, shelf.weight * scale));
@@ -113,41 +113,41 @@ public final class Layout {
     }
   }
 
-  static double weightOf(List<Shelf> shelves) {
+  static double weightOf(List<CopysetLoad> shelves) {
     double weight = 0;
-    for (Shelf shelf : shelves) {
+    for (CopysetLoad shelf : shelves) {
       weight += shelf.weight;
     }
     return weight;
   }
 
   /** None for a node that is not active. */
-  List<Shelf> shelvesOf(int node) {
-    return shelvesByNode.getOrDefault(node, List.of());
+  List<CopysetLoad> setsOf(int node) {
+    return setsByNode.getOrDefault(node, List.of());
   }
 
-  int nodesOnShelves() {
-    return shelvesByNode.size();
+  int nodesInSets() {
+    return setsByNode.size();
   }
 
   /** Notes which nodes can take replicas now. */
-  void survey(IntPredicate able) {
+  void updateAvailability(IntPredicate able) {
     canTakeReplicas = able;
-    for (Shelf shelf : shelves) {
+    for (CopysetLoad shelf : sets) {
       shelf.open = shelf.nodes.stream().allMatch(able::test);
     }
   }
 
   /** Adds a partition, and returns its nodes with the preferred leader first. */
   List<Integer> place() {
-    Shelf shelf = emptiest();
-    List<Integer> lineUp = shelf == null ? improvise() : lineUp(shelf);
+    CopysetLoad shelf = emptiest();
+    List<Integer> lineUp = shelf == null ? placeOffCopysets() : nextReplicaOrder(shelf);
     count(lineUp, 1);
     return lineUp;
   }
 
-  @Nullable Shelf shelfOf(List<Integer> lineUp) {
-    return shelvesByNodes.get(sorted(lineUp));
+  @Nullable CopysetLoad setOf(List<Integer> lineUp) {
+    return setsByNodes.get(sorted(lineUp));
   }
 
   boolean canTakeReplicas(int node) {
@@ -160,7 +160,7 @@ public final class Layout {
 
   /** Adds (1) or takes away (-1) a partition on these nodes, led by the first. */
   void count(List<Integer> lineUp, int sign) {
-    Shelf shelf = shelfOf(lineUp);
+    CopysetLoad shelf = setOf(lineUp);
     if (shelf != null) {
       shelf.partitions += sign;
     }
@@ -169,10 +169,10 @@ public final class Layout {
   }
 
   /** The open shelf with the fewest partitions for its weight. */
-  @Nullable Shelf emptiest() {
-    Shelf best = null;
+  @Nullable CopysetLoad emptiest() {
+    CopysetLoad best = null;
     int ties = 0;
-    for (Shelf shelf : shelves) {
+    for (CopysetLoad shelf : sets) {
       if (!shelf.open) {
         continue;
       }
@@ -188,7 +188,7 @@ public final class Layout {
   }
 
   /** The shelf's nodes in the order for its next partition. Whoever leads least goes first. */
-  List<Integer> lineUp(Shelf shelf) {
+  List<Integer> nextReplicaOrder(CopysetLoad shelf) {
     var lineUp = new ArrayList<>(shelf.nodes);
     Collections.rotate(lineUp, -shelf.partitions);
     if (shelf.partitions / replicas % 2 == 1) {
@@ -210,7 +210,7 @@ public final class Layout {
     return sorted;
   }
 
-  private int load(Shelf shelf) {
+  private int load(CopysetLoad shelf) {
     int load = 0;
     for (int node : shelf.nodes) {
       load += holds.get(node);
@@ -219,7 +219,7 @@ public final class Layout {
   }
 
   /** With a node down in every copyset, takes the best nodes there are, until it can be moved. */
-  private List<Integer> improvise() {
+  private List<Integer> placeOffCopysets() {
     var chosen = new ArrayList<Integer>();
     Comparator<Integer> better =
         Comparator.comparing((Integer node) -> !canTakeReplicas(node))

@@ -22,8 +22,8 @@ public final class Placer {
    */
   private final Map<Integer, Layout> layouts = new HashMap<>();
 
-  private long surveyedVersion = -1;
-  private long improvisedVersion = -1;
+  private long availabilityVersion = -1;
+  private long offCopysetsVersion = -1;
 
   public Placer(IntPredicate canTakeReplicas) {
     this.canTakeReplicas = canTakeReplicas;
@@ -39,25 +39,25 @@ public final class Placer {
 
   /** The nodes for a new partition, its preferred leader first. There are enough in service. */
   public List<Integer> place(int replicas, MetadataDelta delta) {
-    if (surveyedVersion != delta.version()) {
-      surveyedVersion = delta.version();
-      layouts.values().forEach(layout -> layout.survey(canTakeReplicas));
+    if (availabilityVersion != delta.version()) {
+      availabilityVersion = delta.version();
+      layouts.values().forEach(layout -> layout.updateAvailability(canTakeReplicas));
     }
     Layout layout = layouts.computeIfAbsent(replicas, _ -> layout(replicas, delta));
     List<Integer> nodes = layout.place();
-    if (layout.shelfOf(nodes) == null) {
-      improvisedVersion = delta.version();
+    if (layout.setOf(nodes) == null) {
+      offCopysetsVersion = delta.version();
     }
     return nodes;
   }
 
   /** Whether a partition of this draft could be put on no copyset, and so has to be moved later. */
-  public boolean improvisedIn(MetadataDelta delta) {
-    return improvisedVersion == delta.version();
+  public boolean placedOffCopysetsIn(MetadataDelta delta) {
+    return offCopysetsVersion == delta.version();
   }
 
   /** Called when partitions or nodes have changed other than through {@link #place}. */
-  public void forget() {
+  public void invalidateLayouts() {
     layouts.clear();
   }
 
@@ -72,7 +72,7 @@ public final class Placer {
     }
     var layout =
         new Layout(replicas, inService(delta.committed()), copysets(replicas, delta), partitions);
-    layout.survey(canTakeReplicas);
+    layout.updateAvailability(canTakeReplicas);
     return layout;
   }
 

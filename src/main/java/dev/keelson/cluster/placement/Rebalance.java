@@ -1,7 +1,7 @@
 package dev.keelson.cluster.placement;
 
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.cluster.placement.Layout.Shelf;
+import dev.keelson.cluster.placement.Layout.CopysetLoad;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,27 +21,27 @@ public final class Rebalance {
   public record Move(Placement from, List<Integer> to) {}
 
   /** A partition that may be moved, and where the plan has it so far. */
-  private static final class Item {
+  private static final class Movable {
     final Placement placement;
     List<Integer> lineUp;
 
-    Item(Placement placement) {
+    Movable(Placement placement) {
       this.placement = placement;
       lineUp = placement.replicas();
     }
   }
 
-  private record Corner(List<Integer> shelf, int leader) {}
+  private record SetAndLeader(List<Integer> shelf, int leader) {}
 
   private final Layout layout;
   private final IntPredicate isUp;
   private final IntPredicate keepsUp;
-  private final Map<Corner, ArrayDeque<Item>> shelved = new HashMap<>();
+  private final Map<SetAndLeader, ArrayDeque<Movable>> movablesBySetAndLeader = new HashMap<>();
 
   /** First those on a node that is out of service, then those that share a rack needlessly. */
-  private final List<Item> items = new ArrayList<>();
+  private final List<Movable> movables = new ArrayList<>();
 
-  private boolean disturbed;
+  private boolean hasMovedReplicas;
 
   private Rebalance(Layout layout, IntPredicate isUp, IntPredicate keepsUp) {
     this.layout = layout;
@@ -51,54 +51,53 @@ public final class Rebalance {
 
   /** The most urgent come first. Uses up the layout. */
   public static List<Move> plan(Layout layout, IntPredicate isUp, IntPredicate keepsUp) {
-    if (layout.shelves.isEmpty()) {
+    if (layout.sets.isEmpty()) {
       return List.of();
     }
     var plan = new Rebalance(layout, isUp, keepsUp);
-    plan.gather();
+    plan.findMovables();
     // Partitions that can get there by changing one replica have first claim on a shelf's room.
-    plan.shelveStrays(Math.max(1, layout.replicas - 1));
-    plan.shelveStrays(0);
-    plan.levelShelves();
-    plan.levelLeaders();
-    return plan.items.stream()
+    plan.moveOntoCopysets(Math.max(1, layout.replicas - 1));
+    plan.moveOntoCopysets(0);
+    plan.balanceCopysets();
+    plan.balanceLeaders();
+    return plan.movables.stream()
         .filter(item -> !item.lineUp.equals(item.placement.replicas()))
         .map(item -> new Move(item.placement, item.lineUp))
         .toList();
   }
 
   private boolean hasMajorityUp(Placement placement) {
-    long up = placement.holders().stream().filter(slot -> isUp.test(slot.node())).count();
+    long up = placement.allSlots().stream().filter(slot -> isUp.test(slot.node())).count();
     return up > placement.slots().size() / 2;
   }
 
-  private void gather() {
-    var crowded = new ArrayList<Item>();
-    var calm = new ArrayList<Item>();
+  private void findMovables() {
+    var crowded = new ArrayList<Movable>();
+    var calm = new ArrayList<Movable>();
     for (Placement placement : layout.partitions) {
       List<Integer> nodes = placement.replicas();
-      List<Integer> outOfService =
-          nodes.stream().filter(n -> layout.shelvesOf(n).isEmpty()).toList();
+      List<Integer> outOfService = nodes.stream().filter(n -> layout.setsOf(n).isEmpty()).toList();
       if (outOfService.isEmpty()) {
         if (!placement.isMoving() && nodes.stream().allMatch(isUp::test)) {
-          (layout.racks.couldSpreadBetter(nodes) ? crowded : calm).add(new Item(placement));
+          (layout.racks.couldSpreadBetter(nodes) ? crowded : calm).add(new Movable(placement));
         }
       } else if (hasMajorityUp(placement)
           && !(placement.isMoving() && outOfService.stream().allMatch(keepsUp::test))) {
         // A move is overtaken by another only if it cannot finish.
-        items.add(new Item(placement));
+        movables.add(new Movable(placement));
       }
     }
-    items.addAll(crowded);
-    items.addAll(calm);
-    items.forEach(this::file);
+    movables.addAll(crowded);
+    movables.addAll(calm);
+    movables.forEach(this::index);
   }
 
-  private void shelveStrays(int minShared) {
-    double quota = layout.partitions.size() / Layout.weightOf(layout.shelves);
-    for (Item item : items) {
-      if (layout.shelfOf(item.lineUp) == null) {
-        Shelf shelf = nearestWithRoom(item, minShared, quota);
+  private void moveOntoCopysets(int minShared) {
+    double quota = layout.partitions.size() / Layout.weightOf(layout.sets);
+    for (Movable item : movables) {
+      if (layout.setOf(item.lineUp) == null) {
+        CopysetLoad shelf = nearestWithRoom(item, minShared, quota);
         if (shelf == null && minShared == 0) {
           shelf = layout.emptiest();
         }
@@ -113,15 +112,15 @@ public final class Rebalance {
   }
 
   /** {@code quota} is the partitions that a shelf of weight 1 has room for. */
-  private @Nullable Shelf nearestWithRoom(Item item, int minShared, double quota) {
+  private @Nullable CopysetLoad nearestWithRoom(Movable item, int minShared, double quota) {
     return item.lineUp.stream()
-        .flatMap(node -> layout.shelvesOf(node).stream())
+        .flatMap(node -> layout.setsOf(node).stream())
         .filter(
             shelf -> shelf.partitions < quota * shelf.weight && shared(item, shelf) >= minShared)
         .filter(shelf -> shelf.open || asksNothingOfClosedNodes(item, shelf))
         .min(
-            Comparator.comparingLong((Shelf shelf) -> -shared(item, shelf))
-                .thenComparingDouble(Shelf::fullnessWithOneMore))
+            Comparator.comparingLong((CopysetLoad shelf) -> -shared(item, shelf))
+                .thenComparingDouble(CopysetLoad::fullnessWithOneMore))
         .orElse(null);
   }
 
@@ -129,33 +128,33 @@ public final class Rebalance {
    * The only node of a rack may be on every shelf. If its disk is full, a partition that already
    * has a replica there must still be able to replace its others.
    */
-  private boolean asksNothingOfClosedNodes(Item item, Shelf shelf) {
+  private boolean asksNothingOfClosedNodes(Movable item, CopysetLoad shelf) {
     return shelf.nodes.stream()
         .allMatch(n -> item.lineUp.contains(n) ? isUp.test(n) : layout.canTakeReplicas(n));
   }
 
-  private static long shared(Item item, Shelf shelf) {
+  private static long shared(Movable item, CopysetLoad shelf) {
     return shelf.nodes.stream().filter(item.lineUp::contains).count();
   }
 
-  private void levelShelves() {
-    int slack = disturbed ? 1 : slack(layout.shelves.size());
+  private void balanceCopysets() {
+    int slack = hasMovedReplicas ? 1 : slack(layout.sets.size());
     while (true) {
-      Shelf emptiest = layout.emptiest();
-      Shelf fullest = fullest();
+      CopysetLoad emptiest = layout.emptiest();
+      CopysetLoad fullest = fullest();
       if (emptiest == null
           || fullest == null
           || fullest.fullness() - emptiest.fullnessWithOneMore() <= slack - 1) {
         return;
       }
-      move(corner(fullest, busiestLeader(fullest)).remove(), emptiest);
+      move(movablesOf(fullest, busiestLeader(fullest)).remove(), emptiest);
       slack = 1;
     }
   }
 
-  private @Nullable Shelf fullest() {
-    Shelf fullest = null;
-    for (Shelf shelf : layout.shelves) {
+  private @Nullable CopysetLoad fullest() {
+    CopysetLoad fullest = null;
+    for (CopysetLoad shelf : layout.sets) {
       if ((fullest == null || shelf.fullness() > fullest.fullness()) && busiestLeader(shelf) >= 0) {
         fullest = shelf;
       }
@@ -163,16 +162,16 @@ public final class Rebalance {
     return fullest;
   }
 
-  private void levelLeaders() {
-    int slack = disturbed ? 1 : 1 + slack(layout.nodesOnShelves());
+  private void balanceLeaders() {
+    int slack = hasMovedReplicas ? 1 : 1 + slack(layout.nodesInSets());
     boolean moved = true;
     while (moved) {
       moved = false;
-      for (Shelf shelf : layout.shelves) {
+      for (CopysetLoad shelf : layout.sets) {
         int from = busiestLeader(shelf);
         int to = Collections.min(shelf.nodes, Comparator.comparingInt(layout::leads));
         if (shelf.open && from >= 0 && layout.leads(from) - layout.leads(to) > slack) {
-          Item item = corner(shelf, from).remove();
+          Movable item = movablesOf(shelf, from).remove();
           layout.count(item.lineUp, -1);
           put(item, Layout.ledBy(to, item.lineUp));
           moved = true;
@@ -188,10 +187,10 @@ public final class Rebalance {
   }
 
   /** Of the nodes that lead a movable partition on this shelf, the one that leads most; or -1. */
-  private int busiestLeader(Shelf shelf) {
+  private int busiestLeader(CopysetLoad shelf) {
     int busiest = -1;
     for (int node : shelf.nodes) {
-      if (!corner(shelf, node).isEmpty()
+      if (!movablesOf(shelf, node).isEmpty()
           && (busiest < 0 || layout.leads(node) > layout.leads(busiest))) {
         busiest = node;
       }
@@ -199,29 +198,30 @@ public final class Rebalance {
     return busiest;
   }
 
-  private void move(Item item, Shelf shelf) {
+  private void move(Movable item, CopysetLoad shelf) {
     int leader = item.lineUp.getFirst();
     layout.count(item.lineUp, -1);
-    List<Integer> lineUp = layout.lineUp(shelf);
+    List<Integer> lineUp = layout.nextReplicaOrder(shelf);
     put(item, lineUp.contains(leader) ? Layout.ledBy(leader, lineUp) : lineUp);
-    disturbed = true;
+    hasMovedReplicas = true;
   }
 
-  private void put(Item item, List<Integer> lineUp) {
+  private void put(Movable item, List<Integer> lineUp) {
     item.lineUp = lineUp;
     layout.count(lineUp, 1);
-    file(item);
+    index(item);
   }
 
   /** The latest to be filed is the first to be moved, which costs nothing if it moves anyway. */
-  private void file(Item item) {
-    Shelf shelf = layout.shelfOf(item.lineUp);
+  private void index(Movable item) {
+    CopysetLoad shelf = layout.setOf(item.lineUp);
     if (shelf != null) {
-      corner(shelf, item.lineUp.getFirst()).addFirst(item);
+      movablesOf(shelf, item.lineUp.getFirst()).addFirst(item);
     }
   }
 
-  private ArrayDeque<Item> corner(Shelf shelf, int leader) {
-    return shelved.computeIfAbsent(new Corner(shelf.nodes, leader), _ -> new ArrayDeque<>());
+  private ArrayDeque<Movable> movablesOf(CopysetLoad shelf, int leader) {
+    return movablesBySetAndLeader.computeIfAbsent(
+        new SetAndLeader(shelf.nodes, leader), _ -> new ArrayDeque<>());
   }
 }

@@ -84,7 +84,7 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
     long version = newest.version() + jump;
     var metadata =
         new Metadata(
-            newest.clusterId(), newest.nextPartition() + jump, newest.receiptsForgottenUpTo());
+            newest.clusterId(), newest.nextPartitionId() + jump, newest.receiptsForgottenUpTo());
     metadata.apply(version, newest.asChanges());
 
     // A leader ignores an assignment that is older than its membership, and a membership may have
@@ -93,7 +93,7 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
       Placement next =
           old.partitionId() == CONTROLLER_PARTITION
               ? order.placementAt(version, version)
-              : old.at(version);
+              : old.withVersion(version);
       metadata.apply(version, List.of(new Change.Placed(next)));
     }
     return metadata;

@@ -45,11 +45,12 @@ public final class RecoveryCoordinator implements Recoveries {
     RECOVER_CONTROLLER
   }
 
-  private sealed interface Question {}
+  private sealed interface PeerRequest {}
 
-  private record ListLogs() implements Question {}
+  private record ListLogs() implements PeerRequest {}
 
-  private record RecoverController(long plannedVersion, RecoveryOrder order) implements Question {}
+  private record RecoverController(long plannedVersion, RecoveryOrder order)
+      implements PeerRequest {}
 
   private final Peers peers;
   private final Cluster cluster;
@@ -73,7 +74,7 @@ public final class RecoveryCoordinator implements Recoveries {
         .respond(
             Service.RECOVERY,
             RecoveryCoordinator::decode,
-            (_, question, reply) -> called(question, reply));
+            (_, question, reply) -> handle(question, reply));
   }
 
   @Override
@@ -203,7 +204,7 @@ public final class RecoveryCoordinator implements Recoveries {
     peers.rpc().call(node, Service.RECOVERY, request.written(), CALL_TIMEOUT_NANOS, decoder, done);
   }
 
-  private static Question decode(ByteBuffer request) {
+  private static PeerRequest decode(ByteBuffer request) {
     var in = new Decoder(request).format(FORMAT);
     return switch (in.constant(Kind.values())) {
       case LIST_LOGS -> new ListLogs();
@@ -211,7 +212,7 @@ public final class RecoveryCoordinator implements Recoveries {
     };
   }
 
-  private void called(Question question, Consumer<ByteBuffer> reply) {
+  private void handle(PeerRequest question, Consumer<ByteBuffer> reply) {
     switch (question) {
       case ListLogs() ->
           reply.accept(

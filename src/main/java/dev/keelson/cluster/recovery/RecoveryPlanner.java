@@ -158,7 +158,7 @@ final class RecoveryPlanner {
   /** In the order of the slots. A log of a slot that has been taken away is about to be deleted. */
   private List<LogSummary> logsInSlots(Placement placement) {
     var found = new ArrayList<LogSummary>(3);
-    for (ReplicaSlot slot : placement.holders()) {
+    for (ReplicaSlot slot : placement.allSlots()) {
       for (LogSummary log : logsByPartition.getOrDefault(placement.partitionId(), List.of())) {
         if (log.node() == slot.node() && log.generation() == slot.generation()) {
           found.add(log);
@@ -170,7 +170,7 @@ final class RecoveryPlanner {
 
   private @Nullable Obstacle obstacleTo(Placement placement, List<LogSummary> logs) {
     long answered =
-        placement.holders().stream().filter(slot -> answers.containsKey(slot.node())).count();
+        placement.allSlots().stream().filter(slot -> answers.containsKey(slot.node())).count();
     if (logs.stream().anyMatch(log -> couldBeElected(log, logs))) {
       return Obstacle.HAS_MAJORITY;
     } else if (logs.size() < answered) {
@@ -253,7 +253,7 @@ final class RecoveryPlanner {
     List<Integer> founders = isController ? present : List.of(survivor.node());
     return new RecoveryOrder(
         placement.partitionId(),
-        placement.holders(),
+        placement.allSlots(),
         nodes,
         founders.stream()
             .map(

@@ -32,12 +32,12 @@ public final class TopicLookup {
   private void find(Exchange exchange, Consumer<Topic> found, long deadlineNanos) {
     String name = exchange.request().name();
     Topic topic = cluster.metadata().topic(name);
-    if (topic != null && (cluster.isChecked() || cluster.isReady())) {
+    if (topic != null && (cluster.isSyncedWithController() || cluster.isReady())) {
       exchange.attempt(() -> found.accept(topic));
     } else if (loop.nanos() < deadlineNanos && !exchange.isAbandoned()) {
       loop.schedule(
           RECHECK_NANOS, () -> exchange.attempt(() -> find(exchange, found, deadlineNanos)));
-    } else if (cluster.isChecked() && cluster.isReady()) {
+    } else if (cluster.isSyncedWithController() && cluster.isReady()) {
       exchange.fail(noSuchStream(name));
     } else {
       exchange.fail(notCaughtUp());
@@ -63,7 +63,8 @@ public final class TopicLookup {
           "%s has %d partitions. Say which partition, from 0 to %d."
               .formatted(topic.name(), topic.partitions(), last));
     }
-    if (!cluster.isChecked() && request.parameter("partition", 0, Integer.MAX_VALUE, 0) > last) {
+    if (!cluster.isSyncedWithController()
+        && request.parameter("partition", 0, Integer.MAX_VALUE, 0) > last) {
       throw notCaughtUp();
     }
     return topic.partitionId((int) request.parameter("partition", 0, last, 0));

@@ -140,7 +140,10 @@ public final class MetadataApi implements Api<MetadataRequestData> {
     } else if (name != null && !Topic.isValidName(name)) {
       error = Errors.INVALID_TOPIC_EXCEPTION;
     } else {
-      error = cluster.isChecked() ? routing.unknownTopic(wanted.id()) : Errors.LEADER_NOT_AVAILABLE;
+      error =
+          cluster.isSyncedWithController()
+              ? routing.unknownTopic(wanted.id())
+              : Errors.LEADER_NOT_AVAILABLE;
     }
     boolean needsName = wanted.name() == null && call.version() < FIRST_VERSION_WITH_NULL_NAMES;
     return new MetadataResponseTopic()

@@ -62,7 +62,7 @@ public final class Routing {
 
   /** For a topic that the metadata lacks, which proves nothing until that has been checked. */
   public Errors unknownTopic(Uuid id) {
-    if (!cluster.isChecked()) {
+    if (!cluster.isSyncedWithController()) {
       return Errors.NOT_LEADER_OR_FOLLOWER;
     }
     return id.equals(Uuid.ZERO_UUID) ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID;

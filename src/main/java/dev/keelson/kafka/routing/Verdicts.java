@@ -38,7 +38,7 @@ public final class Verdicts {
 
   /** {@code error}, unless the topic may be missing only from this node's metadata. */
   public static Refusal onMissing(Cluster cluster, Errors error) {
-    return cluster.isChecked()
+    return cluster.isSyncedWithController()
         ? Refusal.of(error)
         : new Refusal(
             Errors.REQUEST_TIMED_OUT,

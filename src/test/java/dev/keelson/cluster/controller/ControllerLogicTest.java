@@ -18,7 +18,7 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.cluster.placement.Fleet;
+import dev.keelson.cluster.placement.PlacementModel;
 import dev.keelson.partition.Partitions;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -155,7 +155,7 @@ class ControllerLogicTest {
     assertThat(desk.submit(new Command.DrainNode(3))).containsExactly(NOT_ENOUGH_NODES);
     assertThat(desk.submit(new Command.RemoveNode(4))).containsExactly(DONE);
 
-    Node old = Fleet.node(4, "");
+    Node old = PlacementModel.node(4, "");
     desk.decide(new ControllerRequest.Register(List.of(old)));
     assertThat(desk.metadata().node(4)).isNull();
 
@@ -169,11 +169,14 @@ class ControllerLogicTest {
   void onlyTheLatestRemovalsAreRememberedAndASnapshotKeepsTheirOrder() {
     var metadata = new Metadata(7, 0, 0);
     for (int id = Metadata.MAX_REMOVED_NODES + 1; id > 1; id--) {
-      metadata.apply(1, List.of(new Change.NodePut(Fleet.node(id, "").in(Node.State.REMOVED))));
+      metadata.apply(
+          1,
+          List.of(new Change.NodePut(PlacementModel.node(id, "").withState(Node.State.REMOVED))));
     }
     Metadata restored = MetadataUpdate.Snapshot.of(metadata).toMetadata();
 
-    restored.apply(2, List.of(new Change.NodePut(Fleet.node(1, "").in(Node.State.REMOVED))));
+    restored.apply(
+        2, List.of(new Change.NodePut(PlacementModel.node(1, "").withState(Node.State.REMOVED))));
 
     assertThat(restored.removedNode(Metadata.MAX_REMOVED_NODES + 1)).isNull();
     assertThat(restored.asChanges()).hasSize(Metadata.MAX_REMOVED_NODES);

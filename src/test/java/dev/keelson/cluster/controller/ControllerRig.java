@@ -8,7 +8,7 @@ import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.cluster.placement.Fleet;
+import dev.keelson.cluster.placement.PlacementModel;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import java.nio.ByteBuffer;
@@ -30,7 +30,7 @@ public final class ControllerRig {
     first.apply(0, List.of(new Change.Placed(new Placement(0, 0, slots, List.of(), List.of()))));
     cache.replace(first);
     for (int id = 1; id <= registered; id++) {
-      decide(new ControllerRequest.Register(List.of(Fleet.node(id, ""))));
+      decide(new ControllerRequest.Register(List.of(PlacementModel.node(id, ""))));
     }
   }
 
@@ -62,8 +62,8 @@ public final class ControllerRig {
           new MetadataUpdate.Delta(delta.version(), cache.version(), delta.changes()).encode();
       cache.accept(MetadataUpdate.decode(bytes), bytes);
     }
-    if (delta.upsetsLayouts()) {
-      placer.forget();
+    if (delta.invalidatesLayouts()) {
+      placer.invalidateLayouts();
     }
     return replies;
   }

@@ -3,7 +3,7 @@ package dev.keelson.cluster.gossip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.Node;
-import dev.keelson.cluster.placement.Fleet;
+import dev.keelson.cluster.placement.PlacementModel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class RingsTest {
   private static final List<Node> NODES =
-      IntStream.range(0, 1000).mapToObj(id -> Fleet.node(id, "")).toList();
+      IntStream.range(0, 1000).mapToObj(id -> PlacementModel.node(id, "")).toList();
 
   @Test
   void fourLinksANodeReachAThousandNodesInAFewHops() {

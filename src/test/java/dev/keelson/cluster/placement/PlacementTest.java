@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class PlacementTest {
   @Test
   void sixNodesEachLeadFiftyOfThreeHundredAndFollowAHundred() {
-    var fleet = Fleet.of(6).create(300);
+    var fleet = PlacementModel.of(6).create(300);
 
     for (int node : fleet.nodes.keySet()) {
       assertThat(fleet.leads(node)).isEqualTo(50);
@@ -18,7 +18,7 @@ class PlacementTest {
 
   @Test
   void streamsCreatedOneAtATimeAreSpreadAsWell() {
-    var fleet = Fleet.of(12);
+    var fleet = PlacementModel.of(12);
     for (int i = 0; i < 240; i++) {
       fleet.create(1);
     }
@@ -29,7 +29,7 @@ class PlacementTest {
   @Test
   void aNodeHasSixPeersWhateverTheSizeOfTheCluster() {
     for (int size : new int[] {12, 40, 120, 1000}) {
-      var fleet = Fleet.of(size).create(size * 3);
+      var fleet = PlacementModel.of(size).create(size * 3);
 
       assertThat(fleet.nodes.keySet()).as("%d nodes", size).allMatch(n -> fleet.peers(n) == 6);
     }
@@ -37,7 +37,7 @@ class PlacementTest {
 
   @Test
   void aNodesStreamsAreSpreadOverAllItsPeers() {
-    var fleet = Fleet.of(12).create(432);
+    var fleet = PlacementModel.of(12).create(432);
 
     for (int peer = 2; peer <= 12; peer++) {
       int other = peer;
@@ -52,7 +52,7 @@ class PlacementTest {
     for (int replicas : new int[] {1, 2, 3, 5}) {
       for (int size = replicas; size <= 20; size++) {
         for (int streams : new int[] {1, 7, 100, 333}) {
-          var fleet = new Fleet(size, replicas, _ -> "").create(streams);
+          var fleet = new PlacementModel(size, replicas, _ -> "").create(streams);
 
           assertThat(fleet.plan()).as("%d x %d on %d", streams, replicas, size).isEmpty();
           if (replicas <= 3) {
@@ -67,7 +67,7 @@ class PlacementTest {
   @Test
   void replicasAreInDifferentRacks() {
     for (int racks : new int[] {3, 4, 10}) {
-      var fleet = new Fleet(120, 3, id -> "rack" + (id - 1) * racks / 120).create(1200);
+      var fleet = new PlacementModel(120, 3, id -> "rack" + (id - 1) * racks / 120).create(1200);
 
       assertThat(fleet.partitionsWithTwoInARack()).isZero();
       assertThat(fleet.each(fleet::holds).getMax()).isEqualTo(30);
@@ -76,7 +76,7 @@ class PlacementTest {
 
   @Test
   void theOnlyNodeOfAThirdRackHoldsAReplicaOfEveryStream() {
-    var fleet = new Fleet(41, 3, id -> id == 41 ? "lone" : "rack" + id % 2).create(410);
+    var fleet = new PlacementModel(41, 3, id -> id == 41 ? "lone" : "rack" + id % 2).create(410);
 
     assertThat(fleet.partitionsWithTwoInARack()).isZero();
     assertThat(fleet.leads(41)).isBetween(9, 11);
@@ -86,11 +86,11 @@ class PlacementTest {
 
   @Test
   void newStreamsAvoidANodeThatIsDownUnlessThereIsNoOther() {
-    var six = Fleet.of(6);
+    var six = PlacementModel.of(6);
     six.down.add(2);
     assertThat(six.create(60).holds(2)).isZero();
 
-    var three = Fleet.of(3);
+    var three = PlacementModel.of(3);
     three.down.add(2);
     assertThat(three.create(60).holds(2)).isEqualTo(60);
     assertThat(three.leads(2)).isZero();
@@ -102,7 +102,7 @@ class PlacementTest {
 
   @Test
   void aNewNodeTakesItsShareAndLittleElseMoves() {
-    var fleet = Fleet.of(120).create(2400);
+    var fleet = PlacementModel.of(120).create(2400);
 
     fleet.add(121, "");
     int copied = fleet.rebalance();
@@ -115,7 +115,7 @@ class PlacementTest {
 
   @Test
   void aRetiredNodesReplicasGoElsewhereAndLittleElseMoves() {
-    var fleet = Fleet.of(120).create(2400);
+    var fleet = PlacementModel.of(120).create(2400);
 
     fleet.down.add(17);
     fleet.retire(17);
@@ -128,7 +128,7 @@ class PlacementTest {
 
   @Test
   void withNoElsewhereNothingMoves() {
-    var fleet = Fleet.of(3).create(30);
+    var fleet = PlacementModel.of(3).create(30);
 
     fleet.down.add(3);
     fleet.retire(3);
@@ -139,7 +139,7 @@ class PlacementTest {
   @Test
   void peersStayFewAndLoadEvenThroughYearsOfComingAndGoing() {
     var random = new SplittableRandom(1);
-    var fleet = new Fleet(3, 3, id -> "rack" + id % 5).create(1000);
+    var fleet = new PlacementModel(3, 3, id -> "rack" + id % 5).create(1000);
     for (int id = 4; id <= 80; id++) {
       fleet.add(id, "rack" + id % 5);
       if (id % 4 == 0 && id > 10) {

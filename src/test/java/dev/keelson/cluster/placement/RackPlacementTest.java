@@ -34,7 +34,9 @@ class RackPlacementTest {
       int replicas = random.nextBoolean() ? 3 : random.nextInt(2, 8);
       List<String> racks = RACKS.subList(0, random.nextInt(1, RACKS.size() + 1));
       int size = random.nextInt(replicas, MAX_NODES + 1);
-      var fleet = new Fleet(size, replicas, _ -> pick(racks, random)).create(random.nextInt(1, 80));
+      var fleet =
+          new PlacementModel(size, replicas, _ -> pick(racks, random))
+              .create(random.nextInt(1, 80));
       // Leaders are chosen one stream at a time, so a plan may still find a better one.
       assertThat(fleet.rebalance()).as("replicas copied at once, seed %d", seed).isZero();
       expectBestSpread(fleet, replicas, "seed " + seed);
@@ -60,7 +62,8 @@ class RackPlacementTest {
       racks.addAll(Collections.nCopies(Integer.parseInt(size), "rack" + racks.size()));
     }
 
-    var fleet = new Fleet(racks.size(), 3, id -> racks.get(id - 1)).create(60 * racks.size());
+    var fleet =
+        new PlacementModel(racks.size(), 3, id -> racks.get(id - 1)).create(60 * racks.size());
 
     for (Node node : fleet.nodes.values()) {
       double fair =
@@ -80,7 +83,7 @@ class RackPlacementTest {
 
   @Test
   void aNodeThatMakesTheRacksUnevenMovesLittleButItsOwnShare() {
-    var fleet = new Fleet(120, 3, id -> "rack" + id % 3).create(2400);
+    var fleet = new PlacementModel(120, 3, id -> "rack" + id % 3).create(2400);
 
     fleet.add(121, "rack0");
 
@@ -89,7 +92,7 @@ class RackPlacementTest {
 
   @Test
   void streamsThatShareARackAreMovedBeforeThoseThatOnlyEvenTheLoad() {
-    var fleet = new Fleet(9, 3, id -> "rack" + id % 3).create(90);
+    var fleet = new PlacementModel(9, 3, id -> "rack" + id % 3).create(90);
     fleet.add(1, "rack2");
 
     List<Boolean> sharing =
@@ -100,7 +103,7 @@ class RackPlacementTest {
 
   @Test
   void theFirstNodeToBeGivenARackAttractsNothing() {
-    var fleet = Fleet.of(12).create(120);
+    var fleet = PlacementModel.of(12).create(120);
 
     fleet.add(1, "a");
 
@@ -108,7 +111,8 @@ class RackPlacementTest {
   }
 
   /** A node joins, leaves or changes its rack; or streams are created while some nodes are down. */
-  private static void change(Fleet fleet, int replicas, String rack, SplittableRandom random) {
+  private static void change(
+      PlacementModel fleet, int replicas, String rack, SplittableRandom random) {
     List<Integer> ids = List.copyOf(fleet.nodes.keySet());
     switch (random.nextInt(4)) {
       case 0 -> fleet.add(ids.size() < MAX_NODES ? ids.getLast() + 1 : ids.getFirst(), rack);
@@ -126,7 +130,7 @@ class RackPlacementTest {
     }
   }
 
-  private static void expectBestSpread(Fleet fleet, int replicas, String story) {
+  private static void expectBestSpread(PlacementModel fleet, int replicas, String story) {
     List<Integer> ids = List.copyOf(fleet.nodes.keySet());
     int fewest = fewestPairs(fleet, ids, new ArrayList<>(), replicas);
     var racks = new Racks(fleet.nodes.values());
@@ -138,7 +142,7 @@ class RackPlacementTest {
     assertThat(fleet.plan()).as(story).isEmpty();
   }
 
-  private static void expectNoStepWorseThanBothEnds(Fleet fleet, Move move, String story) {
+  private static void expectNoStepWorseThanBothEnds(PlacementModel fleet, Move move, String story) {
     var racks = new Racks(fleet.everNodes.values());
     List<Integer> at = move.from().replicas();
     int worst = Math.max(sharedPairs(fleet, at), sharedPairs(fleet, move.to()));
@@ -148,7 +152,8 @@ class RackPlacementTest {
     }
   }
 
-  private static int fewestPairs(Fleet fleet, List<Integer> left, List<Integer> chosen, int size) {
+  private static int fewestPairs(
+      PlacementModel fleet, List<Integer> left, List<Integer> chosen, int size) {
     int fewest = chosen.size() == size ? sharedPairs(fleet, chosen) : Integer.MAX_VALUE;
     for (int i = 0; i < left.size() && chosen.size() < size; i++) {
       chosen.add(left.get(i));
@@ -158,7 +163,7 @@ class RackPlacementTest {
     return fewest;
   }
 
-  private static int sharedPairs(Fleet fleet, List<Integer> nodes) {
+  private static int sharedPairs(PlacementModel fleet, List<Integer> nodes) {
     var seen = new HashMap<String, Integer>();
     int pairs = 0;
     for (int node : nodes) {

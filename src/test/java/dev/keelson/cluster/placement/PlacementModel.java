@@ -18,7 +18,7 @@ import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 
 /** Nodes and streams on paper, placed by the pure functions, where every move is instant. */
-public final class Fleet {
+public final class PlacementModel {
   final Map<Integer, Node> nodes = new TreeMap<>();
 
   /** Those that have been retired too. */
@@ -29,7 +29,7 @@ public final class Fleet {
   private final int replicas;
   private List<List<Integer>> copysets = List.of();
 
-  Fleet(int size, int replicas, IntFunction<String> rackOf) {
+  PlacementModel(int size, int replicas, IntFunction<String> rackOf) {
     this.replicas = replicas;
     for (int id = 1; id <= size; id++) {
       nodes.put(id, node(id, rackOf.apply(id)));
@@ -37,8 +37,8 @@ public final class Fleet {
     revise();
   }
 
-  static Fleet of(int size) {
-    return new Fleet(size, 3, _ -> "");
+  static PlacementModel of(int size) {
+    return new PlacementModel(size, 3, _ -> "");
   }
 
   public static Node node(int id, String rack) {
@@ -46,7 +46,7 @@ public final class Fleet {
     return new Node(id, rack, 0, address, address, address, Integer.MAX_VALUE, Node.State.ACTIVE);
   }
 
-  Fleet create(int count) {
+  PlacementModel create(int count) {
     Layout layout = layout();
     for (int i = 0; i < count; i++) {
       List<ReplicaSlot> slots =
@@ -118,7 +118,7 @@ public final class Fleet {
   private Layout layout() {
     var layout =
         new Layout(replicas, List.copyOf(nodes.values()), copysets, List.copyOf(partitions));
-    layout.survey(node -> !down.contains(node));
+    layout.updateAvailability(node -> !down.contains(node));
     return layout;
   }
 }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class MovingTest {
+class ReassignmentTest {
   @Test
   void aBalancedHealthyClusterMovesNothingThroughARollingRestart() {
     var cluster = Simulation.ofNodes(6).withStreams("s", 50);

@@ -10,14 +10,14 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.controller.ControllerReply;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.controller.ControllerRig;
-import dev.keelson.cluster.placement.Fleet;
+import dev.keelson.cluster.placement.PlacementModel;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-class UpdateTest {
+class MetadataUpdateTest {
   private static final Command CREATE =
       new Command.CreateTopics(List.of(new NewTopic("scans", 4, 3, TopicSettings.DEFAULT)));
 
@@ -67,7 +67,7 @@ class UpdateTest {
     desk.submit(CREATE);
     mangle(desk.firstSending(CREATE).encode(), ControllerRequest::decode);
     mangle(
-        new ControllerRequest.Register(List.of(Fleet.node(1, "a"))).encode(),
+        new ControllerRequest.Register(List.of(PlacementModel.node(1, "a"))).encode(),
         ControllerRequest::decode);
     mangle(new ControllerReply.Decided(1, List.of(Verdict.DONE)).encode(), ControllerReply::decode);
     for (Change change : desk.metadata().asChanges()) {

@@ -16,8 +16,8 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
-/** For the full size: {@code mvn test -Dtest=CrowdTest -Dnodes=1000 -Dtest.heap=20g}. */
-class CrowdTest {
+/** For the full size: {@code mvn test -Dtest=MassStartTest -Dnodes=1000 -Dtest.heap=20g}. */
+class MassStartTest {
   private static final int NODES = Integer.getInteger("nodes", 150);
 
   /** At any size, a link to every node would take more than all that a machine has. */

@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
 /** A replica is deleted only once the metadata is saved, and that takes room in the store. */
-class CrowdedStoreTest {
+class FullStoreTest {
   private static final int STORE_BYTES = 64 << 10;
   private static final int STREAMS = 18;
 
