@@ -14,7 +14,7 @@ import dev.keelson.kafka.fetch.ListOffsetsApi;
 import dev.keelson.kafka.fetch.OffsetForLeaderEpochApi;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Dispatcher;
-import dev.keelson.kafka.network.Guard;
+import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.network.KafkaConnection;
 import dev.keelson.kafka.network.ReadSizes;
 import dev.keelson.kafka.network.RequestBudget;
@@ -121,8 +121,8 @@ public final class KafkaListener {
     dispatcher.register(api);
   }
 
-  /** Replaces {@link Guard#OPEN}. */
-  public void guard(Guard guard) {
+  /** Replaces {@link KafkaAuthorizer#OPEN}. */
+  public void guard(KafkaAuthorizer guard) {
     dispatcher.guard(guard);
   }
 

@@ -7,27 +7,27 @@ import dev.keelson.node.net.Memory;
  * Divides the heap between a node's state and its clients. State comes first, since it arrives
  * through the logs and this node cannot refuse it. Clients may borrow what it leaves.
  */
-final class HeapDivision {
+public final class HeapDivision {
   private final Memory memory;
   private final HeapAccount account;
   private long maxProducers;
 
-  HeapDivision(Memory memory) {
+  public HeapDivision(Memory memory) {
     this.memory = memory;
     this.account = new HeapAccount(memory.lendableBytes(0));
     this.maxProducers = memory.maxProducers(0);
   }
 
-  HeapAccount account() {
+  public HeapAccount account() {
     return account;
   }
 
-  long maxProducers() {
+  public long maxProducers() {
     return maxProducers;
   }
 
   /** {@code otherBytes} is for consumer groups, and for entries that cannot commit. */
-  void update(int replicas, long producers, long otherBytes) {
+  public void update(int replicas, long producers, long otherBytes) {
     long keptBytes = replicas * Memory.REPLICA_BYTES + otherBytes;
     maxProducers = memory.maxProducers(keptBytes);
     account.setLendableBytes(memory.lendableBytes(keptBytes + producers * Memory.PRODUCER_BYTES));

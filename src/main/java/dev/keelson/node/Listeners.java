@@ -7,7 +7,7 @@ import dev.keelson.http.PasswordAuthorizer;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.groups.GroupApis;
-import dev.keelson.kafka.security.SecureGuard;
+import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
 import dev.keelson.metrics.LagMetrics;
@@ -47,7 +47,7 @@ final class Listeners {
     // Apart from the HTTP door's, whose readers could otherwise delay a large publish.
     Executor workers = threads("keelson-work-", 2);
     Executor senders = threads("keelson-send-", KafkaListener.SENDERS);
-    long kafkaBytes = memory.kafkaDoorBytes();
+    long kafkaBytes = memory.kafkaListenerBytes();
     kafka =
         new KafkaListener(
             loop,
@@ -78,7 +78,7 @@ final class Listeners {
     if (accounts == null) {
       authorizer = HttpAuthorizer.OPEN;
     } else {
-      SecureGuard.install(kafka, core.cluster(), accounts);
+      SaslAuthorizer.install(kafka, core.cluster(), accounts);
       authorizer =
           new PasswordAuthorizer(
               accounts, new Passwords(accounts, threads("keelson-hash-", 1), loop));
@@ -89,7 +89,7 @@ final class Listeners {
     http =
         new HttpListener(
             parts,
-            memory.httpDoorBytes(),
+            memory.httpListenerBytes(),
             heap.account(),
             faults,
             threads("keelson-http-", 2),
@@ -112,7 +112,7 @@ final class Listeners {
         "kafka_connections",
         "Open connections to the Kafka port.",
         () -> kafka.stats().connections());
-    long kafkaBytes = memory.kafkaDoorBytes();
+    long kafkaBytes = memory.kafkaListenerBytes();
     metrics.buffer("kafka_requests", () -> kafka.stats().requestBytes(), kafkaBytes);
     metrics.buffer("kafka_requests_in_progress", () -> kafka.stats().decodedBytes(), kafkaBytes);
     metrics.buffer("kafka_responses", () -> kafka.stats().responseBytes(), kafkaBytes);
@@ -144,7 +144,7 @@ final class Listeners {
         "--listen",
         Memory.KAFKA_CONNECTION_BYTES,
         (channel, onSignIn, _) -> {
-          SecureGuard.onSignIn(channel, onSignIn);
+          SaslAuthorizer.onSignIn(channel, onSignIn);
           kafka.serve(channel);
         });
     ports.open(

@@ -1,6 +1,7 @@
 package dev.keelson.record;
 
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -8,6 +9,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The headers of record batches. A batch runs from its buffer's position to its limit. */
@@ -18,6 +20,19 @@ public final class RecordBatches {
           "Keelson has no transactions. Leave transactional.id unset; idempotence is supported.");
 
   private RecordBatches() {}
+
+  /** An uncompressed batch with no producer ID, so that a retry of it would be stored again. */
+  public static ByteBuffer build(SimpleRecord... records) {
+    return MemoryRecords.withRecords(Compression.NONE, records).buffer();
+  }
+
+  /** An uncompressed batch as an idempotent producer would send it, in its first epoch. */
+  public static ByteBuffer buildIdempotent(
+      long producerId, int baseSequence, SimpleRecord... records) {
+    return MemoryRecords.withIdempotentRecords(
+            Compression.NONE, producerId, (short) 0, baseSequence, records)
+        .buffer();
+  }
 
   /** A view of a batch whose length and magic are known to be right. */
   public static DefaultRecordBatch view(ByteBuffer batch) {

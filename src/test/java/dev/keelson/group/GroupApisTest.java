@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.groups.GroupApis;
-import dev.keelson.kafka.network.Client;
-import dev.keelson.kafka.network.Guard;
+import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import io.netty.buffer.ByteBuf;
@@ -90,15 +90,15 @@ class GroupApisTest {
             node.loop());
     GroupApis.register(listener, depot.groupsOn(node));
     listener.guard(
-        new Guard() {
+        new KafkaAuthorizer() {
           @Override
-          public boolean admits(Client client, ApiKeys api, int frameBytes) {
+          public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
             return true;
           }
 
           @Override
           public boolean allows(
-              Client client, AclOperation operation, ResourceType type, String name) {
+              ClientContext client, AclOperation operation, ResourceType type, String name) {
             return type != ResourceType.CLUSTER && !forbidden.contains(name);
           }
         });

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.kafka.network.Client;
-import dev.keelson.kafka.network.Guard;
+import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.kafka.network.KafkaAuthorizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,10 +29,10 @@ class EveryVersionTest {
   private static final Set<ApiKeys> NOT_ABOUT_TOPICS =
       Set.of(ApiKeys.API_VERSIONS, ApiKeys.DESCRIBE_CLUSTER, ApiKeys.INIT_PRODUCER_ID);
 
-  private final TestDoor node = new TestDoor();
-  private final MemoryStreams.Led scans = node.lead("scans");
+  private final TestKafkaListener node = new TestKafkaListener();
+  private final MemoryPartitions.Led scans = node.lead("scans");
 
-  static List<Sample> samples(TestDoor node) {
+  static List<Sample> samples(TestKafkaListener node) {
     Topic topic = Objects.requireNonNull(node.cluster.metadata().topic("scans"));
     var offer = node.connect().ask(0, new ApiVersionsRequestData(), ApiVersionsResponseData.class);
     var samples = new ArrayList<Sample>();
@@ -51,7 +51,7 @@ class EveryVersionTest {
   private void forEachAnswer(BiConsumer<ApiKeys, Set<Errors>> check) {
     for (Sample sample : samples(node)) {
       ApiKeys api = ApiKeys.forId(sample.request().apiKey());
-      TestDoor.Wire client = node.connect();
+      TestKafkaListener.Wire client = node.connect();
       client.send(sample.version(), sample.request());
       node.runBackground();
       node.runMillis(600);
@@ -81,14 +81,15 @@ class EveryVersionTest {
   @Test
   void doesNothingToATopicWithoutPermission() {
     node.listener.guard(
-        new Guard() {
+        new KafkaAuthorizer() {
           @Override
-          public boolean admits(Client client, ApiKeys api, int frameBytes) {
+          public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
             return true;
           }
 
           @Override
-          public boolean allows(Client client, AclOperation what, ResourceType type, String name) {
+          public boolean allows(
+              ClientContext client, AclOperation what, ResourceType type, String name) {
             return false;
           }
         });

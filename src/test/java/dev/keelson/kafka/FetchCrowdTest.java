@@ -1,6 +1,6 @@
 package dev.keelson.kafka;
 
-import static dev.keelson.kafka.Requests.fetch;
+import static dev.keelson.kafka.KafkaRequests.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.AfterEach;
@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /** A session's partitions take heap even if they do not exist, and any user may name them. */
 class FetchCrowdTest {
-  private final TestDoor node = new TestDoor();
+  private final TestKafkaListener node = new TestKafkaListener();
 
   @AfterEach
   void sendEveryoneHome() {
@@ -17,7 +17,7 @@ class FetchCrowdTest {
 
   @Test
   void theFullerANodeIsTheSmallerTheSessionsThatItTakes() {
-    TestDoor.Wire first = consume(25_000);
+    TestKafkaListener.Wire first = consume(25_000);
     for (int more = 0; more < 7; more++) {
       assertThat(consume(25_000).isOpen()).isTrue();
     }
@@ -33,8 +33,8 @@ class FetchCrowdTest {
     assertThat(consume(250).isOpen()).isTrue();
   }
 
-  private TestDoor.Wire consume(int partitions) {
-    TestDoor.Wire consumer = node.connect();
+  private TestKafkaListener.Wire consume(int partitions) {
+    TestKafkaListener.Wire consumer = node.connect();
     consumer.send(12, fetch("missing", new long[partitions]).setSessionEpoch(0).setMaxWaitMs(0));
     consumer.channel.releaseOutbound();
     return consumer;

@@ -1,11 +1,11 @@
 package dev.keelson.kafka;
 
-import static dev.keelson.kafka.Requests.batch;
-import static dev.keelson.kafka.Requests.errorOf;
-import static dev.keelson.kafka.Requests.fetch;
-import static dev.keelson.kafka.Requests.listOffsets;
-import static dev.keelson.kafka.Requests.metadata;
-import static dev.keelson.kafka.Requests.produce;
+import static dev.keelson.kafka.KafkaRequests.batch;
+import static dev.keelson.kafka.KafkaRequests.errorOf;
+import static dev.keelson.kafka.KafkaRequests.fetch;
+import static dev.keelson.kafka.KafkaRequests.listOffsets;
+import static dev.keelson.kafka.KafkaRequests.metadata;
+import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.kafka.network.KafkaConnection;
@@ -34,9 +34,9 @@ import org.junit.jupiter.api.Test;
 class HostileClientsTest {
   private static final int LIMIT_BYTES = 4 << 20;
 
-  private final TestDoor node = new TestDoor(LIMIT_BYTES);
-  private final MemoryStreams.Led scans = node.lead("scans");
-  private final MemoryStreams.Led films = node.lead("films");
+  private final TestKafkaListener node = new TestKafkaListener(LIMIT_BYTES);
+  private final MemoryPartitions.Led scans = node.lead("scans");
+  private final MemoryPartitions.Led films = node.lead("films");
 
   @AfterEach
   void nothingIsLeftOnceClientsHaveGone() {
@@ -69,13 +69,14 @@ class HostileClientsTest {
   void floodOfPublishesThatAreRefusedTakesTurnsAndOthersDoNot() {
     scans.end();
     var flood = new ProduceRequestData[KafkaConnection.MAX_CALLS];
-    Arrays.setAll(flood, _ -> Requests.produce("scans", batch("x")));
-    List<TestDoor.Wire> flooders = crowd(20);
-    TestDoor.Wire honest = node.connect();
+    Arrays.setAll(flood, _ -> KafkaRequests.produce("scans", batch("x")));
+    List<TestKafkaListener.Wire> flooders = crowd(20);
+    TestKafkaListener.Wire honest = node.connect();
     node.loop.setCycleCost(() -> 1_000_000);
 
     flooders.forEach(flooder -> flooder.send(12, flood));
-    honest.send(12, Requests.produce("films", batch("a")), Requests.produce("films", batch("b")));
+    honest.send(
+        12, KafkaRequests.produce("films", batch("a")), KafkaRequests.produce("films", batch("b")));
     node.runMillis(3);
 
     assertThat(node.streams.publishes)
@@ -91,10 +92,11 @@ class HostileClientsTest {
   @Test
   void crowdThatHangsUpWithFullSocketsStaysWithinTheCeiling() {
     node.streams.congestedAt = 0;
-    byte[] request = TestDoor.frame(Requests.produce("scans", batch("x".repeat(60_000))), 12, 1);
+    byte[] request =
+        TestKafkaListener.frame(KafkaRequests.produce("scans", batch("x".repeat(60_000))), 12, 1);
     long peakBytes = 0;
 
-    for (TestDoor.Wire client : crowd(20)) {
+    for (TestKafkaListener.Wire client : crowd(20)) {
       for (int i = 0; i < 20 && client.isOpen(); i++) {
         client.channel.writeInbound(Unpooled.wrappedBuffer(request));
         peakBytes = Math.max(peakBytes, node.listener.stats().requestBytes());
@@ -109,9 +111,9 @@ class HostileClientsTest {
     HeapAccount.Share other = node.heap.share(1L << 30);
     node.heap.setLendableBytes(LIMIT_BYTES);
     other.charge(other.limitBytes());
-    TestDoor.Wire heavy = node.connect();
+    TestKafkaListener.Wire heavy = node.connect();
 
-    heavy.send(12, Requests.fetch("scans", new long[3_000]).setMaxWaitMs(0));
+    heavy.send(12, KafkaRequests.fetch("scans", new long[3_000]).setMaxWaitMs(0));
     node.runMillis(1_000);
     assertThat(heavy.hasAnswer()).isFalse();
     assertOthersAreServed();
@@ -125,7 +127,7 @@ class HostileClientsTest {
   void readersThatWaitForALargeBatchHoldUpNoLiveConsumer() {
     films.save(batch("x".repeat(2_000_000)));
     scans.save(batch("parcel 7 left the depot"));
-    for (TestDoor.Wire reader : crowd(20)) {
+    for (TestKafkaListener.Wire reader : crowd(20)) {
       reader.stopReading();
       reader.send(12, fetch("films", 0));
     }
@@ -177,22 +179,22 @@ class HostileClientsTest {
             IntStream.range(0, 4_000)
                 .mapToObj(index -> new ListOffsetsPartition().setPartitionIndex(index))
                 .toList());
-    List<TestDoor.Wire> askers = crowd(20);
+    List<TestKafkaListener.Wire> askers = crowd(20);
 
     askers.forEach(asker -> asker.send(1, wide));
 
     assertThat(node.listener.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
     assertOthersAreServed();
     node.runMillis(5_000);
-    assertThat(askers).allMatch(TestDoor.Wire::hasAnswer);
+    assertThat(askers).allMatch(TestKafkaListener.Wire::hasAnswer);
   }
 
   @Test
   void floodOfRequestsThatAreAnsweredAtOnceIsSpreadOverCycles() {
     byte[] frame =
-        TestDoor.frame(
+        TestKafkaListener.frame(
             metadata(Stream.generate(() -> "scans").limit(100).toArray(String[]::new)), 1, 1);
-    List<TestDoor.Wire> askers = crowd(100);
+    List<TestKafkaListener.Wire> askers = crowd(100);
     var answeredInFirstCycle = new AtomicLong();
 
     node.loop.deliver(
@@ -206,12 +208,12 @@ class HostileClientsTest {
     node.runMillis(1);
 
     assertThat(answeredInFirstCycle.get()).isBetween(1L, 20L);
-    assertThat(askers).allMatch(TestDoor.Wire::hasAnswer);
+    assertThat(askers).allMatch(TestKafkaListener.Wire::hasAnswer);
   }
 
   @Test
   void requestThatWouldNotFitEvenAloneClosesItsConnection() {
-    TestDoor.Wire asker = node.connect();
+    TestKafkaListener.Wire asker = node.connect();
 
     asker.send(
         1, metadata(IntStream.range(0, 90_000).mapToObj(n -> "t" + n).toArray(String[]::new)));
@@ -233,7 +235,7 @@ class HostileClientsTest {
     assertThat(node.listener.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
     assertOthersAreServed();
 
-    TestDoor.Wire honest = node.connect();
+    TestKafkaListener.Wire honest = node.connect();
     honest.send(12, metadata(Stream.generate(() -> "scans").limit(1_200).toArray(String[]::new)));
     node.runMillis(4_000);
     assertThat(honest.answer(MetadataResponseData.class).topics()).hasSize(1);
@@ -254,7 +256,7 @@ class HostileClientsTest {
   @Test
   void onlyOneHugeRequestIsReadBeyondTheLimit() {
     byte[] start = ByteBuffer.allocate(3 << 20).putInt(16 << 20).array();
-    List<TestDoor.Wire> senders = crowd(4);
+    List<TestKafkaListener.Wire> senders = crowd(4);
     senders.forEach(sender -> sender.sendBytes(ByteBuffer.allocate(8).putInt(16 << 20).array()));
     node.connect().sendBytes(start);
     node.connect().sendBytes(start);
@@ -270,7 +272,7 @@ class HostileClientsTest {
     byte[] start = ByteBuffer.allocate(200_000).putInt(1 << 20).array();
     crowd(25).forEach(idler -> idler.sendBytes(start));
     node.runMillis(10);
-    TestDoor.Wire producer = node.connect();
+    TestKafkaListener.Wire producer = node.connect();
     byte[] frame = producer.expect(produce("scans", batch("x".repeat(16_000))), 12);
 
     producer.sendBytes(Arrays.copyOf(frame, 2_000));
@@ -284,7 +286,7 @@ class HostileClientsTest {
   @Test
   void whatAClientLeavesBehindIsNotCopiedAgainForEachRead() {
     node.connect().sendBytes(ByteBuffer.allocate(LIMIT_BYTES + 1).putInt(8 << 20).array());
-    TestDoor.Wire leaver = node.connect();
+    TestKafkaListener.Wire leaver = node.connect();
     leaver.sendBytes(ByteBuffer.allocate(10_000).putInt(8 << 20).array());
     var sizes = new HashSet<Long>();
 
@@ -302,24 +304,24 @@ class HostileClientsTest {
 
   @Test
   void sessionsAreChargedForTheMostPartitionsThatTheyEverHad() {
-    List<TestDoor.Wire> consumers = crowd(20);
+    List<TestKafkaListener.Wire> consumers = crowd(20);
 
-    for (TestDoor.Wire consumer : consumers) {
+    for (TestKafkaListener.Wire consumer : consumers) {
       consumer.send(12, fetch("missing", new long[4_000]).setMaxWaitMs(0));
       node.runMillis(10);
       consumer.send(12, fetch("missing", 0).setMaxWaitMs(0));
       node.runMillis(10);
     }
 
-    assertThat(consumers).filteredOn(TestDoor.Wire::isOpen).hasSize(4);
+    assertThat(consumers).filteredOn(TestKafkaListener.Wire::isOpen).hasSize(4);
   }
 
-  private List<TestDoor.Wire> crowd(int connections) {
+  private List<TestKafkaListener.Wire> crowd(int connections) {
     return Stream.generate(node::connect).limit(connections).toList();
   }
 
   private void assertOthersAreServed() {
-    TestDoor.Wire client = node.connect();
+    TestKafkaListener.Wire client = node.connect();
     assertThat(client.ask(12, metadata("scans"), MetadataResponseData.class).topics()).hasSize(1);
     assertThat(errorOf(client.ask(12, produce("scans", batch("a")), ProduceResponseData.class)))
         .isEqualTo(Errors.NONE);
@@ -327,7 +329,7 @@ class HostileClientsTest {
     assertThat(fetchedBytes(client)).isPositive();
   }
 
-  private static int fetchedBytes(TestDoor.Wire reader) {
+  private static int fetchedBytes(TestKafkaListener.Wire reader) {
     var topic = reader.answer(FetchResponseData.class).responses().getFirst();
     return topic.partitions().getFirst().records().sizeInBytes();
   }

@@ -1,14 +1,14 @@
 package dev.keelson.kafka;
 
-import static dev.keelson.kafka.Requests.batch;
-import static dev.keelson.kafka.Requests.errorOf;
-import static dev.keelson.kafka.Requests.only;
-import static dev.keelson.kafka.Requests.produce;
-import static dev.keelson.kafka.Requests.resealed;
+import static dev.keelson.kafka.KafkaRequests.batch;
+import static dev.keelson.kafka.KafkaRequests.errorOf;
+import static dev.keelson.kafka.KafkaRequests.only;
+import static dev.keelson.kafka.KafkaRequests.produce;
+import static dev.keelson.kafka.KafkaRequests.resealed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
-import dev.keelson.kafka.network.Client;
+import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.produce.ProducerSession;
 import dev.keelson.partition.Outcome;
 import dev.keelson.record.RecordBatches;
@@ -31,9 +31,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ProduceTest {
-  private final TestDoor node = new TestDoor();
-  private final MemoryStreams.Led scans = node.lead("scans");
-  private final TestDoor.Wire client = node.connect();
+  private final TestKafkaListener node = new TestKafkaListener();
+  private final MemoryPartitions.Led scans = node.lead("scans");
+  private final TestKafkaListener.Wire client = node.connect();
 
   private ProduceResponseData publish(ByteBuffer batch) {
     client.send(12, produce("scans", batch));
@@ -241,7 +241,7 @@ class ProduceTest {
   @Test
   void usersWithOneProducerIdHaveDifferentSequences() throws Exception {
     var sha256 = MessageDigest.getInstance("SHA-256");
-    var user = new Client(client.channel);
+    var user = new ClientContext(client.channel);
     var producer = new ProducerSession(user);
     user.signIn("scanner");
     long scanners = producer.keyOf(7, sha256);

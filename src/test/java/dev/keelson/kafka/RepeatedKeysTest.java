@@ -26,8 +26,8 @@ import org.junit.jupiter.api.Timeout;
 class RepeatedKeysTest {
   private static final int TOPICS = 15_000;
 
-  private final TestDoor node = new TestDoor();
-  private final TestDoor.Wire client = node.connect();
+  private final TestKafkaListener node = new TestKafkaListener();
+  private final TestKafkaListener.Wire client = node.connect();
 
   @Test
   void manyTopicsAreDeletedById() {
@@ -72,11 +72,12 @@ class RepeatedKeysTest {
 
   @Test
   void onePublishMayStillNameThousandsOfTopics() {
-    var request = Requests.produce("scans", Requests.batch("a"));
+    var request = KafkaRequests.produce("scans", KafkaRequests.batch("a"));
     node.lead("scans");
     for (int i = 0; i < 2_500; i++) {
       long partitionId = node.lead("s" + i).partitionId();
-      var topic = Requests.produce("s" + i, Requests.batch("a")).topicData().iterator().next();
+      var topic =
+          KafkaRequests.produce("s" + i, KafkaRequests.batch("a")).topicData().iterator().next();
       request.topicData().add(topic.duplicate().setTopicId(new Uuid(7, partitionId)));
     }
 

@@ -32,10 +32,10 @@ public class RequestFuzzTest extends PortFuzzing {
 
   @Override
   protected long bytesAllocatedFor(byte[] input) {
-    var node = new TestDoor();
-    node.lead("scans", 2).getFirst().save(Requests.batch("a"));
+    var node = new TestKafkaListener();
+    node.lead("scans", 2).getFirst().save(KafkaRequests.batch("a"));
     byte[] bytes = wireBytes(input[0], Arrays.copyOfRange(input, 1, input.length));
-    TestDoor.Wire client = node.connect();
+    TestKafkaListener.Wire client = node.connect();
     long allocatedBefore = allocatedBytes();
 
     client.sendBytes(Arrays.copyOf(bytes, bytes.length / 2));
@@ -54,7 +54,7 @@ public class RequestFuzzTest extends PortFuzzing {
     long allocatedBytes = allocatedBytes() - allocatedBefore;
     assertThat(node.listener.stats()).isEqualTo(new KafkaStats(0, 0, 0, 0, 0, 0));
     assertThat(node.buffers.metric().usedDirectMemory()).isZero();
-    for (MemoryStreams.Publish publish : node.streams.publishes) {
+    for (MemoryPartitions.Publish publish : node.streams.publishes) {
       DefaultRecordBatch batch = RecordBatches.view(publish.batch());
       batch.ensureValid();
       assertThat(batch).hasSize(batch.countOrNull());
@@ -67,8 +67,8 @@ public class RequestFuzzTest extends PortFuzzing {
       return ByteBuffer.allocate(4 + rest.length).putInt(rest.length).put(rest).array();
     }
     if (kind == BATCH && rest.length >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD) {
-      return TestDoor.frame(
-          Requests.produce("scans", Requests.resealed(ByteBuffer.wrap(rest))), 12, 1);
+      return TestKafkaListener.frame(
+          KafkaRequests.produce("scans", KafkaRequests.resealed(ByteBuffer.wrap(rest))), 12, 1);
     }
     return rest;
   }
@@ -76,16 +76,17 @@ public class RequestFuzzTest extends PortFuzzing {
   @Override
   protected List<byte[]> seeds() {
     Codecs.load();
-    var node = new TestDoor();
+    var node = new TestKafkaListener();
     node.lead("scans");
     var seeds = new ArrayList<byte[]>();
     for (EveryVersionTest.Sample sample : EveryVersionTest.samples(node)) {
-      byte[] frame = TestDoor.frame(sample.request(), sample.version(), 1);
+      byte[] frame = TestKafkaListener.frame(sample.request(), sample.version(), 1);
       seeds.add(seed(REQUEST, Arrays.copyOfRange(frame, 4, frame.length)));
       seeds.add(seed(BYTES, ByteBuffer.allocate(2 * frame.length).put(frame).put(frame).array()));
     }
     for (CompressionType codec : CompressionType.values()) {
-      seeds.add(seed(BATCH, Requests.batch(Compression.of(codec).build(), "a", "bbbb").array()));
+      seeds.add(
+          seed(BATCH, KafkaRequests.batch(Compression.of(codec).build(), "a", "bbbb").array()));
     }
     return seeds;
   }

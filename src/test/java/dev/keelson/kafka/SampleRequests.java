@@ -1,6 +1,6 @@
 package dev.keelson.kafka;
 
-import static dev.keelson.kafka.Requests.batch;
+import static dev.keelson.kafka.KafkaRequests.batch;
 
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.routing.Routing;
@@ -45,10 +45,11 @@ final class SampleRequests {
       case API_VERSIONS -> List.of(new ApiVersionsRequestData());
       case DESCRIBE_CLUSTER -> List.of(new DescribeClusterRequestData());
       case INIT_PRODUCER_ID -> List.of(new InitProducerIdRequestData().setTransactionalId(null));
-      case METADATA -> List.of(Requests.metadata(name));
+      case METADATA -> List.of(KafkaRequests.metadata(name));
       case PRODUCE -> produce(topic);
       case FETCH -> List.of(fetch(topic));
-      case LIST_OFFSETS -> List.of(Requests.listOffsets(name, -1), Requests.listOffsets(name, 5));
+      case LIST_OFFSETS ->
+          List.of(KafkaRequests.listOffsets(name, -1), KafkaRequests.listOffsets(name, 5));
       case OFFSET_FOR_LEADER_EPOCH -> List.of(endOfEpoch(name));
       case DELETE_RECORDS -> List.of(deleteRecords(name));
       case CREATE_TOPICS -> List.of(createTopic(name));
@@ -64,7 +65,7 @@ final class SampleRequests {
     var requests = new ArrayList<ApiMessage>();
     for (CompressionType codec : CompressionType.values()) {
       ProduceRequestData request =
-          Requests.produce(topic.name(), batch(Compression.of(codec).build(), "a", "b"));
+          KafkaRequests.produce(topic.name(), batch(Compression.of(codec).build(), "a", "b"));
       request.topicData().iterator().next().setTopicId(Routing.idOf(topic));
       requests.add(request);
     }
@@ -72,7 +73,8 @@ final class SampleRequests {
   }
 
   private static ApiMessage fetch(Topic topic) {
-    FetchRequestData request = Requests.fetch(topic.name(), 0).setMaxWaitMs(10).setSessionEpoch(0);
+    FetchRequestData request =
+        KafkaRequests.fetch(topic.name(), 0).setMaxWaitMs(10).setSessionEpoch(0);
     request.topics().getFirst().setTopicId(Routing.idOf(topic));
     return request;
   }

@@ -1,13 +1,13 @@
 package dev.keelson.kafka;
 
-import static dev.keelson.kafka.Requests.errorOf;
-import static dev.keelson.kafka.Requests.produce;
+import static dev.keelson.kafka.KafkaRequests.errorOf;
+import static dev.keelson.kafka.KafkaRequests.produce;
 import static org.apache.kafka.common.protocol.Errors.INVALID_PRODUCER_EPOCH;
 import static org.apache.kafka.common.protocol.Errors.NOT_ENOUGH_REPLICAS;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.kafka.produce.Resends;
+import dev.keelson.kafka.produce.RetryDetector;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
 import java.util.List;
@@ -27,9 +27,9 @@ class SequenceErrorsTest {
   private static final Outcome GAP = new Outcome.OutOfSequence(3);
   private static final Outcome FENCED = new Outcome.Refused(Outcome.Reason.FENCED);
 
-  private final TestDoor node = new TestDoor();
-  private final TestDoor.Wire java = node.connect();
-  private final TestDoor.Wire other = node.connect();
+  private final TestKafkaListener node = new TestKafkaListener();
+  private final TestKafkaListener.Wire java = node.connect();
+  private final TestKafkaListener.Wire other = node.connect();
 
   @BeforeEach
   void connect() {
@@ -75,8 +75,8 @@ class SequenceErrorsTest {
 
   @Test
   void moreGapsThanAreRememberedAreAllRecognizedInTheEnd() {
-    var resends = new Resends();
-    List<Long> waiting = LongStream.range(0, 10 * Resends.MAX_PARTITIONS).boxed().toList();
+    var resends = new RetryDetector();
+    List<Long> waiting = LongStream.range(0, 10 * RetryDetector.MAX_PARTITIONS).boxed().toList();
 
     for (int round = 0; round < 20; round++) {
       waiting =
@@ -88,15 +88,15 @@ class SequenceErrorsTest {
 
   @Test
   void gapsWhoseBatchesNeverCameBackMakeRoom() {
-    var resends = new Resends();
-    LongStream.rangeClosed(1, Resends.MAX_PARTITIONS).forEach(s -> resends.foundGap(s, 4, 0));
+    var resends = new RetryDetector();
+    LongStream.rangeClosed(1, RetryDetector.MAX_PARTITIONS).forEach(s -> resends.foundGap(s, 4, 0));
 
     resends.foundGap(0, 4, Nanos.seconds(10));
 
     assertThat(resends.arrived(0, 4)).isTrue();
   }
 
-  private static boolean isRecognized(Resends resends, long partitionId) {
+  private static boolean isRecognized(RetryDetector resends, long partitionId) {
     boolean isResent = resends.arrived(partitionId, 4);
     if (isResent) {
       resends.saved(partitionId);
@@ -106,7 +106,7 @@ class SequenceErrorsTest {
     return isResent;
   }
 
-  private Errors answer(TestDoor.Wire client, int epoch, int sequence, Outcome outcome) {
+  private Errors answer(TestKafkaListener.Wire client, int epoch, int sequence, Outcome outcome) {
     var records =
         MemoryRecords.withIdempotentRecords(
             Compression.NONE, 7, (short) epoch, sequence, new SimpleRecord(1_000, new byte[1]));

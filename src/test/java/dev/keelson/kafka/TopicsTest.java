@@ -1,6 +1,6 @@
 package dev.keelson.kafka;
 
-import static dev.keelson.kafka.Requests.metadata;
+import static dev.keelson.kafka.KafkaRequests.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
@@ -21,8 +21,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class TopicsTest {
-  private final TestDoor node = new TestDoor();
-  private final TestDoor.Wire client = node.connect();
+  private final TestKafkaListener node = new TestKafkaListener();
+  private final TestKafkaListener.Wire client = node.connect();
 
   private static CreatableTopic topic(String name, String config, String value) {
     var topic =
@@ -33,7 +33,7 @@ class TopicsTest {
 
   @Test
   void metadataNamesALiveReplicaInPlaceOfADeadLeader() {
-    MemoryStreams.Led scans = node.lead("scans");
+    MemoryPartitions.Led scans = node.lead("scans");
     scans.end();
     node.cluster.announce(scans.partitionId(), new LeaderAndEpoch(2, 4));
     node.cluster.down.add(2);
@@ -89,7 +89,7 @@ class TopicsTest {
   void internalTopicIsNeitherWrittenNorDeleted() {
     node.cluster.addTopic("offsets", 1, new TopicSettings(-1, -1, 1_000, true));
     var delete = new DeleteTopicsRequestData().setTopicNames(List.of("offsets"));
-    var write = Requests.produce("offsets", Requests.batch("forged"));
+    var write = KafkaRequests.produce("offsets", KafkaRequests.batch("forged"));
 
     client.ask(5, delete, DeleteTopicsResponseData.class);
     client.ask(12, write, ProduceResponseData.class);

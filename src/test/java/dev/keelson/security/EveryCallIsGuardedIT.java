@@ -124,11 +124,12 @@ class EveryCallIsGuardedIT {
     try (var intruder = KafkaWire.signedIn(kafka, neighbour);
         var admin = KafkaWire.signedIn(kafka, cluster.admin())) {
       for (int version : IntStream.rangeClosed(oldest, served.maxVersion()).toArray()) {
-        var response = intruder.call(Requests.about(SECRET, secretId, api, version), version);
+        var response =
+            intruder.call(GuardedRequests.about(SECRET, secretId, api, version), version);
         assertThat(response.toString()).as("version %d", version).matches(REFUSED);
       }
       // It was the user that was refused, and not the form of the request.
-      var control = admin.call(Requests.about("spare", Uuid.ZERO_UUID, api, oldest), oldest);
+      var control = admin.call(GuardedRequests.about("spare", Uuid.ZERO_UUID, api, oldest), oldest);
       assertThat(control.toString()).doesNotMatch(REFUSED);
     }
   }

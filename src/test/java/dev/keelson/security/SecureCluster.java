@@ -97,7 +97,7 @@ public final class SecureCluster implements AutoCloseable {
     for (LocalNode node : nodes.nodes()) {
       if (node.isRunning()) {
         try (var wire = KafkaWire.signedIn(node.kafka(), admin)) {
-          var response = (CreateAclsResponseData) wire.call(Requests.createAcls("barrier"));
+          var response = (CreateAclsResponseData) wire.call(GuardedRequests.createAcls("barrier"));
           assertThat(response.results().getFirst().errorCode()).isZero();
         }
       }

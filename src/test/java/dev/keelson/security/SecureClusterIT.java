@@ -190,7 +190,7 @@ class SecureClusterIT {
       for (LocalNode candidate : cluster.nodes().nodes()) {
         try (var wire = KafkaWire.signedIn(candidate.kafka(), user)) {
           var response =
-              (ProduceResponseData) wire.call(Requests.produce("shared", Uuid.ZERO_UUID, 7));
+              (ProduceResponseData) wire.call(GuardedRequests.produce("shared", Uuid.ZERO_UUID, 7));
           var result = response.responses().iterator().next().partitionResponses().getFirst();
           if (result.errorCode() == 0) {
             return result.baseOffset();

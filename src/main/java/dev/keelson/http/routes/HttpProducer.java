@@ -5,12 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.partition.Partitions;
+import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
@@ -62,10 +61,8 @@ public record HttpProducer(long key, int sequence) {
     }
     SimpleRecord[] records = messages.subList(skip, messages.size()).toArray(SimpleRecord[]::new);
     if (isNameless()) {
-      return MemoryRecords.withRecords(Compression.NONE, records).buffer();
+      return RecordBatches.build(records);
     }
-    return MemoryRecords.withIdempotentRecords(
-            Compression.NONE, key & Long.MAX_VALUE, (short) 0, sequence + skip, records)
-        .buffer();
+    return RecordBatches.buildIdempotent(key & Long.MAX_VALUE, sequence + skip, records);
   }
 }

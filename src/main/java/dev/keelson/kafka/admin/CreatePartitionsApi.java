@@ -8,7 +8,7 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.MetadataWaiters;
-import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.record.Refusal;
 import java.util.HashSet;
 import java.util.Set;
@@ -52,14 +52,15 @@ public final class CreatePartitionsApi implements Api<CreatePartitionsRequestDat
       var answer = new CreatePartitionsTopicResult().setName(asked.name());
       response.results().add(answer);
       Topic topic = cluster.metadata().topic(asked.name());
-      Refusal refusal = seen.add(asked.name()) ? check(call, asked, topic) : Verdicts.NAMED_TWICE;
+      Refusal refusal =
+          seen.add(asked.name()) ? check(call, asked, topic) : TopicRefusals.NAMED_TWICE;
       fill(answer, refusal);
       if (refusal == null && topic != null && !request.validateOnly()) {
         commands.begin();
         cluster.submit(
             new Command.AddPartitions(topic.id(), asked.count()),
             result -> {
-              fill(answer, Verdicts.onItem(result, 0));
+              fill(answer, TopicRefusals.onItem(result, 0));
               commands.end();
             });
       }
@@ -68,14 +69,15 @@ public final class CreatePartitionsApi implements Api<CreatePartitionsRequestDat
   }
 
   private @Nullable Refusal check(Call call, CreatePartitionsTopic asked, @Nullable Topic topic) {
-    Refusal refusal = Verdicts.onChanging(cluster, call, AclOperation.ALTER, asked.name(), topic);
+    Refusal refusal =
+        TopicRefusals.onChanging(cluster, call, AclOperation.ALTER, asked.name(), topic);
     if (refusal != null || topic == null) {
       return refusal;
     }
     if (asked.assignments() != null && !asked.assignments().isEmpty()) {
-      return Verdicts.NO_ASSIGNMENTS;
+      return TopicRefusals.NO_ASSIGNMENTS;
     }
-    return asked.count() > topic.partitions() ? null : Verdicts.of(Verdict.INVALID_PARTITIONS);
+    return asked.count() > topic.partitions() ? null : TopicRefusals.of(Verdict.INVALID_PARTITIONS);
   }
 
   private static void fill(CreatePartitionsTopicResult answer, @Nullable Refusal refusal) {

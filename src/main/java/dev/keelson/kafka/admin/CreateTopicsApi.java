@@ -9,7 +9,7 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.Routing;
-import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.record.Refusal;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -56,7 +56,7 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
       asked.configs().forEach(config -> configs.set(config.name(), config.value()));
       Refusal refusal =
           request.topics().findAll(asked.name()).size() > 1
-              ? Verdicts.NAMED_TWICE
+              ? TopicRefusals.NAMED_TWICE
               : check(call, asked, configs);
       if (refusal == null) {
         int partitions = asked.numPartitions() == -1 ? 1 : asked.numPartitions();
@@ -77,7 +77,7 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
         new Command.CreateTopics(topics, request.validateOnly()),
         result -> {
           for (int item = 0; item < answers.size(); item++) {
-            fill(answers.get(item), topics.get(item), Verdicts.onItem(result, item));
+            fill(answers.get(item), topics.get(item), TopicRefusals.onItem(result, item));
           }
           call.reply(response);
         });
@@ -89,12 +89,12 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
       return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
     if (!Topic.isValidName(asked.name())) {
-      return Verdicts.of(Verdict.INVALID_NAME);
+      return TopicRefusals.of(Verdict.INVALID_NAME);
     }
     if (org.apache.kafka.common.internals.Topic.isInternal(asked.name())) {
-      return Verdicts.INTERNAL_TOPIC;
+      return TopicRefusals.INTERNAL_TOPIC;
     }
-    return asked.assignments().isEmpty() ? configs.refusal() : Verdicts.NO_ASSIGNMENTS;
+    return asked.assignments().isEmpty() ? configs.refusal() : TopicRefusals.NO_ASSIGNMENTS;
   }
 
   private void fill(CreatableTopicResult answer, NewTopic asked, @Nullable Refusal refusal) {

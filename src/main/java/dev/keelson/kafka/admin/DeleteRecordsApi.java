@@ -6,7 +6,7 @@ import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.network.Frames;
 import dev.keelson.kafka.routing.Routing;
-import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import org.apache.kafka.common.acl.AclOperation;
@@ -66,7 +66,7 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
       Countdown parts) {
     long offset = asked == DeleteRecordsRequest.HIGH_WATERMARK ? leadership.endOffset() : asked;
     if (topic != null && topic.settings().internal()) {
-      end(answer, Verdicts.INTERNAL_TOPIC.error(), parts);
+      end(answer, TopicRefusals.INTERNAL_TOPIC.error(), parts);
     } else if (offset < 0 || offset > leadership.endOffset()) {
       end(answer, Errors.OFFSET_OUT_OF_RANGE, parts);
     } else {

@@ -8,7 +8,7 @@ import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Frames;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
-import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.record.Refusal;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,8 +73,8 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
       String name = topic == null ? Objects.requireNonNullElse(one.name(), "") : topic.name();
       Refusal refusal =
           topic == null && !one.topicId().equals(Uuid.ZERO_UUID)
-              ? Verdicts.onMissing(cluster, Errors.UNKNOWN_TOPIC_ID)
-              : Verdicts.onChanging(cluster, call, AclOperation.DELETE, name, topic);
+              ? TopicRefusals.onMissing(cluster, Errors.UNKNOWN_TOPIC_ID)
+              : TopicRefusals.onChanging(cluster, call, AclOperation.DELETE, name, topic);
       fill(answer, refusal);
       if (refusal == null && topic != null) {
         doomed.add(topic.id());
@@ -89,7 +89,7 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
         new Command.DeleteTopics(doomed),
         result -> {
           for (int item = 0; item < answers.size(); item++) {
-            fill(answers.get(item), Verdicts.onItem(result, item));
+            fill(answers.get(item), TopicRefusals.onItem(result, item));
           }
           call.reply(response);
         });

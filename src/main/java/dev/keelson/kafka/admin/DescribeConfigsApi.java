@@ -5,7 +5,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.MetadataWaiters;
-import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.kafka.routing.TopicRefusals;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -69,9 +69,10 @@ public final class DescribeConfigsApi implements Api<DescribeConfigsRequestData>
       if (!call.may(AclOperation.DESCRIBE_CONFIGS, ResourceType.TOPIC, asked.resourceName())) {
         answer.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
       } else if (topic == null) {
-        answer.setErrorCode(Verdicts.onMissing(cluster, Errors.UNKNOWN_TOPIC_OR_PARTITION).code());
+        answer.setErrorCode(
+            TopicRefusals.onMissing(cluster, Errors.UNKNOWN_TOPIC_OR_PARTITION).code());
       } else if (!seen.add(topic.name())) {
-        answer.setErrorCode(Verdicts.NAMED_TWICE.code());
+        answer.setErrorCode(TopicRefusals.NAMED_TWICE.code());
       } else {
         List<String> keys = Objects.requireNonNullElse(asked.configurationKeys(), List.of());
         configsOf(topic).stream()

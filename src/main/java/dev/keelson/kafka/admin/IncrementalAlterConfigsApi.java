@@ -6,7 +6,7 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.MetadataWaiters;
-import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.record.Refusal;
 import java.util.HashSet;
 import java.util.Set;
@@ -72,10 +72,10 @@ public final class IncrementalAlterConfigsApi implements Api<IncrementalAlterCon
       TopicConfigs changes = changesIn(asked);
       Refusal refusal =
           isTopic(asked)
-              ? Verdicts.onChanging(cluster, call, AclOperation.ALTER_CONFIGS, name, topic)
+              ? TopicRefusals.onChanging(cluster, call, AclOperation.ALTER_CONFIGS, name, topic)
               : ONLY_TOPICS;
       if (refusal == null) {
-        refusal = seen.add(name) ? changes.refusal() : Verdicts.NAMED_TWICE;
+        refusal = seen.add(name) ? changes.refusal() : TopicRefusals.NAMED_TWICE;
       }
       fill(answer, refusal);
       if (refusal == null && topic != null && !request.validateOnly()) {
@@ -83,7 +83,7 @@ public final class IncrementalAlterConfigsApi implements Api<IncrementalAlterCon
         cluster.submit(
             changes.applyTo(topic),
             result -> {
-              fill(answer, Verdicts.onItem(result, 0));
+              fill(answer, TopicRefusals.onItem(result, 0));
               commands.end();
             });
       }

@@ -4,7 +4,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.record.Refusal;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,7 +106,7 @@ final class TopicConfigs {
   @Nullable Refusal refusal() {
     return refusal != null || overDefaults().isValid()
         ? refusal
-        : Verdicts.of(Verdict.INVALID_SETTINGS);
+        : TopicRefusals.of(Verdict.INVALID_SETTINGS);
   }
 
   TopicSettings overDefaults() {

@@ -2,7 +2,7 @@ package dev.keelson.kafka.fetch;
 
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.kafka.network.Client;
+import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.ResponseBudget;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
@@ -39,7 +39,7 @@ public final class FetchApi implements Api<FetchRequestData> {
   public void handle(Call call, FetchRequestData request) {
     // The session keeps what it needs of the request, and has a budget of its own.
     call.forgetRequest();
-    Client client = call.client();
+    ClientContext client = call.client();
     client.state(SESSION, () -> FetchSession.open(shared, client)).fetch(call, request);
   }
 }

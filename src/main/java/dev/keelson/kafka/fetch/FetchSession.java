@@ -1,7 +1,7 @@
 package dev.keelson.kafka.fetch;
 
 import dev.keelson.kafka.network.Call;
-import dev.keelson.kafka.network.Client;
+import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.ResponseBudget;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
@@ -77,7 +77,7 @@ final class FetchSession {
     this.poll = new LongPoll(shared);
   }
 
-  static FetchSession open(Shared shared, Client client) {
+  static FetchSession open(Shared shared, ClientContext client) {
     var session = new FetchSession(shared);
     client.onClose(session::close);
     return session;

@@ -4,7 +4,7 @@ import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.Routing;
-import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
@@ -92,7 +92,7 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
           if (seen.add(new TopicPartition(topic.name(), asked.partitionIndex()))) {
             list(topic.name(), asked, answer);
           } else {
-            answer.setErrorCode(Verdicts.NAMED_TWICE.code());
+            answer.setErrorCode(TopicRefusals.NAMED_TWICE.code());
           }
         }
       }

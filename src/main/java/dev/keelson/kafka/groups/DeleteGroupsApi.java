@@ -13,7 +13,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Deletes groups that have no members, with their offsets. */
-record DeleteGroupsApi(Relay relay) implements Api<DeleteGroupsRequestData> {
+record DeleteGroupsApi(CoordinatorRelay relay) implements Api<DeleteGroupsRequestData> {
   @Override
   public Signature<DeleteGroupsRequestData> signature() {
     return new Signature<>(ApiKeys.DELETE_GROUPS, 0, 2, DeleteGroupsRequestData::new);

@@ -13,7 +13,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Describes groups and their members, asking each group's coordinator. */
-record DescribeGroupsApi(Relay relay) implements Api<DescribeGroupsRequestData> {
+record DescribeGroupsApi(CoordinatorRelay relay) implements Api<DescribeGroupsRequestData> {
   @Override
   public Signature<DescribeGroupsRequestData> signature() {
     return new Signature<>(ApiKeys.DESCRIBE_GROUPS, 0, 5, DescribeGroupsRequestData::new);
@@ -33,7 +33,9 @@ record DescribeGroupsApi(Relay relay) implements Api<DescribeGroupsRequestData> 
           error -> failed(group, error),
           one -> {
             var kept =
-                Relay.mayKeep(call, one) ? one : failed(group, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+                CoordinatorRelay.mayKeep(call, one)
+                    ? one
+                    : failed(group, Errors.COORDINATOR_LOAD_IN_PROGRESS);
             response.groups().addAll(kept.groups());
             parts.end();
           });

@@ -8,7 +8,7 @@ public final class GroupApis {
   private GroupApis() {}
 
   public static void register(KafkaListener listener, Groups groups) {
-    var relay = new Relay(groups);
+    var relay = new CoordinatorRelay(groups);
     listener.register(new FindCoordinatorApi(groups));
     listener.register(new JoinGroupApi(relay));
     listener.register(new SyncGroupApi(relay));

@@ -8,7 +8,7 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Keeps a member's session alive, and tells it of a rebalance. */
-record HeartbeatApi(Relay relay) implements Api<HeartbeatRequestData> {
+record HeartbeatApi(CoordinatorRelay relay) implements Api<HeartbeatRequestData> {
   @Override
   public Signature<HeartbeatRequestData> signature() {
     return new Signature<>(ApiKeys.HEARTBEAT, 0, 4, HeartbeatRequestData::new);

@@ -8,7 +8,7 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Joins a group. The answer comes when every member has joined. */
-record JoinGroupApi(Relay relay) implements Api<JoinGroupRequestData> {
+record JoinGroupApi(CoordinatorRelay relay) implements Api<JoinGroupRequestData> {
   @Override
   public Signature<JoinGroupRequestData> signature() {
     return new Signature<>(ApiKeys.JOIN_GROUP, 0, 7, JoinGroupRequestData::new);
@@ -22,6 +22,6 @@ record JoinGroupApi(Relay relay) implements Api<JoinGroupRequestData> {
         request.groupId(),
         request,
         error -> new JoinGroupResponseData().setErrorCode(error.code()),
-        Relay.replyIfAwaited(call));
+        CoordinatorRelay.replyIfAwaited(call));
   }
 }

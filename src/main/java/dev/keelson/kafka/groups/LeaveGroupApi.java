@@ -8,7 +8,7 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Removes members without waiting for their sessions to end. */
-record LeaveGroupApi(Relay relay) implements Api<LeaveGroupRequestData> {
+record LeaveGroupApi(CoordinatorRelay relay) implements Api<LeaveGroupRequestData> {
   @Override
   public Signature<LeaveGroupRequestData> signature() {
     return new Signature<>(ApiKeys.LEAVE_GROUP, 0, 5, LeaveGroupRequestData::new);

@@ -29,7 +29,7 @@ record ListGroupsApi(Groups groups) implements Api<ListGroupsRequestData> {
     GroupReply<ListGroupsResponseData> merge =
         GroupReply.to(
             some -> {
-              if (some.errorCode() == Errors.NONE.code() && Relay.mayKeep(call, some)) {
+              if (some.errorCode() == Errors.NONE.code() && CoordinatorRelay.mayKeep(call, some)) {
                 some.groups().stream()
                     .filter(group -> shows(call, request, group))
                     .forEach(response.groups()::add);

@@ -15,7 +15,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
 /** Saves how far a group has read. It is answered once the offsets are on a majority of disks. */
-record OffsetCommitApi(Relay relay) implements Api<OffsetCommitRequestData> {
+record OffsetCommitApi(CoordinatorRelay relay) implements Api<OffsetCommitRequestData> {
   @Override
   public Signature<OffsetCommitRequestData> signature() {
     return new Signature<>(ApiKeys.OFFSET_COMMIT, 2, 8, OffsetCommitRequestData::new);

@@ -15,7 +15,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
 /** Forgets a group's offsets in topics that it no longer reads. */
-record OffsetDeleteApi(Relay relay) implements Api<OffsetDeleteRequestData> {
+record OffsetDeleteApi(CoordinatorRelay relay) implements Api<OffsetDeleteRequestData> {
   @Override
   public Signature<OffsetDeleteRequestData> signature() {
     return new Signature<>(ApiKeys.OFFSET_DELETE, 0, 0, OffsetDeleteRequestData::new);

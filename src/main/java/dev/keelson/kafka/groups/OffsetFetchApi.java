@@ -12,7 +12,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
 /** Tells a group's committed offsets: the latest that are saved, and no others. */
-record OffsetFetchApi(Relay relay) implements Api<OffsetFetchRequestData> {
+record OffsetFetchApi(CoordinatorRelay relay) implements Api<OffsetFetchRequestData> {
   @Override
   public Signature<OffsetFetchRequestData> signature() {
     return new Signature<>(ApiKeys.OFFSET_FETCH, 1, 7, OffsetFetchRequestData::new);

@@ -8,7 +8,7 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Gives a member its partitions, once the group's leader has assigned them. */
-record SyncGroupApi(Relay relay) implements Api<SyncGroupRequestData> {
+record SyncGroupApi(CoordinatorRelay relay) implements Api<SyncGroupRequestData> {
   @Override
   public Signature<SyncGroupRequestData> signature() {
     return new Signature<>(ApiKeys.SYNC_GROUP, 0, 5, SyncGroupRequestData::new);
@@ -22,6 +22,6 @@ record SyncGroupApi(Relay relay) implements Api<SyncGroupRequestData> {
         request.groupId(),
         request,
         error -> new SyncGroupResponseData().setErrorCode(error.code()),
-        Relay.replyIfAwaited(call));
+        CoordinatorRelay.replyIfAwaited(call));
   }
 }

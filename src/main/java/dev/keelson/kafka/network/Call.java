@@ -50,7 +50,7 @@ public final class Call {
     return clientId;
   }
 
-  public Client client() {
+  public ClientContext client() {
     return connection.client();
   }
 

@@ -54,7 +54,7 @@ public final class Dispatcher {
 
   private final Map<ApiKeys, Served<?>> apis = new EnumMap<>(ApiKeys.class);
   private final ApiVersionsApi versions = new ApiVersionsApi(this::signatures);
-  private Guard guard = Guard.OPEN;
+  private KafkaAuthorizer guard = KafkaAuthorizer.OPEN;
   private long failures;
 
   public Dispatcher() {
@@ -68,11 +68,11 @@ public final class Dispatcher {
     }
   }
 
-  Guard guard() {
+  KafkaAuthorizer guard() {
     return guard;
   }
 
-  public void guard(Guard guard) {
+  public void guard(KafkaAuthorizer guard) {
     this.guard = guard;
   }
 
@@ -85,7 +85,7 @@ public final class Dispatcher {
   }
 
   /** Judges a request by its first bytes, and returns its API. */
-  ApiKeys admit(Client client, int length, short apiKey) throws BadRequestException {
+  ApiKeys admit(ClientContext client, int length, short apiKey) throws BadRequestException {
     if (length < 8 || length > Frames.MAX_REQUEST_BYTES) {
       throw new BadRequestException("a request of " + length + " bytes; is this TLS or HTTP?");
     }

@@ -63,7 +63,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private final RequestThrottle turns;
   private final IntFunction<ByteBuf> answerAllocator = this::allocateAnswer;
   private final Consumer<KafkaConnection> onClosed;
-  private final Client client;
+  private final ClientContext client;
   private final RequestBuffer inbox;
 
   private State state = State.OPEN;
@@ -100,7 +100,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     this.heap = heap;
     this.turns = turns;
     this.onClosed = onClosed;
-    this.client = new Client(channel);
+    this.client = new ClientContext(channel);
     this.inbox = new RequestBuffer(requestBudget);
   }
 
@@ -141,7 +141,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     return heap.maxRequestBytes();
   }
 
-  Client client() {
+  ClientContext client() {
     return client;
   }
 
@@ -149,7 +149,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     return channel.alloc();
   }
 
-  Guard guard() {
+  KafkaAuthorizer guard() {
     return dispatcher.guard();
   }
 

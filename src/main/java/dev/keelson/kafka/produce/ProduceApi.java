@@ -8,7 +8,7 @@ import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
-import dev.keelson.kafka.routing.Verdicts;
+import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
@@ -299,7 +299,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           return Refusal.of(routing.unknownPartition());
         }
         if (topic.settings().internal()) {
-          return Verdicts.INTERNAL_TOPIC;
+          return TopicRefusals.INTERNAL_TOPIC;
         }
         return RecordBatches.checkFraming(bytes, topic.settings().maxMessageBytes());
       }
@@ -315,7 +315,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             // The search by time trusts this field, and some clients leave it unset.
             batch.setMaxTimestamp(TimestampType.CREATE_TIME, sound.maxTimeMillis());
             messages = batch.countOrNull();
-            position = Resends.position(batch.producerEpoch(), batch.baseSequence());
+            position = RetryDetector.position(batch.producerEpoch(), batch.baseSequence());
             isResent = producer.arrived(partitionId, position);
             outcomes.begin();
             partitions.publish(

@@ -2,7 +2,7 @@ package dev.keelson.kafka.produce;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keelson.kafka.network.Client;
+import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import java.nio.ByteBuffer;
@@ -15,14 +15,14 @@ public final class ProducerSession {
   /** Every client takes this to mean "not stored", and sends the batch again as it is. */
   private static final Errors TRY_AGAIN = Errors.NOT_ENOUGH_REPLICAS;
 
-  private final Client client;
-  private final Resends resends = new Resends();
+  private final ClientContext client;
+  private final RetryDetector resends = new RetryDetector();
   private long id = RecordBatch.NO_PRODUCER_ID;
-  private String user = Client.ANONYMOUS;
+  private String user = ClientContext.ANONYMOUS;
   private long key;
   private boolean everFailed;
 
-  public ProducerSession(Client client) {
+  public ProducerSession(ClientContext client) {
     this.client = client;
   }
 
@@ -49,7 +49,7 @@ public final class ProducerSession {
     return client.isJava() ? Errors.NETWORK_EXCEPTION : Errors.REQUEST_TIMED_OUT;
   }
 
-  /** See {@link Resends#arrived}. To be called as each batch is published, in their order. */
+  /** See {@link RetryDetector#arrived}. To be called as each batch is published, in their order. */
   boolean arrived(long partitionId, long position) {
     return resends.arrived(partitionId, position);
   }

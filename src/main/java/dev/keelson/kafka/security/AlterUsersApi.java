@@ -44,7 +44,7 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
       plans.computeIfAbsent(upsertion.name(), user -> plan(call, user)).put(upsertion);
     }
     var response = new AlterUserScramCredentialsResponseData();
-    var edits = new Edits(cluster);
+    var edits = new ControllerCommands(cluster);
     for (Plan plan : plans.values()) {
       response.results().add(plan.result);
       if (!plan.isRefused()) {

@@ -29,7 +29,7 @@ record CreateAclsApi(Cluster cluster) implements Api<CreateAclsRequestData> {
   public void handle(Call call, CreateAclsRequestData request) {
     boolean allowed = call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     var response = new CreateAclsResponseData();
-    var edits = new Edits(cluster);
+    var edits = new ControllerCommands(cluster);
     for (AclCreation creation : request.creations()) {
       var result = new AclCreationResult();
       response.results().add(result);
@@ -45,7 +45,8 @@ record CreateAclsApi(Cluster cluster) implements Api<CreateAclsRequestData> {
     edits.run(() -> call.reply(response));
   }
 
-  private static void plan(AclCreation creation, Edits edits, Consumer<ApiError> refuse) {
+  private static void plan(
+      AclCreation creation, ControllerCommands edits, Consumer<ApiError> refuse) {
     AclBinding rule;
     try {
       rule = CreateAclsRequest.aclBinding(creation);

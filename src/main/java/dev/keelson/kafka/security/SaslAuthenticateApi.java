@@ -23,8 +23,8 @@ final class SaslAuthenticateApi implements Api<SaslAuthenticateRequestData> {
   @Override
   public void handle(Call call, SaslAuthenticateRequestData request) {
     var response = new SaslAuthenticateResponseData();
-    Session session = Session.of(call.client());
-    if (!(session.stage instanceof Session.Proving(ScramExchange exchange))) {
+    SaslSession session = SaslSession.of(call.client());
+    if (!(session.stage instanceof SaslSession.Proving(ScramExchange exchange))) {
       call.replyAndClose(response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()));
       return;
     }
@@ -40,7 +40,7 @@ final class SaslAuthenticateApi implements Api<SaslAuthenticateRequestData> {
     }
     Identity identity = exchange.identity();
     if (identity != null) {
-      session.stage = new Session.SignedIn(identity);
+      session.stage = new SaslSession.SignedIn(identity);
       call.client().signIn(identity.user());
       session.onSignIn.run();
     }

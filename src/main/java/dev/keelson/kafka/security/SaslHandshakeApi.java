@@ -22,16 +22,16 @@ record SaslHandshakeApi(Accounts accounts) implements Api<SaslHandshakeRequestDa
   public void handle(Call call, SaslHandshakeRequestData request) {
     var response =
         new SaslHandshakeResponseData().setMechanisms(List.copyOf(ScramMechanism.mechanismNames()));
-    Session session = Session.of(call.client());
+    SaslSession session = SaslSession.of(call.client());
     ScramMechanism mechanism = ScramMechanism.forMechanismName(request.mechanism());
-    if (!(session.stage instanceof Session.Stranger)) {
+    if (!(session.stage instanceof SaslSession.Stranger)) {
       call.replyAndClose(response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()));
     } else if (call.version() == 0) {
       call.replyAndClose(response.setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
     } else if (mechanism == null) {
       call.replyAndClose(response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
     } else {
-      session.stage = new Session.Proving(new ScramExchange(accounts, mechanism));
+      session.stage = new SaslSession.Proving(new ScramExchange(accounts, mechanism));
       call.reply(response);
     }
   }

@@ -52,8 +52,8 @@ public record Memory(long totalBytes) {
   long floorBytes() {
     long ceilingBytes =
         unansweredBytes() * 3 / 2
-            + kafkaDoorBytes() * 9 / 4
-            + httpDoorBytes() * 5 / 2
+            + kafkaListenerBytes() * 9 / 4
+            + httpListenerBytes() * 5 / 2
             + groupBytes() / 2
             + connectionBytes()
             + connectionBufferBytes()
@@ -97,12 +97,12 @@ public record Memory(long totalBytes) {
    * Direct: once for requests and once for answers. Heap: once for requests in progress and once
    * for fetch sessions.
    */
-  public long kafkaDoorBytes() {
+  public long kafkaListenerBytes() {
     return totalBytes / 20;
   }
 
   /** Heap, for bodies. Answers have half as much again, and are direct once they are written. */
-  public long httpDoorBytes() {
+  public long httpListenerBytes() {
     return totalBytes / 20;
   }
 

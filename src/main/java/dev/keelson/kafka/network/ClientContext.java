@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Whoever is at the other end of one connection. */
-public final class Client {
+public final class ClientContext {
   /** The user of a client that has not signed in. */
   public static final String ANONYMOUS = "";
 
@@ -22,7 +22,7 @@ public final class Client {
   private String user = ANONYMOUS;
   private boolean java;
 
-  public Client(Channel channel) {
+  public ClientContext(Channel channel) {
     this.channel = channel;
     this.bareSocket =
         channel instanceof UnixChannel unix

@@ -1,4 +1,4 @@
-package dev.keelson.kafka;
+package dev.keelson.kafka.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -14,7 +14,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a request to its group's coordinator, if the client may make it. */
-record Relay(Groups groups) {
+record CoordinatorRelay(Groups groups) {
   /** Holds a call for as long as its client is there. */
   private static final class Awaited<R extends ApiMessage> implements Consumer<R> {
     private @Nullable Call call;

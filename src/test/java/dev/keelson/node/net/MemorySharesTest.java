@@ -1,9 +1,9 @@
-package dev.keelson.node;
+package dev.keelson.node.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.node.net.Memory;
+import dev.keelson.node.HeapDivision;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.transport.Peers;
 import java.io.IOException;
@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shares of a node's memory must add up, when all are full at once. */
-class MemoryTest {
+class MemorySharesTest {
   @ParameterizedTest
   @ValueSource(longs = {256, 300, 512, 640, 1024, 2048, 16_384})
   void stateAndEveryBudgetFitInTheHeap(long mib) {
@@ -77,9 +77,9 @@ class MemoryTest {
     var memory = new Memory(mib << 20);
     long largestBytes = Partitions.MAX_BATCH_BYTES;
     // The ceiling for requests, and finishers of three sizes, the largest of which may be 16 MiB.
-    long kafkaRequestBytes = memory.kafkaDoorBytes() * 9 / 4 + (18 << 20);
-    long kafkaAnswerBytes = memory.kafkaDoorBytes() * 3 / 2 + largestBytes;
-    long httpAnswerBytes = memory.httpDoorBytes() * 3 / 2 + 2 * largestBytes;
+    long kafkaRequestBytes = memory.kafkaListenerBytes() * 9 / 4 + (18 << 20);
+    long kafkaAnswerBytes = memory.kafkaListenerBytes() * 3 / 2 + largestBytes;
+    long httpAnswerBytes = memory.httpListenerBytes() * 3 / 2 + 2 * largestBytes;
     long linkBytes = 2 * Peers.MAX_QUEUED_BYTES;
 
     assertThat(
@@ -96,11 +96,11 @@ class MemoryTest {
   private static List<HeapAccount.Share> shares(Memory memory, HeapAccount account) {
     return List.of(
         account.lastingShare(memory.connectionBytes()),
-        account.lastingShare(memory.kafkaDoorBytes() * 5 / 4),
-        account.share(memory.kafkaDoorBytes()),
+        account.lastingShare(memory.kafkaListenerBytes() * 5 / 4),
+        account.share(memory.kafkaListenerBytes()),
         account.share(memory.unansweredBytes() * 3 / 2),
-        account.share(memory.httpDoorBytes()),
-        account.share(memory.httpDoorBytes() * 3 / 2),
+        account.share(memory.httpListenerBytes()),
+        account.share(memory.httpListenerBytes() * 3 / 2),
         account.share(memory.groupBytes() / 2),
         account.share(memory.connectionBufferBytes()),
         account.share(memory.unauthenticatedClientBytes()),

@@ -12,7 +12,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Decisions on changes to topics, in Kafka's terms. Null means that nothing is refused. */
-public final class Verdicts {
+public final class TopicRefusals {
   public static final Refusal INTERNAL_TOPIC =
       new Refusal(Errors.INVALID_TOPIC_EXCEPTION, "Keelson keeps this topic for its own use.");
   public static final Refusal NO_ASSIGNMENTS =
@@ -22,7 +22,7 @@ public final class Verdicts {
   public static final Refusal NAMED_TWICE =
       new Refusal(Errors.INVALID_REQUEST, "The request names this more than once.");
 
-  private Verdicts() {}
+  private TopicRefusals() {}
 
   /** Whether a client may change the topic of this name, which is null if there is none. */
   public static @Nullable Refusal onChanging(

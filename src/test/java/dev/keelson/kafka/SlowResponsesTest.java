@@ -7,8 +7,8 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.Test;
 
-class LongAnswersTest {
-  private final TestDoor door = new TestDoor();
+class SlowResponsesTest {
+  private final TestKafkaListener door = new TestKafkaListener();
   private final String[] names =
       IntStream.range(0, 2_000).mapToObj(n -> "s" + n).peek(door::lead).toArray(String[]::new);
   private final MetadataRequestData everything = new MetadataRequestData().setTopics(null);
@@ -17,10 +17,10 @@ class LongAnswersTest {
   void describingEveryStreamHoldsUpNobodyElse() {
     var lister = door.connect();
     var namer = door.connect();
-    lister.send(12, everything, Requests.metadata("s7"));
-    namer.send(12, Requests.metadata(names));
+    lister.send(12, everything, KafkaRequests.metadata("s7"));
+    namer.send(12, KafkaRequests.metadata(names));
 
-    var other = door.connect().ask(12, Requests.metadata("s7"), MetadataResponseData.class);
+    var other = door.connect().ask(12, KafkaRequests.metadata("s7"), MetadataResponseData.class);
     assertThat(other.topics()).hasSize(1);
     assertThat(lister.hasAnswer()).isFalse();
 
@@ -38,7 +38,7 @@ class LongAnswersTest {
     patient.send(12, everything);
     door.runMillis(1);
 
-    impatient.forEach(TestDoor.Wire::hangUp);
+    impatient.forEach(TestKafkaListener.Wire::hangUp);
     door.runBackground();
 
     assertThat(patient.answer(MetadataResponseData.class).topics()).hasSize(names.length);

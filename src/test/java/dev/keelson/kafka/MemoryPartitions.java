@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Streams in a list, which save at once unless the test takes over. */
-final class MemoryStreams implements Partitions {
+final class MemoryPartitions implements Partitions {
   /** A publish whose outcome the test decides. */
   record Publish(long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {}
 

@@ -1,11 +1,11 @@
 package dev.keelson.kafka;
 
-import static dev.keelson.kafka.Requests.batch;
-import static dev.keelson.kafka.Requests.errorOf;
-import static dev.keelson.kafka.Requests.fetch;
-import static dev.keelson.kafka.Requests.metadata;
-import static dev.keelson.kafka.Requests.only;
-import static dev.keelson.kafka.Requests.produce;
+import static dev.keelson.kafka.KafkaRequests.batch;
+import static dev.keelson.kafka.KafkaRequests.errorOf;
+import static dev.keelson.kafka.KafkaRequests.fetch;
+import static dev.keelson.kafka.KafkaRequests.metadata;
+import static dev.keelson.kafka.KafkaRequests.only;
+import static dev.keelson.kafka.KafkaRequests.produce;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,12 +27,12 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class ConnectionTest {
+class KafkaConnectionTest {
   private static final int LIMIT_BYTES = 4 << 20;
 
-  private final TestDoor node = new TestDoor(LIMIT_BYTES);
-  private final MemoryStreams.Led scans = node.lead("scans");
-  private final TestDoor.Wire client = node.connect();
+  private final TestKafkaListener node = new TestKafkaListener(LIMIT_BYTES);
+  private final MemoryPartitions.Led scans = node.lead("scans");
+  private final TestKafkaListener.Wire client = node.connect();
 
   private static ApiMessage[] publishes(String topic, int count) {
     return IntStream.range(0, count)
@@ -88,7 +88,7 @@ class ConnectionTest {
 
   @Test
   void congestionHoldsOnlyPublishesAndLetsThemInByTurns() {
-    MemoryStreams.Led other = node.lead("other");
+    MemoryPartitions.Led other = node.lead("other");
     node.streams.congestedAt = 0;
     client.send(12, publishes("scans", 50));
     node.connect().send(12, publishes("other", 2));
@@ -106,8 +106,8 @@ class ConnectionTest {
   @Test
   void manyLargeRequestsToACongestedNodeAllFinishInBoundedMemory() {
     int packetBytes = 64 << 10;
-    List<TestDoor.Wire> senders = Stream.generate(node::connect).limit(30).toList();
-    byte[] frame = TestDoor.frame(produce("scans", batch("x".repeat(1_000_000))), 12, 1);
+    List<TestKafkaListener.Wire> senders = Stream.generate(node::connect).limit(30).toList();
+    byte[] frame = TestKafkaListener.frame(produce("scans", batch("x".repeat(1_000_000))), 12, 1);
     long peakBytes = 0;
     node.streams.congestedAt = 0;
 
@@ -119,7 +119,7 @@ class ConnectionTest {
     for (int millis = 0; millis < 400; millis++) {
       node.streams.congestedAt = millis / 10;
       node.runMillis(1);
-      senders.forEach(TestDoor.Wire::pump);
+      senders.forEach(TestKafkaListener.Wire::pump);
       peakBytes = Math.max(peakBytes, node.listener.stats().requestBytes());
     }
 
@@ -130,7 +130,7 @@ class ConnectionTest {
   @Test
   void clientsThatNeverFinishARequestAreDroppedAndHoldUpNoDevice() {
     byte[] unfinished = ByteBuffer.allocate(3 << 20).putInt(8 << 20).array();
-    List<TestDoor.Wire> idlers = Stream.generate(node::connect).limit(2).toList();
+    List<TestKafkaListener.Wire> idlers = Stream.generate(node::connect).limit(2).toList();
     idlers.forEach(idler -> idler.sendBytes(unfinished));
 
     byte[] small = client.expect(produce("scans", batch("a")), 12);
@@ -147,7 +147,7 @@ class ConnectionTest {
   void consumersThatStopReadingCostBoundedMemoryAndOthersAreStillServed() {
     scans.save(batch("x".repeat(500_000)));
     for (int stalled = 0; stalled < 30; stalled++) {
-      TestDoor.Wire consumer = node.connect();
+      TestKafkaListener.Wire consumer = node.connect();
       consumer.stopReading();
       consumer.send(12, fetch("scans", 0), fetch("scans", 0), fetch("scans", 0));
       assertThat(node.listener.stats().responseBytes()).isLessThan(LIMIT_BYTES);
@@ -178,7 +178,7 @@ class ConnectionTest {
 
   @Test
   void nodeThatHasNotCaughtUpTakesNoClients() {
-    var starting = new TestDoor();
+    var starting = new TestKafkaListener();
     starting.cluster.ready = false;
 
     assertThat(starting.connect().isOpen()).isFalse();
@@ -204,7 +204,7 @@ class ConnectionTest {
 
   @Test
   void nonsenseClosesTheConnection() {
-    byte[] hugeCount = TestDoor.frame(metadata(), 1, 1);
+    byte[] hugeCount = TestKafkaListener.frame(metadata(), 1, 1);
     ByteBuffer.wrap(hugeCount).putInt(hugeCount.length - 4, Integer.MAX_VALUE);
     String[] names = Stream.generate(() -> "").limit(300_000).toArray(String[]::new);
 
@@ -215,8 +215,8 @@ class ConnectionTest {
             ByteBuffer.allocate(12).putInt(8).putShort((short) 999).array(),
             ByteBuffer.allocate(12).putInt(8).putShort(ApiKeys.PRODUCE.id).array(),
             hugeCount,
-            TestDoor.frame(metadata(names), 1, 1))) {
-      TestDoor.Wire stranger = node.connect();
+            TestKafkaListener.frame(metadata(names), 1, 1))) {
+      TestKafkaListener.Wire stranger = node.connect();
       stranger.sendBytes(nonsense);
       assertThat(stranger.isOpen()).isFalse();
     }

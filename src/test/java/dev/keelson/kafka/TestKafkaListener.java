@@ -28,29 +28,29 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
 /** The door of node 1, on simulated time, over streams in memory. */
-final class TestDoor {
+final class TestKafkaListener {
   final Scheduler time = new Scheduler(1);
   final SimLoop loop = new SimLoop(time);
-  final MemoryStreams streams = new MemoryStreams();
+  final MemoryPartitions streams = new MemoryPartitions();
   final ScriptedCluster cluster = new ScriptedCluster(loop);
   final Queue<Runnable> background = new ArrayDeque<>();
   final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true, true);
   final HeapAccount heap = HeapAccount.unlimited();
   final KafkaListener listener;
 
-  TestDoor() {
+  TestKafkaListener() {
     this(48 << 20);
   }
 
-  TestDoor(long limitBytes) {
+  TestKafkaListener(long limitBytes) {
     listener =
         new KafkaListener(
             loop, streams, cluster, limitBytes, heap, background::add, Runnable::run, loop);
   }
 
   /** Adds a topic whose partitions this node leads at epoch 1. */
-  List<MemoryStreams.Led> lead(String topic, int partitions) {
-    var leaderships = new ArrayList<MemoryStreams.Led>();
+  List<MemoryPartitions.Led> lead(String topic, int partitions) {
+    var leaderships = new ArrayList<MemoryPartitions.Led>();
     for (long partitionId :
         cluster.addTopic(topic, partitions, TopicSettings.DEFAULT).partitionIds()) {
       leaderships.add(streams.lead(partitionId, 1));
@@ -59,7 +59,7 @@ final class TestDoor {
     return leaderships;
   }
 
-  MemoryStreams.Led lead(String topic) {
+  MemoryPartitions.Led lead(String topic) {
     return lead(topic, 1).getFirst();
   }
 

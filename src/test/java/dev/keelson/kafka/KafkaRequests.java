@@ -29,8 +29,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Short ways to write the usual requests, and to read their answers. */
-final class Requests {
-  private Requests() {}
+final class KafkaRequests {
+  private KafkaRequests() {}
 
   static ByteBuffer batch(String... values) {
     return batch(Compression.NONE, values);

@@ -1,8 +1,8 @@
 package dev.keelson.kafka;
 
-import static dev.keelson.kafka.Requests.at;
-import static dev.keelson.kafka.Requests.batch;
-import static dev.keelson.kafka.Requests.fetch;
+import static dev.keelson.kafka.KafkaRequests.at;
+import static dev.keelson.kafka.KafkaRequests.batch;
+import static dev.keelson.kafka.KafkaRequests.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
@@ -18,11 +18,11 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class FetchTest {
-  private final TestDoor node = new TestDoor();
-  private final List<MemoryStreams.Led> scans = node.lead("scans", 100);
-  private final MemoryStreams.Led first = scans.getFirst();
-  private final TestDoor.Wire consumer = node.connect();
+class FetchApiTest {
+  private final TestKafkaListener node = new TestKafkaListener();
+  private final List<MemoryPartitions.Led> scans = node.lead("scans", 100);
+  private final MemoryPartitions.Led first = scans.getFirst();
+  private final TestKafkaListener.Wire consumer = node.connect();
   private int sessionId;
   private int sessionEpoch;
 
@@ -35,7 +35,7 @@ class FetchTest {
 
   private List<String> answeredValues() {
     return answer().stream()
-        .flatMap(partition -> Requests.values(partition.records()).stream())
+        .flatMap(partition -> KafkaRequests.values(partition.records()).stream())
         .toList();
   }
 
@@ -75,7 +75,7 @@ class FetchTest {
 
     List<PartitionData> partitions = answer();
     assertThat(partitions).extracting(PartitionData::lastStableOffset).containsExactly(0L, 1L);
-    assertThat(Requests.values(partitions.get(1).records())).containsExactly("a");
+    assertThat(KafkaRequests.values(partitions.get(1).records())).containsExactly("a");
   }
 
   @Test
@@ -244,7 +244,8 @@ class FetchTest {
   /** Such a client's connection outlives it, for as long as it has requests to start. */
   @Test
   void fetchEndsWithAClientThatAlsoPublishedWithoutAcknowledgments() {
-    consumer.send(12, Requests.produce("scans", batch("a")).setAcks((short) 0), fetch("scans", 1));
+    consumer.send(
+        12, KafkaRequests.produce("scans", batch("a")).setAcks((short) 0), fetch("scans", 1));
 
     consumer.hangUp();
 

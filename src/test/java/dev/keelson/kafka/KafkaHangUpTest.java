@@ -39,7 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Clients of a simulated cluster hang up at every stage of each call, whatever it waits for. */
-class HangUpTest {
+class KafkaHangUpTest {
   /** What keeps calls waiting. */
   enum Wait {
     NOTHING,
@@ -61,7 +61,7 @@ class HangUpTest {
     cluster.onEachProcess(this::open);
     Topic topic = Objects.requireNonNull(cluster.metadata().topic("scans"));
     if (wait == Wait.UNKNOWN_TOPIC) {
-      var elsewhere = new TestDoor();
+      var elsewhere = new TestKafkaListener();
       elsewhere.lead("missing");
       topic = Objects.requireNonNull(elsewhere.cluster.metadata().topic("missing"));
     }
@@ -122,7 +122,7 @@ class HangUpTest {
   }
 
   private static List<byte[]> frames(Topic topic, Wait wait) {
-    var sampler = new TestDoor();
+    var sampler = new TestKafkaListener();
     sampler.lead("scans");
     var newest = new LinkedHashMap<ApiKeys, Short>();
     for (EveryVersionTest.Sample sample : EveryVersionTest.samples(sampler)) {
@@ -135,8 +135,9 @@ class HangUpTest {
     newest.forEach(
         (api, version) ->
             SampleRequests.of(api, version, topic)
-                .forEach(request -> frames.add(TestDoor.frame(request, version, 1))));
-    frames.add(TestDoor.frame(Requests.fetch(topic.name(), 0).setMinBytes(1 << 20), 12, 1));
+                .forEach(request -> frames.add(TestKafkaListener.frame(request, version, 1))));
+    frames.add(
+        TestKafkaListener.frame(KafkaRequests.fetch(topic.name(), 0).setMinBytes(1 << 20), 12, 1));
     return frames;
   }
 
@@ -158,7 +159,7 @@ class HangUpTest {
             new ListGroupsRequestData(),
             new DeleteGroupsRequestData().setGroupsNames(List.of("h")))
         .stream()
-        .map(call -> TestDoor.frame(call, Math.min(2, call.highestSupportedVersion()), 1))
+        .map(call -> TestKafkaListener.frame(call, Math.min(2, call.highestSupportedVersion()), 1))
         .toList();
   }
 }

@@ -43,10 +43,10 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** For each call that needs a permission, a request about one topic, group or user. */
-final class Requests {
+final class GuardedRequests {
   private static final byte TOPIC = ConfigResource.Type.TOPIC.id();
 
-  private Requests() {}
+  private GuardedRequests() {}
 
   /** Fails for an API that nobody has added here, so that none can go unguarded unnoticed. */
   static ApiMessage about(String name, Uuid topicId, ApiKeys api, int version) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * it. A client starts again from its oldest batch that has no final answer, so nothing that comes
  * before such a batch is still on its way.
  */
-public final class Resends {
+public final class RetryDetector {
   /** Further partitions go on retrying until there is room for them. */
   public static final int MAX_PARTITIONS = 256;
 

@@ -2,8 +2,8 @@ package dev.keelson.kafka.security;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.KafkaListener;
-import dev.keelson.kafka.network.Client;
-import dev.keelson.kafka.network.Guard;
+import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.security.Accounts;
 import io.netty.channel.Channel;
 import org.apache.kafka.common.acl.AclOperation;
@@ -11,7 +11,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.resource.ResourceType;
 
 /** Lets a client do nothing but sign in, and after that what the access rules allow. */
-public record SecureGuard(Accounts accounts) implements Guard {
+public record SaslAuthorizer(Accounts accounts) implements KafkaAuthorizer {
   private static final int MAX_STRANGER_REQUEST_BYTES = 1_024;
 
   /**
@@ -21,7 +21,7 @@ public record SecureGuard(Accounts accounts) implements Guard {
 
   /** Guards a door, and adds the calls for signing in and for users and rules. */
   public static void install(KafkaListener listener, Cluster cluster, Accounts accounts) {
-    listener.guard(new SecureGuard(accounts));
+    listener.guard(new SaslAuthorizer(accounts));
     listener.register(new SaslHandshakeApi(accounts));
     listener.register(new SaslAuthenticateApi());
     listener.register(new DescribeAclsApi(accounts));
@@ -33,28 +33,30 @@ public record SecureGuard(Accounts accounts) implements Guard {
 
   /** Has {@code task} run once the client on a new connection has signed in. */
   public static void onSignIn(Channel channel, Runnable task) {
-    channel.attr(Session.KEY).set(new Session(task));
+    channel.attr(SaslSession.KEY).set(new SaslSession(task));
   }
 
   @Override
-  public boolean admits(Client client, ApiKeys api, int frameBytes) {
-    Session session = Session.of(client);
+  public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
+    SaslSession session = SaslSession.of(client);
     return switch (session.stage) {
-      case Session.Stranger() ->
+      case SaslSession.Stranger() ->
           isModest(session, frameBytes)
               && accounts.areKnown()
               && (api == ApiKeys.API_VERSIONS || api == ApiKeys.SASL_HANDSHAKE);
-      case Session.Proving _ -> isModest(session, frameBytes) && api == ApiKeys.SASL_AUTHENTICATE;
-      case Session.SignedIn(var identity) -> accounts.isCurrent(identity);
+      case SaslSession.Proving _ ->
+          isModest(session, frameBytes) && api == ApiKeys.SASL_AUTHENTICATE;
+      case SaslSession.SignedIn(var identity) -> accounts.isCurrent(identity);
     };
   }
 
   @Override
-  public boolean allows(Client client, AclOperation operation, ResourceType type, String name) {
+  public boolean allows(
+      ClientContext client, AclOperation operation, ResourceType type, String name) {
     return accounts.allows(client.user(), operation, type, name);
   }
 
-  private static boolean isModest(Session stranger, int frameBytes) {
+  private static boolean isModest(SaslSession stranger, int frameBytes) {
     return frameBytes <= MAX_STRANGER_REQUEST_BYTES && ++stranger.knocks <= MAX_KNOCKS;
   }
 }

@@ -5,18 +5,18 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.resource.ResourceType;
 
 /** Decides what a client may do. Every API asks it, through {@link Call#may}. */
-public interface Guard {
+public interface KafkaAuthorizer {
   /** Lets anyone do anything. */
-  Guard OPEN =
-      new Guard() {
+  KafkaAuthorizer OPEN =
+      new KafkaAuthorizer() {
         @Override
-        public boolean admits(Client client, ApiKeys api, int frameBytes) {
+        public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
           return true;
         }
 
         @Override
         public boolean allows(
-            Client client, AclOperation operation, ResourceType type, String name) {
+            ClientContext client, AclOperation operation, ResourceType type, String name) {
           return true;
         }
       };
@@ -25,8 +25,8 @@ public interface Guard {
    * Asked from a request's first bytes, before the rest is buffered, and again when it is about to
    * start. A refusal closes the connection.
    */
-  boolean admits(Client client, ApiKeys api, int frameBytes);
+  boolean admits(ClientContext client, ApiKeys api, int frameBytes);
 
   /** Asked for each topic of each publish, so it must be quick. */
-  boolean allows(Client client, AclOperation operation, ResourceType type, String name);
+  boolean allows(ClientContext client, AclOperation operation, ResourceType type, String name);
 }

@@ -1,9 +1,9 @@
-package dev.keelson.kafka;
+package dev.keelson.kafka.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.kafka.TwoBrokerProxy.Broker;
+import dev.keelson.kafka.clients.TwoBrokerProxy.Broker;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package dev.keelson.kafka.security;
 
-import dev.keelson.kafka.network.Client;
+import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.security.Identity;
 import dev.keelson.security.ScramExchange;
 import io.netty.util.AttributeKey;
 
 /** How far one connection has come in signing in. */
-final class Session {
+final class SaslSession {
   sealed interface Stage {}
 
   record Stranger() implements Stage {}
@@ -15,17 +15,17 @@ final class Session {
 
   record SignedIn(Identity identity) implements Stage {}
 
-  static final AttributeKey<Session> KEY = AttributeKey.valueOf(Session.class, "session");
+  static final AttributeKey<SaslSession> KEY = AttributeKey.valueOf(SaslSession.class, "session");
 
   final Runnable onSignIn;
   Stage stage = new Stranger();
   int knocks;
 
-  Session(Runnable onSignIn) {
+  SaslSession(Runnable onSignIn) {
     this.onSignIn = onSignIn;
   }
 
-  static Session of(Client client) {
-    return client.state(KEY, () -> new Session(() -> {}));
+  static SaslSession of(ClientContext client) {
+    return client.state(KEY, () -> new SaslSession(() -> {}));
   }
 }

@@ -1,4 +1,4 @@
-package dev.keelson.kafka;
+package dev.keelson.kafka.clients;
 
 import dev.keelson.peer.Address;
 import dev.keelson.record.RecordBatches;

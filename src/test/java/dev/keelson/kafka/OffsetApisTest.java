@@ -1,7 +1,7 @@
 package dev.keelson.kafka;
 
-import static dev.keelson.kafka.Requests.batch;
-import static dev.keelson.kafka.Requests.listOffsets;
+import static dev.keelson.kafka.KafkaRequests.batch;
+import static dev.keelson.kafka.KafkaRequests.listOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -22,10 +22,10 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 
-class OffsetsTest {
-  private final TestDoor node = new TestDoor();
-  private final MemoryStreams.Led scans = node.lead("scans");
-  private final TestDoor.Wire client = node.connect();
+class OffsetApisTest {
+  private final TestKafkaListener node = new TestKafkaListener();
+  private final MemoryPartitions.Led scans = node.lead("scans");
+  private final TestKafkaListener.Wire client = node.connect();
 
   private static ByteBuffer stampedAt(long... timesMillis) {
     SimpleRecord[] records =
