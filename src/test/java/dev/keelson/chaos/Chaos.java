@@ -3,7 +3,7 @@ package dev.keelson.chaos;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.keelson.chaos.Inspector.Question;
+import dev.keelson.chaos.OffsetMonitor.Question;
 import dev.keelson.chaos.Promise.Breach;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,9 +42,9 @@ final class Chaos implements Callable<Integer> {
       names = "--faults",
       split = ",",
       description = "Begin with these, however long they take: ${COMPLETION-CANDIDATES}.")
-  List<Nemesis.Fault> faults = List.of();
+  List<ChaosNemesis.Fault> faults = List.of();
 
-  private final History history = new History();
+  private final ClientHistory history = new ClientHistory();
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new Chaos()).execute(arguments));
@@ -60,7 +60,7 @@ final class Chaos implements Callable<Integer> {
     Path directory = Files.createTempDirectory(Files.createDirectories(parent), seed + "-");
     System.out.printf("Seed %d, for %s minutes, in %s%n", seed, minutes, directory);
     List<List<Long>> logs;
-    try (var fleet = new Fleet(history, directory)) {
+    try (var fleet = new ChaosCluster(history, directory)) {
       logs = torment(fleet);
       fleet.examineLogs();
       System.out.printf("Memory: at most %d MiB in a node%n", fleet.peakMib());
@@ -76,7 +76,7 @@ final class Chaos implements Callable<Integer> {
             });
     examples.forEach(System.out::println);
     if (examples.isEmpty()) {
-      Vandal.delete(directory);
+      FolderDamage.delete(directory);
       System.out.printf("Seed %d: every promise was kept.%n", seed);
     } else {
       System.out.printf("Seed %d FAILED. The nodes' logs and data are in %s.%n", seed, directory);
@@ -85,11 +85,11 @@ final class Chaos implements Callable<Integer> {
   }
 
   /** Returns what the streams hold in the end; nothing if they cannot be read. */
-  private List<List<Long>> torment(Fleet fleet) throws InterruptedException {
+  private List<List<Long>> torment(ChaosCluster fleet) throws InterruptedException {
     fleet.open();
-    var nemesis = new Nemesis(fleet, history, seed);
-    List<Client> clients = clients(fleet);
-    clients.forEach(Client::start);
+    var nemesis = new ChaosNemesis(fleet, history, seed);
+    List<ChaosClient> clients = clients(fleet);
+    clients.forEach(ChaosClient::start);
     try {
       nemesis.awaitProgress();
       long endNanos = history.nanos() + Duration.ofSeconds(Math.round(60 * minutes)).toNanos();
@@ -97,17 +97,17 @@ final class Chaos implements Callable<Integer> {
       while (history.nanos() < endNanos && history.breaches.isEmpty()) {
         nemesis.dealOne();
       }
-    } catch (Fleet.StuckException e) {
+    } catch (ChaosCluster.StuckException e) {
       System.out.println("The faults end early, because " + e.getMessage());
     } catch (UncheckedIOException e) {
       history.breach(Promise.NO_CRASH, "a node cannot be started: " + e.getMessage());
     }
     System.out.println("Faults: " + nemesis.counts());
-    clients.forEach(Client::stop);
-    var lastReader = new Inspector("last-reader", Question.END_OFFSET, fleet, history);
+    clients.forEach(ChaosClient::stop);
+    var lastReader = new OffsetMonitor("last-reader", Question.END_OFFSET, fleet, history);
     try {
       nemesis.mend();
-      for (Client client : clients) {
+      for (ChaosClient client : clients) {
         client.join();
       }
       return lastReader.readEverything();
@@ -119,24 +119,24 @@ final class Chaos implements Callable<Integer> {
     }
   }
 
-  private List<Client> clients(Fleet fleet) {
+  private List<ChaosClient> clients(ChaosCluster fleet) {
     var clients =
         new ArrayList<>(
             List.of(
-                Publisher.idempotent("idempotent", "none", fleet, history),
-                Publisher.idempotent("idempotent-lz4", "lz4", fleet, history),
-                Publisher.plain("plain", fleet, history),
-                Reader.live("live-reader", fleet, history),
-                Reader.wandering("wandering-reader", fleet, history),
+                KafkaPublisher.idempotent("idempotent", "none", fleet, history),
+                KafkaPublisher.idempotent("idempotent-lz4", "lz4", fleet, history),
+                KafkaPublisher.plain("plain", fleet, history),
+                AssignedConsumer.live("live-reader", fleet, history),
+                AssignedConsumer.wandering("wandering-reader", fleet, history),
                 new HttpReader("http-reader", fleet, history),
-                new Freight(fleet, history),
-                new GroupMember("member-1", fleet, history),
-                new GroupMember("member-2", fleet, history),
-                new Inspector("end-inspector-1", Question.END_OFFSET, fleet, history),
-                new Inspector("end-inspector-2", Question.END_OFFSET, fleet, history),
-                new Inspector("commit-inspector", Question.COMMITTED_OFFSET, fleet, history)));
-    for (int stream = 0; stream < Fleet.STREAMS; stream++) {
-      clients.add(new Device(stream, fleet, history));
+                new BulkPublisher(fleet, history),
+                new GroupConsumer("member-1", fleet, history),
+                new GroupConsumer("member-2", fleet, history),
+                new OffsetMonitor("end-inspector-1", Question.END_OFFSET, fleet, history),
+                new OffsetMonitor("end-inspector-2", Question.END_OFFSET, fleet, history),
+                new OffsetMonitor("commit-inspector", Question.COMMITTED_OFFSET, fleet, history)));
+    for (int stream = 0; stream < ChaosCluster.STREAMS; stream++) {
+      clients.add(new HttpPublisher(stream, fleet, history));
     }
     return clients;
   }
@@ -145,7 +145,7 @@ final class Chaos implements Callable<Integer> {
     System.out.printf(
         "Publishes: %s%nReads: %d. End offsets: %d. Commits: %d. Committed offsets: %d.%n",
         history.publishes.stream()
-            .collect(groupingBy(History.Publish::answer, TreeMap::new, counting())),
+            .collect(groupingBy(ClientHistory.Publish::answer, TreeMap::new, counting())),
         history.reads.size(),
         history.endOffsets.size(),
         history.commits.size(),

@@ -2,7 +2,7 @@ package dev.keelson.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.chaos.Nemesis.Fault;
+import dev.keelson.chaos.ChaosNemesis.Fault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,10 +1,10 @@
 package dev.keelson.chaos;
 
-import dev.keelson.chaos.History.Answer;
-import dev.keelson.chaos.History.Commit;
-import dev.keelson.chaos.History.Publish;
-import dev.keelson.chaos.History.Query;
-import dev.keelson.chaos.History.Read;
+import dev.keelson.chaos.ClientHistory.Answer;
+import dev.keelson.chaos.ClientHistory.Commit;
+import dev.keelson.chaos.ClientHistory.Publish;
+import dev.keelson.chaos.ClientHistory.Query;
+import dev.keelson.chaos.ClientHistory.Read;
 import dev.keelson.chaos.Promise.Breach;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,7 +16,7 @@ import java.util.function.ToIntFunction;
 
 /** Holds one stream's part of a history against what the stream holds in the end. */
 final class Checker {
-  private final History history;
+  private final ClientHistory history;
   private final int stream;
   private final List<Long> log;
   private final List<Breach> breaches = new ArrayList<>();
@@ -24,14 +24,14 @@ final class Checker {
   private final Map<Long, Integer> offsets = new HashMap<>();
   private final Ratchet knownEnd = new Ratchet();
 
-  private Checker(History history, int stream, List<Long> log) {
+  private Checker(ClientHistory history, int stream, List<Long> log) {
     this.history = history;
     this.stream = stream;
     this.log = log;
   }
 
   /** {@code logs} has each stream's messages, from offset 0. */
-  static List<Breach> check(History history, List<List<Long>> logs) {
+  static List<Breach> check(ClientHistory history, List<List<Long>> logs) {
     var breaches = new ArrayList<>(history.breaches);
     for (int stream = 0; stream < logs.size(); stream++) {
       breaches.addAll(new Checker(history, stream, logs.get(stream)).check());
@@ -84,7 +84,7 @@ final class Checker {
     checkNotFrozen(publish, publish.answeredNanos());
     if (offset == null) {
       breach(Promise.SAVED_STAYS, publish + " is lost");
-    } else if (publish.offset() != History.NO_OFFSET && publish.offset() != offset) {
+    } else if (publish.offset() != ClientHistory.NO_OFFSET && publish.offset() != offset) {
       breach(Promise.SAVED_STAYS, publish + " has moved to " + offset);
     } else {
       knownEnd.raise(publish.answeredNanos(), offset + 1L);
@@ -105,7 +105,7 @@ final class Checker {
   }
 
   private void checkNotFrozen(Publish publish, long shownNanos) {
-    for (History.Freeze freeze : history.freezes) {
+    for (ClientHistory.Freeze freeze : history.freezes) {
       if (publish.sentNanos() > freeze.fromNanos() && shownNanos < freeze.untilNanos()) {
         breach(Promise.NO_MAJORITY_NO_ANSWER, publish + " was shown as saved during " + freeze);
       }

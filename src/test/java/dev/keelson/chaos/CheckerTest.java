@@ -2,25 +2,25 @@ package dev.keelson.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.chaos.History.Answer;
-import dev.keelson.chaos.History.Commit;
-import dev.keelson.chaos.History.Freeze;
-import dev.keelson.chaos.History.Publish;
-import dev.keelson.chaos.History.Query;
-import dev.keelson.chaos.History.Read;
+import dev.keelson.chaos.ClientHistory.Answer;
+import dev.keelson.chaos.ClientHistory.Commit;
+import dev.keelson.chaos.ClientHistory.Freeze;
+import dev.keelson.chaos.ClientHistory.Publish;
+import dev.keelson.chaos.ClientHistory.Query;
+import dev.keelson.chaos.ClientHistory.Read;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Each test plants one wrong in an honest history. Message n is sent at 10n, answered at 10n+5. */
 class CheckerTest {
-  private final History history = new History();
+  private final ClientHistory history = new ClientHistory();
 
   @Test
   void honestHistoryPasses() {
     publish(1, "scanner", Answer.SAVED, 0);
-    publish(2, "", Answer.REFUSED, History.NO_OFFSET);
-    publish(3, "", Answer.UNKNOWN, History.NO_OFFSET);
-    publish(4, "", Answer.UNKNOWN, History.NO_OFFSET);
+    publish(2, "", Answer.REFUSED, ClientHistory.NO_OFFSET);
+    publish(3, "", Answer.UNKNOWN, ClientHistory.NO_OFFSET);
+    publish(4, "", Answer.UNKNOWN, ClientHistory.NO_OFFSET);
     publish(5, "scanner", Answer.SAVED, 1);
     history.reads.add(new Read("reader", 0, 0, 0, 1, 14));
     history.endOffsets.add(new Query(0, 16, 60, 1));
@@ -42,7 +42,7 @@ class CheckerTest {
 
   @Test
   void catchesAMessageThatHasMoved() {
-    publish(1, "", Answer.UNKNOWN, History.NO_OFFSET);
+    publish(1, "", Answer.UNKNOWN, ClientHistory.NO_OFFSET);
     publish(2, "", Answer.SAVED, 0);
 
     assertThat(brokenBy(1L, 2L)).containsExactly(Promise.SAVED_STAYS);
@@ -50,11 +50,11 @@ class CheckerTest {
 
   @Test
   void catchesAFlippedBit() {
-    publish(1, "", Answer.UNKNOWN, History.NO_OFFSET);
-    byte[] bytes = Message.bytes(1);
+    publish(1, "", Answer.UNKNOWN, ClientHistory.NO_OFFSET);
+    byte[] bytes = ChaosMessage.bytes(1);
     bytes[bytes.length - 1] ^= 1;
 
-    assertThat(brokenBy(Message.idOf(bytes))).containsExactly(Promise.NOTHING_INVENTED);
+    assertThat(brokenBy(ChaosMessage.idOf(bytes))).containsExactly(Promise.NOTHING_INVENTED);
   }
 
   @Test
@@ -66,7 +66,7 @@ class CheckerTest {
 
   @Test
   void catchesARefusedMessageThatWasStored() {
-    publish(1, "", Answer.REFUSED, History.NO_OFFSET);
+    publish(1, "", Answer.REFUSED, ClientHistory.NO_OFFSET);
 
     assertThat(brokenBy(1L)).containsExactly(Promise.REFUSED_IS_NOT_STORED);
   }
@@ -98,7 +98,7 @@ class CheckerTest {
 
   @Test
   void catchesAReadOfWhatWasNeverSaved() {
-    publish(1, "", Answer.UNKNOWN, History.NO_OFFSET);
+    publish(1, "", Answer.UNKNOWN, ClientHistory.NO_OFFSET);
     publish(2, "", Answer.SAVED, 0);
     history.reads.add(new Read("reader", 0, 0, 0, 1, 30));
 

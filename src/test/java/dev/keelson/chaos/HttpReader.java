@@ -5,23 +5,23 @@ import java.net.http.HttpRequest;
 import java.util.Base64;
 
 /** Polls each stream in turn over HTTP, at any node. */
-final class HttpReader extends Client {
-  private final long[] positions = new long[Fleet.STREAMS];
+final class HttpReader extends ChaosClient {
+  private final long[] positions = new long[ChaosCluster.STREAMS];
   private int stream;
 
-  HttpReader(String name, Fleet fleet, History history) {
+  HttpReader(String name, ChaosCluster fleet, ClientHistory history) {
     super(name, fleet, history);
     history.progressed(name, 0);
   }
 
   @Override
   void step() {
-    stream = (stream + 1) % Fleet.STREAMS;
+    stream = (stream + 1) % ChaosCluster.STREAMS;
     long askedNanos = history.nanos();
     String path =
         "/v1/streams/%s/messages?wait=1&partition=%d&from=%d"
-            .formatted(Fleet.TOPIC, stream, positions[stream]);
-    Fleet.Reply reply =
+            .formatted(ChaosCluster.TOPIC, stream, positions[stream]);
+    ChaosCluster.Reply reply =
         fleet.send(
             HttpRequest.newBuilder(fleet.anyMember().httpUri(path)).timeout(TIMEOUT).build());
     if (reply.status() != 200 && reply.status() != 503 && reply.status() != 0) {
@@ -30,9 +30,9 @@ final class HttpReader extends Client {
     for (JsonNode message : reply.body().path("messages")) {
       long offset = message.path("offset").asLong();
       // A message starts with zeros, so it is never given as text.
-      long id = Message.idOf(Base64.getDecoder().decode(message.path("valueBase64").asText()));
+      long id = ChaosMessage.idOf(Base64.getDecoder().decode(message.path("valueBase64").asText()));
       history.reads.add(
-          new History.Read(name, stream, positions[stream], offset, id, history.nanos()));
+          new ClientHistory.Read(name, stream, positions[stream], offset, id, history.nanos()));
       positions[stream] = offset + 1;
       history.progressed(name, askedNanos);
     }

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.sim.Tunnel;
+import dev.keelson.sim.network.Tunnel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

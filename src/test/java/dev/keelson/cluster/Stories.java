@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Verdict;
-import dev.keelson.sim.Producer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -53,15 +53,15 @@ public final class Stories {
         .count();
   }
 
-  public static List<Producer> load(Simulation cluster, double perSecondEach) {
+  public static List<SimProducer> load(Simulation cluster, double perSecondEach) {
     return partitionsOf(cluster).stream()
         .map(
             placement -> cluster.producer(placement.partitionId()).sendSteadily(perSecondEach, 100))
         .toList();
   }
 
-  public static void stopAndExpectAllSaved(Simulation cluster, List<Producer> producers) {
-    producers.forEach(Producer::stop);
+  public static void stopAndExpectAllSaved(Simulation cluster, List<SimProducer> producers) {
+    producers.forEach(SimProducer::stop);
     cluster.runFor(seconds(1));
     assertThat(producers).allMatch(p -> p.unsaved() == 0 && !p.timings().isEmpty());
   }

@@ -4,9 +4,9 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.sim.Producer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.StoreSettings;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +24,7 @@ public final class Depot {
 
   public final Simulation cluster;
   public final List<String> partitions;
-  private final Map<String, Producer> producers = new LinkedHashMap<>();
+  private final Map<String, SimProducer> producers = new LinkedHashMap<>();
 
   public Depot(int partitionCount, double perSecondEach) {
     cluster = Simulation.setup(6).store(Depot::store).start();
@@ -75,12 +75,12 @@ public final class Depot {
 
   /** Stops the load. No producer may have seen an error, nor any of these streams a long wait. */
   public void assertNobodyNoticed(List<String> affected) {
-    producers.values().forEach(Producer::stop);
+    producers.values().forEach(SimProducer::stop);
     cluster.runFor(millis(100));
     long[] waits =
         affected.stream()
             .flatMap(name -> Objects.requireNonNull(producers.get(name)).timings().stream())
-            .mapToLong(Producer.Timing::waitNanos)
+            .mapToLong(SimProducer.Timing::waitNanos)
             .sorted()
             .toArray();
     assertThat(producers.values()).allMatch(p -> p.errors() == 0 && p.unsaved() == 0);

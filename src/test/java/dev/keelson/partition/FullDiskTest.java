@@ -2,7 +2,7 @@ package dev.keelson.partition;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
-import static dev.keelson.sim.PublishAssert.assertThat;
+import static dev.keelson.sim.clients.PublishAssert.assertThat;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,9 +10,9 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.sim.Publish;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,10 +4,10 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.sim.Producer;
-import dev.keelson.sim.SimNetwork;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
+import dev.keelson.sim.network.SimNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +22,7 @@ class HealthyMajorityTest {
 
   @Test
   void writesResumeWhenTheLeadersDataConnectionsStall() {
-    Producer producer = writeThrough(cluster.followersOf("scans").getFirst());
+    SimProducer producer = writeThrough(cluster.followersOf("scans").getFirst());
 
     cluster.leaderOf("scans").stallDataConnections();
 
@@ -31,7 +31,7 @@ class HealthyMajorityTest {
 
   @Test
   void writesResumeWhenEveryNewDataConnectionOfTheLeaderStallsToo() {
-    Producer producer = writeThrough(cluster.followersOf("scans").getFirst());
+    SimProducer producer = writeThrough(cluster.followersOf("scans").getFirst());
 
     cluster.leaderOf("scans").blockDataConnections();
 
@@ -40,7 +40,7 @@ class HealthyMajorityTest {
 
   @Test
   void writesResumeWhenTheLeadersLargePacketsVanish() {
-    Producer producer = writeThrough(cluster.followersOf("scans").getFirst());
+    SimProducer producer = writeThrough(cluster.followersOf("scans").getFirst());
 
     cluster.leaderOf("scans").loseLargePackets();
 
@@ -52,7 +52,7 @@ class HealthyMajorityTest {
     cluster = Simulation.ofNodes(5).withStream("scans").withStreams("other", 10);
     SimNode leader = cluster.leaderOf("scans");
     List<SimNode> followers = cluster.followersOf("scans");
-    Producer producer = writeThrough(leader);
+    SimProducer producer = writeThrough(leader);
 
     cluster.nodes().stream()
         .filter(node -> !followers.contains(node))
@@ -65,7 +65,7 @@ class HealthyMajorityTest {
   @Test
   void followerThatIsCutOnlyFromTheLeaderTakesWrites() {
     SimNode follower = cluster.followersOf("scans").getFirst();
-    Producer producer = writeThrough(follower);
+    SimProducer producer = writeThrough(follower);
 
     follower.cutFrom(cluster.leaderOf("scans"));
 
@@ -78,7 +78,7 @@ class HealthyMajorityTest {
     List<SimNode> replicas = cluster.replicasOf("scans");
     SimNode outsider =
         cluster.nodes().stream().filter(node -> !replicas.contains(node)).findFirst().orElseThrow();
-    Producer producer = writeThrough(outsider);
+    SimProducer producer = writeThrough(outsider);
 
     outsider.cutFrom(cluster.leaderOf("scans"));
 
@@ -86,22 +86,26 @@ class HealthyMajorityTest {
   }
 
   /** Like an HTTP client, the producer knows only one node. */
-  private Producer writeThrough(SimNode node) {
-    Producer producer = cluster.producer("scans").via(() -> node).patience(seconds(30), millis(50));
+  private SimProducer writeThrough(SimNode node) {
+    SimProducer producer =
+        cluster.producer("scans").via(() -> node).patience(seconds(30), millis(50));
     producer.sendSteadily(100, MESSAGE_BYTES);
     cluster.runFor(seconds(1));
     return producer;
   }
 
   /** It runs long enough for a frozen node's memory to fill, and for a sick node to lead again. */
-  private void assertThatWritesGoOn(Producer producer) {
+  private void assertThatWritesGoOn(SimProducer producer) {
     cluster.runFor(seconds(60));
     producer.stop();
     cluster.runFor(RESUME_WITHIN_NANOS);
 
     assertThat(producer.unsaved()).as("messages that were never saved").isZero();
     assertThat(
-            producer.timings().stream().mapToLong(Producer.Timing::waitNanos).max().orElseThrow())
+            producer.timings().stream()
+                .mapToLong(SimProducer.Timing::waitNanos)
+                .max()
+                .orElseThrow())
         .as("the longest wait")
         .isLessThan(RESUME_WITHIN_NANOS);
   }

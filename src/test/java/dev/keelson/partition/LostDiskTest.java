@@ -4,8 +4,8 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.sim.Publish;
 import dev.keelson.sim.SimNode;
+import dev.keelson.sim.clients.Publish;
 import org.junit.jupiter.api.Test;
 
 /** A follower comes back with an empty disk or an old one. */

@@ -17,7 +17,7 @@ import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
-import dev.keelson.sim.SimNetwork;
+import dev.keelson.sim.network.SimNetwork;
 import dev.keelson.store.disk.SimDisk;
 import dev.keelson.store.engine.DiskStore;
 import java.io.IOException;

@@ -2,15 +2,15 @@ package dev.keelson.partition;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
-import static dev.keelson.sim.PublishAssert.assertThat;
+import static dev.keelson.sim.clients.PublishAssert.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
-import dev.keelson.sim.Publish;
-import dev.keelson.sim.Publish.Sequence;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.Publish.Sequence;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class ElectionTest {
-  private final Group group = Group.ledByFirst();
-  private final Member first = group.member(1);
-  private final Member second = group.member(2);
-  private final Member third = group.member(3);
+  private final TestGroup group = TestGroup.ledByFirst();
+  private final TestMember first = group.member(1);
+  private final TestMember second = group.member(2);
+  private final TestMember third = group.member(3);
 
   @Test
   void newGroupCanvassesVotesAndCommitsAnOpeningEntry() {
-    var fresh = new Group();
+    var fresh = new TestGroup();
     fresh.cut(3, 1, 2);
 
     assertThat(fresh.runMillis(25))
@@ -148,7 +148,7 @@ class ElectionTest {
 
   @Test
   void learnerWithTheNewestLogBreaksADeadlockAndThenStandsDown() {
-    Member learner = deadlockThatOnlyALearnerCanBreak();
+    TestMember learner = deadlockThatOnlyALearnerCanBreak();
 
     group.runMillis(5_000);
 
@@ -158,7 +158,7 @@ class ElectionTest {
 
   @Test
   void learnerThatLeadsTakesNoEntriesAndDoesNotCountItsOwnDisk() {
-    Member learner = deadlockThatOnlyALearnerCanBreak();
+    TestMember learner = deadlockThatOnlyALearnerCanBreak();
     long committed = learner.commitIndex();
     third.frozen = true;
 
@@ -171,8 +171,8 @@ class ElectionTest {
   }
 
   /** One voter's log is too short, and the other needs the vote of a learner whose log is newer. */
-  private Member deadlockThatOnlyALearnerCanBreak() {
-    Member learner = group.add(Membership.NONE);
+  private TestMember deadlockThatOnlyALearnerCanBreak() {
+    TestMember learner = group.add(Membership.NONE);
     first.raft.changeMembership(first.raft.membership().withLearner(4), 1);
     group.runMillis(500);
     first.raft.changeMembership(first.raft.membership().withSwap(3, 4), 1);

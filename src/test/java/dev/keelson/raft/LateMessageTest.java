@@ -14,9 +14,9 @@ import org.junit.jupiter.api.Test;
 class LateMessageTest {
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
-  private final Group group = Group.ledByFirst();
-  private final Member first = group.member(1);
-  private final Member second = group.member(2);
+  private final TestGroup group = TestGroup.ledByFirst();
+  private final TestMember first = group.member(1);
+  private final TestMember second = group.member(2);
 
   /** It followed a leader of term 4, but remembers only its ceiling and its log. */
   @Test
@@ -28,7 +28,7 @@ class LateMessageTest {
     assertThat(second.hears(3, new AppendEntries(3, 1, 1, 1, true, List.of(entry(2, 3)))))
         .isEmpty();
     assertThat(second.terms()).containsExactly(1L, 2L);
-    assertThat(second.conflicts).containsOnly(new Member.Conflict(3, 2, false));
+    assertThat(second.conflicts).containsOnly(new TestMember.Conflict(3, 2, false));
   }
 
   @Test
@@ -40,7 +40,7 @@ class LateMessageTest {
         .isEmpty();
 
     assertThat(second.terms()).containsExactly(1L, 2L);
-    assertThat(second.conflicts).containsExactly(new Member.Conflict(3, 2, true));
+    assertThat(second.conflicts).containsExactly(new TestMember.Conflict(3, 2, true));
   }
 
   @Test
@@ -51,7 +51,7 @@ class LateMessageTest {
         .isEmpty();
 
     assertThat(second.terms()).containsExactly(1L, 2L);
-    assertThat(second.conflicts).containsExactly(new Member.Conflict(3, 2, true));
+    assertThat(second.conflicts).containsExactly(new TestMember.Conflict(3, 2, true));
   }
 
   @Test

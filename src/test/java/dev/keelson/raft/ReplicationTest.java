@@ -6,10 +6,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTest {
-  private final Group group = Group.ledByFirst();
-  private final Member first = group.member(1);
-  private final Member second = group.member(2);
-  private final Member third = group.member(3);
+  private final TestGroup group = TestGroup.ledByFirst();
+  private final TestMember first = group.member(1);
+  private final TestMember second = group.member(2);
+  private final TestMember third = group.member(3);
 
   @Test
   void anyTwoDisksCommitAndOneDoesNot() {
@@ -75,7 +75,7 @@ class ReplicationTest {
 
   @Test
   void learnerCountsForNothingUntilItIsPromoted() {
-    Member fourth = group.add(Membership.NONE);
+    TestMember fourth = group.add(Membership.NONE);
     first.raft.changeMembership(first.raft.membership().withLearner(4), 1);
     assertThat(first.raft.canChangeMembership()).as("one change at a time").isFalse();
     group.deliver();
@@ -142,7 +142,7 @@ class ReplicationTest {
     assertThat(first.raft.sharesWithLeader(index)).isFalse();
   }
 
-  private static void propose(Member leader, int entries) {
+  private static void propose(TestMember leader, int entries) {
     for (int i = 0; i < entries; i++) {
       leader.propose();
     }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class SafetyRulesTest {
   @Test
   void acknowledgmentOfAnEarlierTermCommitsNothing() {
-    Member replica = new Group().member(1);
+    TestMember replica = new TestGroup().member(1);
     replica.getElected();
     replica.propose();
     var delayed = new AppendResponse(1, 2, 2);
@@ -34,7 +34,7 @@ class SafetyRulesTest {
 
   @Test
   void leaderSendsAgainWhatAFollowerLostInACrash() {
-    Member replica = new Group().member(1);
+    TestMember replica = new TestGroup().member(1);
     replica.getElected();
     replica.propose();
     replica.raft.receive(2, new AppendResponse(1, 1, 2));
@@ -62,7 +62,7 @@ class SafetyRulesTest {
 
   @Test
   void restartedReplicaHasAlreadyVotedInTheTermOfItsCeiling() {
-    Member replica = new Group().member(1);
+    TestMember replica = new TestGroup().member(1);
     replica.restart(1_000);
 
     assertThat(replica.hears(2, new RequestVote(1_000, 0, 0))).isEmpty();

@@ -16,10 +16,10 @@ import org.junit.jupiter.api.Test;
 
 /** When a member votes, and when it stands. All start with one entry, of term 1. */
 class VotingTest {
-  private final Group group = Group.ledByFirst();
-  private final Member first = group.member(1);
-  private final Member second = group.member(2);
-  private final Member third = group.member(3);
+  private final TestGroup group = TestGroup.ledByFirst();
+  private final TestMember first = group.member(1);
+  private final TestMember second = group.member(2);
+  private final TestMember third = group.member(3);
 
   @Test
   void memberNeitherVotesNorOffersToAboveItsCeiling() {
@@ -113,7 +113,7 @@ class VotingTest {
 
   @Test
   void replicaThatItsOwnLogDoesNotNameDoesNotStand() {
-    Member stranger = group.add(first.raft.membership());
+    TestMember stranger = group.add(first.raft.membership());
     var entry = new Entry(1, 1, Entry.Kind.LEADER, 0, 0, ByteBuffer.allocate(0));
     stranger.hears(1, new AppendEntries(1, 0, 0, 0, false, List.of(entry)));
     stranger.raft.stepDown();

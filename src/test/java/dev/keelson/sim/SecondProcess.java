@@ -1,6 +1,7 @@
 package dev.keelson.sim;
 
 import dev.keelson.core.Core;
+import dev.keelson.sim.network.SimNetwork;
 import dev.keelson.store.disk.SimDisk;
 import dev.keelson.store.engine.DiskStore;
 import java.io.IOException;

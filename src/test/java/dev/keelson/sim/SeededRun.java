@@ -2,6 +2,12 @@ package dev.keelson.sim;
 
 import static dev.keelson.loop.Nanos.millis;
 
+import dev.keelson.sim.checks.FinalChecks;
+import dev.keelson.sim.checks.Liveness;
+import dev.keelson.sim.checks.PartitionHistory;
+import dev.keelson.sim.clients.SimAdmin;
+import dev.keelson.sim.clients.SimWorkload;
+import dev.keelson.sim.faults.Nemesis;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -25,14 +31,14 @@ final class SeededRun {
   /** Throws if an invariant breaks. */
   static Summary run(long seed, @Nullable Consumer<String> trace) {
     var dice = new Dice(new SplittableRandom(~seed));
-    Plan plan = Plan.draw(dice);
-    Simulation simulation = plan.setup(seed).trace(trace).startUnformed();
-    simulation.trace.add("", () -> "seed " + seed + ": " + plan);
-    var nemesis = new Nemesis(simulation, plan);
-    var workload = new Workload(simulation, plan);
-    var administrator = new Administrator(simulation, plan, workload::attach);
-    var liveness = new Liveness(simulation, plan, nemesis, administrator);
-    auditAtSomeCommits(simulation, plan, dice);
+    RunSettings settings = RunSettings.draw(dice);
+    Simulation simulation = settings.setup(seed).trace(trace).startUnformed();
+    simulation.trace.add("", () -> "seed " + seed + ": " + settings);
+    var nemesis = new Nemesis(simulation, settings);
+    var workload = new SimWorkload(simulation, settings);
+    var administrator = new SimAdmin(simulation, settings, workload::attach);
+    var liveness = new Liveness(simulation, settings, nemesis, administrator);
+    auditAtSomeCommits(simulation, settings, dice);
 
     if (dice.chance(0.85)) {
       simulation.awaitReady();
@@ -40,12 +46,12 @@ final class SeededRun {
     administrator.start();
     simulation.runFor(dice.scaled(millis(1), millis(500)));
     nemesis.start();
-    simulation.runFor(plan.chaosNanos());
+    simulation.runFor(settings.chaosNanos());
     simulation.await("the last fault to be complete", () -> !nemesis.isBusy());
     nemesis.stop();
     administrator.stop();
 
-    var ending = new Ending(simulation, nemesis, administrator, workload);
+    var ending = new FinalChecks(simulation, nemesis, administrator, workload);
     ending.demandProgress(liveness);
     if (nemesis.rollbacks.majorityMayBeLost()) {
       ending.healWithoutDemands();
@@ -58,8 +64,8 @@ final class SeededRun {
         simulation.fingerprint(),
         simulation.nanos(),
         nemesis.inflicted(),
-        streams.stream().mapToLong(StreamHistory::elections).sum(),
-        streams.stream().mapToLong(stream -> stream.lastCommitted().index).sum(),
+        streams.stream().mapToLong(PartitionHistory::elections).sum(),
+        streams.stream().mapToLong(partition -> partition.lastCommitted().index).sum(),
         liveness.tally());
   }
 
@@ -67,9 +73,9 @@ final class SeededRun {
    * Every commit is checked against what the stores call durable. That in turn is checked against
    * the disks at every start, and here, at the very instant of a commit. It costs a recovery.
    */
-  private static void auditAtSomeCommits(Simulation simulation, Plan plan, Dice dice) {
+  private static void auditAtSomeCommits(Simulation simulation, RunSettings settings, Dice dice) {
     double chance =
-        AUDITS_AT_COMMITS * (double) plan.messageGapNanos() / (double) plan.chaosNanos();
+        AUDITS_AT_COMMITS * (double) settings.messageGapNanos() / (double) settings.chaosNanos();
     simulation.onMoment(
         (moment, _, partitionId) -> {
           if (moment == Moment.FIRST_COMMIT

@@ -23,11 +23,11 @@ public final class Setup {
   int seedNodes;
   int firstSeed = 1;
   IntFunction<String> rackOf = _ -> "";
-  IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
+  public IntFunction<StoreSettings> store = node -> SimDisk.settings(node, 1 << 20);
   long unansweredBytes = 1 << 20;
   long maxProducers = Long.MAX_VALUE;
   long rebuildAfterNanos = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS;
-  long restartWaitNanos = RestartWait.DEFAULT_NANOS;
+  public long restartWaitNanos = RestartWait.DEFAULT_NANOS;
   IntUnaryOperator maxReplicas = _ -> Integer.MAX_VALUE;
   long maxCycleNanos;
   @Nullable Consumer<String> trace;

@@ -1,12 +1,17 @@
 package dev.keelson.sim;
 
-import static dev.keelson.sim.Invariant.MEMORY_IS_BOUNDED;
-import static dev.keelson.sim.Invariant.NO_UNEXPECTED_FAILURE;
+import static dev.keelson.sim.checks.Invariant.MEMORY_IS_BOUNDED;
+import static dev.keelson.sim.checks.Invariant.NO_UNEXPECTED_FAILURE;
 
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.core.Core;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.PartitionEvent;
+import dev.keelson.sim.checks.DurabilityChecker;
+import dev.keelson.sim.checks.Invariant;
+import dev.keelson.sim.checks.WatchedLog;
+import dev.keelson.sim.checks.WatchedStore;
+import dev.keelson.sim.network.SimNetwork;
 import dev.keelson.store.Store;
 import dev.keelson.store.disk.SimDisk;
 import dev.keelson.store.engine.DiskStore;
@@ -25,15 +30,15 @@ public final class SimNode {
   private static final long OVERSHOOT_BYTES = 256 << 10;
 
   private record Running(
-      SimLoop loop, DiskStore disk, WatchedStore store, Core core, Linked linked) {}
+      SimLoop loop, DiskStore disk, WatchedStore store, Core core, LinkedProcesses linked) {}
 
-  final Simulation simulation;
-  final Promises promises = new Promises(this);
+  public final Simulation simulation;
+  public final DurabilityChecker promises = new DurabilityChecker(this);
   private final int id;
   private final int machine;
   private final SimDisk disk;
   private final SimNetwork.Host host;
-  private final Requests requests = new Requests(this);
+  private final PendingRequests requests = new PendingRequests(this);
   private final List<PartitionEvent> events = new ArrayList<>();
   private boolean mayDiverge;
   private @Nullable Running process;
@@ -252,7 +257,7 @@ public final class SimNode {
   }
 
   /** Checks that a power cut now would leave all that the store has promised. */
-  void audit() {
+  public void audit() {
     promises.audit(running().store);
   }
 
@@ -282,7 +287,7 @@ public final class SimNode {
     WatchedStore store = promises.passTo(opened);
     Core.Settings settings = setup.settingsOf(id, machine, why -> exitSoon(loop, why));
     var core = new Core(loop, host.start(loop), store, settings);
-    process = new Running(loop, opened, store, core, new Linked(simulation, core.peers()));
+    process = new Running(loop, opened, store, core, new LinkedProcesses(simulation, core.peers()));
     core.partitions().onLeadership(this::leadershipBegan);
     core.replicaManager().onEvent(this::happened);
     loop.afterEachCycle(this::checkBounds);
@@ -351,41 +356,41 @@ public final class SimNode {
     requests.requireNoneOverdue();
   }
 
-  boolean hasRequests() {
+  public boolean hasRequests() {
     return !requests.isEmpty();
   }
 
   /** Null if the node is down, or has no replica of the stream. */
-  @Nullable WatchedLog log(long partitionId) {
+  public @Nullable WatchedLog log(long partitionId) {
     return process == null ? null : process.store.log(partitionId);
   }
 
-  long processId() {
+  public long processId() {
     return processId;
   }
 
-  int powerCuts() {
+  public int powerCuts() {
     return powerCuts;
   }
 
   /** How often the contents of its disk have been changed behind its back. */
-  int tamperings() {
+  public int tamperings() {
     return tamperings;
   }
 
-  long previousProcessId() {
+  public long previousProcessId() {
     return previousProcessId;
   }
 
-  boolean isLinkedToProcess(long other) {
+  public boolean isLinkedToProcess(long other) {
     return running().linked.isTo(other);
   }
 
-  void trace(Supplier<String> what) {
+  public void trace(Supplier<String> what) {
     simulation.trace.add(this, what);
   }
 
-  void reached(Moment moment, long partitionId) {
+  public void reached(Moment moment, long partitionId) {
     simulation.history.reached(moment, this, partitionId);
   }
 

@@ -1,5 +1,7 @@
 package dev.keelson.sim;
 
+import dev.keelson.sim.checks.Invariant;
+import dev.keelson.sim.checks.Liveness;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;

@@ -15,6 +15,13 @@ import dev.keelson.logging.LogDiversion;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.sim.checks.ResponseChecker;
+import dev.keelson.sim.checks.RunHistory;
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.sim.clients.SimConsumer;
+import dev.keelson.sim.clients.SimProducer;
+import dev.keelson.sim.network.SimNetwork;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,16 +39,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Simulation {
   /** No wall clock is ever further out than this. */
-  static final long MAX_CLOCK_ERROR_MILLIS = 86_400_000;
+  public static final long MAX_CLOCK_ERROR_MILLIS = 86_400_000;
 
   /** How long anything that must happen is waited for. */
   private static final long PATIENCE_NANOS = seconds(180);
 
-  final Setup setup;
-  final Scheduler scheduler;
-  final SimLoop world;
-  final Trace trace;
-  final History history;
+  public final Setup setup;
+  public final Scheduler scheduler;
+  public final SimLoop world;
+  public final Trace trace;
+  public final RunHistory history;
   private final SimNetwork network;
   private final List<SimNode> nodes = new ArrayList<>();
   private final Map<String, Long> streams = new HashMap<>();
@@ -55,7 +62,7 @@ public final class Simulation {
     scheduler = new Scheduler(setup.seed);
     world = new SimLoop(scheduler);
     trace = new Trace(scheduler, setup.trace);
-    history = new History(nodes);
+    history = new RunHistory(nodes);
     network = new SimNetwork(scheduler);
     while (nodes.size() < setup.nodes) {
       addNode();
@@ -258,18 +265,19 @@ public final class Simulation {
   }
 
   /** An idempotent producer that retries until its messages are saved. */
-  public Producer producer(String name) {
+  public SimProducer producer(String name) {
     return producer(partitionOf(name));
   }
 
-  public Producer producer(long partitionId) {
-    return new Producer(this, partitionId, ++producers);
+  public SimProducer producer(long partitionId) {
+    return new SimProducer(this, partitionId, ++producers);
   }
 
   /** Reads at the leader all that is saved and still kept. It takes a little simulated time. */
   public List<String> readAll(String name) {
     var texts = new ArrayList<String>();
-    var reader = new Reader(this, partitionOf(name), batch -> texts.addAll(Batches.texts(batch)));
+    var reader =
+        new SimConsumer(this, partitionOf(name), batch -> texts.addAll(SimBatches.texts(batch)));
     reader.start();
     await("a reader to reach the end of " + name, reader::isAtEnd);
     reader.stop();
@@ -284,7 +292,7 @@ public final class Simulation {
       int maxBytes,
       long waitNanos,
       Consumer<ReadResult> done) {
-    Answers answers = history.of(partitionId).answers;
+    ResponseChecker answers = history.of(partitionId).answers;
     long endAtCall = answers.endOffset();
     via.<ReadResult>request(
         (core, reply) -> core.partitions().read(partitionId, offset, maxBytes, waitNanos, reply),
@@ -365,7 +373,7 @@ public final class Simulation {
   }
 
   /** Where a well-informed client would go. */
-  SimNode entranceTo(long partitionId) {
+  public SimNode entranceTo(long partitionId) {
     SimNode leader = currentLeaderOf(partitionId);
     return leader != null ? leader : anyNode();
   }
@@ -379,7 +387,7 @@ public final class Simulation {
     return nodes.stream().filter(SimNode::isRunning).findFirst().orElse(nodes.getFirst());
   }
 
-  long wallMillis() {
+  public long wallMillis() {
     return world.wallMillis();
   }
 

@@ -2,7 +2,7 @@ package dev.keelson.sim;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
-import static dev.keelson.sim.PublishAssert.assertThat;
+import static dev.keelson.sim.clients.PublishAssert.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,7 @@
 package dev.keelson.sim;
 
 import dev.keelson.logging.LogDiversion;
+import dev.keelson.sim.checks.Invariant;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.function.Consumer;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 
 /** What happened, a line at a time. Whether it is on has no effect on the run. */
-final class Trace implements LogDiversion {
+public final class Trace implements LogDiversion {
   private final Scheduler scheduler;
   private final @Nullable Consumer<String> out;
 
@@ -18,7 +19,7 @@ final class Trace implements LogDiversion {
     this.out = out;
   }
 
-  void add(Object who, Supplier<String> what) {
+  public void add(Object who, Supplier<String> what) {
     if (out != null) {
       out.accept("%11.6f  %-8s %s".formatted(scheduler.nanos() / 1e9, who, what.get()));
     }

@@ -6,13 +6,14 @@
  *   <li>A story starts from {@code Simulation}, and acts on its {@code SimNode}s.
  *   <li>{@code Scheduler}, {@code SimLoop}, {@code SimNetwork} and {@code store.SimDisk} stand in
  *       for the machines.
- *   <li>{@code WatchedStore} and {@code WatchedLog} report what each node writes. {@code Promises}
- *       holds a restart to that, {@code StreamHistory} holds it to Raft's rules, and {@code
- *       Answers} holds what clients are told to it. Each check names its {@code Invariant}.
- *   <li>A {@code SeededRun} draws a {@code Plan}, lets a {@code Workload}, an {@code Administrator}
- *       and a {@code Nemesis} loose, and then demands an {@code Ending}.
+ *   <li>{@code WatchedStore} and {@code WatchedLog} report what each node writes. {@code
+ *       DurabilityChecker} holds a restart to that, {@code PartitionHistory} holds it to Raft's
+ *       rules, and {@code ResponseChecker} holds what clients are told to it. Each check names its
+ *       {@code Invariant}.
+ *   <li>A {@code SeededRun} draws a {@code RunSettings}, lets a {@code SimWorkload}, an {@code
+ *       SimAdmin} and a {@code Nemesis} loose, and then demands an {@code FinalChecks}.
  *   <li>All along, {@code Liveness} works out from the {@code FaultsInForce} which partitions have
- *       a healthy {@code Majority}, and requires those to save what is published.
+ *       a healthy {@code HealthyMajority}, and requires those to save what is published.
  * </ul>
  */
 @NullMarked

@@ -19,7 +19,7 @@ import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.transport.Links;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
-import dev.keelson.sim.SimNetwork;
+import dev.keelson.sim.network.SimNetwork;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.SimDisk;

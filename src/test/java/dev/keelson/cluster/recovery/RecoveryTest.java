@@ -17,9 +17,9 @@ import dev.keelson.cluster.RecoveryPlan.Loss;
 import dev.keelson.cluster.RecoveryPlan.Obstacle;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.raft.Raft;
-import dev.keelson.sim.Publish;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

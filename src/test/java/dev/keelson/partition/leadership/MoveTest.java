@@ -11,9 +11,9 @@ import dev.keelson.partition.Assignments;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Raft;
 import dev.keelson.sim.Moment;
-import dev.keelson.sim.Producer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,7 @@ class MoveTest {
           .filter(node -> !cluster.replicasOf("scans").contains(node))
           .findFirst()
           .orElseThrow();
-  private final Producer producer = cluster.producer("scans").sendSteadily(50, 100);
+  private final SimProducer producer = cluster.producer("scans").sendSteadily(50, 100);
 
   /** A power cut is silent, so the leader goes on to promote a learner that is gone. */
   @Test

@@ -9,9 +9,9 @@ import dev.keelson.partition.Depot;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionEvent.Kind;
 import dev.keelson.partition.ReadResult;
-import dev.keelson.sim.Producer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,7 +39,7 @@ class SlowDiskTest {
   @Test
   void readThatWaitsForAFrozenDiskEndsEvenWithNobodyToHandOffTo() {
     var cluster = Simulation.ofNodes(3).withStream("scans", 1);
-    Producer producer = cluster.producer("scans").sendSteadily(200, 1000);
+    SimProducer producer = cluster.producer("scans").sendSteadily(200, 1000);
     cluster.runFor(seconds(10));
     producer.stop();
     SimNode leader = cluster.leaderOf("scans");

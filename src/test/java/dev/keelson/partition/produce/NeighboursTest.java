@@ -5,9 +5,9 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Command;
-import dev.keelson.sim.Producer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +28,7 @@ class NeighboursTest {
   @Test
   void streamWithNoMajorityHoldsUpNoOther() {
     bad.forEach(node -> node.disk().freeze());
-    List<Producer> crowd = crowdOn("s0", shared);
+    List<SimProducer> crowd = crowdOn("s0", shared);
 
     assertPrompt(healthyStreamLedBy(shared), shared, 100);
 
@@ -52,7 +52,7 @@ class NeighboursTest {
   @Test
   void busyStreamWithTwoSlowDisksGoesOnAndHoldsUpNoOther() {
     bad.forEach(node -> node.disk().setSyncNanos(millis(400)));
-    List<Producer> crowd = crowdOn("s0", shared);
+    List<SimProducer> crowd = crowdOn("s0", shared);
 
     assertPrompt(healthyStreamLedBy(shared), shared, 100);
 
@@ -132,8 +132,8 @@ class NeighboursTest {
   }
 
   /** Together they have more on its way than the node's whole budget, within a second. */
-  private List<Producer> crowdOn(String name, SimNode via) {
-    var crowd = new ArrayList<Producer>();
+  private List<SimProducer> crowdOn(String name, SimNode via) {
+    var crowd = new ArrayList<SimProducer>();
     while (crowd.size() < 40) {
       crowd.add(cluster.producer(name).via(() -> via).sendSteadily(5, 10_000));
     }
@@ -141,19 +141,19 @@ class NeighboursTest {
   }
 
   private void assertPrompt(String name, SimNode via, int perSecond) {
-    Producer producer = cluster.producer(name).via(() -> via).sendSteadily(perSecond, 1000);
+    SimProducer producer = cluster.producer(name).via(() -> via).sendSteadily(perSecond, 1000);
     cluster.runFor(seconds(10));
     producer.stop();
 
     assertThat(producer.errors()).isZero();
-    assertThat(producer.timings().stream().mapToLong(Producer.Timing::waitNanos).max().orElse(0))
+    assertThat(producer.timings().stream().mapToLong(SimProducer.Timing::waitNanos).max().orElse(0))
         .as("the longest wait")
         .isLessThan(millis(20));
     assertThat(producer.timings().size()).isGreaterThan(9 * perSecond);
   }
 
-  private void assertAllSavedOnceHealed(List<Producer> crowd) {
-    crowd.forEach(Producer::stop);
+  private void assertAllSavedOnceHealed(List<SimProducer> crowd) {
+    crowd.forEach(SimProducer::stop);
     bad.forEach(node -> node.disk().thaw());
     bad.forEach(node -> node.disk().setSyncNanos(millis(2)));
     cluster.await("the crowd to be saved", () -> crowd.stream().allMatch(p -> p.unsaved() == 0));

@@ -4,8 +4,8 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.sim.Producer;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoreSettings;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ class OverloadTest {
     List<String> names = IntStream.range(0, STREAMS).mapToObj(i -> "s" + i).toList();
     cluster.runFor(seconds(1));
     cluster.nodes().forEach(node -> node.disk().setSyncNanos(syncNanos));
-    var producers = new ArrayList<Producer>();
+    var producers = new ArrayList<SimProducer>();
     for (String name : names) {
       // A simulated producer looks for congestion once for a whole window; a door, for each
       // request.

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.host.ReplicaHost;
-import dev.keelson.sim.Publish;
-import dev.keelson.sim.Publish.Sequence;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.Publish.Sequence;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

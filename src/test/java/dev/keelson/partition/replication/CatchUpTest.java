@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.host.ReplicaHost;
-import dev.keelson.sim.Producer;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,7 @@ class CatchUpTest {
     cluster.runFor(millis(500));
 
     behind.host().setBytesPerSecond(10_000_000);
-    Producer forwarded = cluster.producer("scans").via(() -> behind).window(5);
+    SimProducer forwarded = cluster.producer("scans").via(() -> behind).window(5);
     forwarded.sendSteadily(100, 100);
     cluster.runFor(seconds(1));
 

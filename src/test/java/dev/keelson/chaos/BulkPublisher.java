@@ -1,0 +1,88 @@
+package dev.keelson.chaos;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/**
+ * Moves bulk through a stream that keeps little of it, so that memory fills, log files are used
+ * again, and replicas fall behind the start of their leader's log. It is that stream's only
+ * producer, so its nth message belongs at offset n, and no record is needed to check that.
+ */
+final class BulkPublisher extends ChaosClient {
+  static final String TOPIC = "freight";
+  static final int RETENTION_BYTES = 8 << 20;
+
+  private static final int MESSAGE_BYTES = 32 << 10;
+
+  private final KafkaProducer<byte[], byte[]> producer;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private long sent;
+  private long position;
+
+  BulkPublisher(ChaosCluster fleet, ClientHistory history) {
+    super(TOPIC, fleet, history);
+    var bytes = new ByteArraySerializer();
+    producer =
+        new KafkaProducer<>(kafkaSettings(Map.of("delivery.timeout.ms", 3_600_000)), bytes, bytes);
+    consumer = consumer(Map.of("auto.offset.reset", "earliest"));
+    consumer.assign(List.of(new TopicPartition(TOPIC, 0)));
+    history.progressed("sending freight", 0);
+    history.progressed("reading freight", 0);
+  }
+
+  @Override
+  void step() {
+    send(sent++);
+    consumer.poll(Duration.ZERO).forEach(this::check);
+    rest(20);
+  }
+
+  private void send(long number) {
+    long sentNanos = history.nanos();
+    var _ =
+        producer.send(
+            new ProducerRecord<>(TOPIC, bytesOf(number)),
+            (receipt, failure) -> {
+              if (failure != null) {
+                history.breach(Promise.NO_FATAL_ERROR, name + " got " + failure);
+              } else if (receipt.hasOffset() && receipt.offset() != number) {
+                history.breach(Promise.SAVED_STAYS, name + " " + number + " is at " + receipt);
+              }
+              history.progressed("sending freight", sentNanos);
+            });
+  }
+
+  private void check(ConsumerRecord<byte[], byte[]> record) {
+    long offset = record.offset();
+    boolean expired = offset > position && (sent - offset) * MESSAGE_BYTES > RETENTION_BYTES / 2;
+    if (offset != position && !expired) {
+      history.breach(Promise.ONE_PREFIX, "%s goes from %d to %d".formatted(name, position, offset));
+    } else if (!Arrays.equals(record.value(), bytesOf(offset))) {
+      history.breach(Promise.ONE_PREFIX, name + " has another message at " + offset);
+    }
+    position = offset + 1;
+    history.progressed("reading freight", history.nanos());
+  }
+
+  private static byte[] bytesOf(long number) {
+    byte[] bytes = new byte[MESSAGE_BYTES];
+    new SplittableRandom(number).nextBytes(bytes);
+    return bytes;
+  }
+
+  @Override
+  void finish() {
+    producer.close(Duration.ofMinutes(1));
+    consumer.close(CloseOptions.timeout(TIMEOUT));
+  }
+}

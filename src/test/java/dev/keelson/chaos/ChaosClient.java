@@ -1,0 +1,90 @@
+package dev.keelson.chaos;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** Somebody who uses the cluster, a step at a time on a thread of their own, until told to stop. */
+abstract class ChaosClient {
+  static final List<TopicPartition> PARTITIONS =
+      IntStream.range(0, ChaosCluster.STREAMS)
+          .mapToObj(n -> new TopicPartition(ChaosCluster.TOPIC, n))
+          .toList();
+
+  /** Shorter than a stock client's, so that a paused node does not hold up a run for long. */
+  static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  final String name;
+  final ChaosCluster fleet;
+  final ClientHistory history;
+  private final Thread thread;
+  private volatile boolean stopping;
+
+  ChaosClient(String name, ChaosCluster fleet, ClientHistory history) {
+    this.name = name;
+    this.fleet = fleet;
+    this.history = history;
+    thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+  }
+
+  abstract void step();
+
+  /** Settles what is still unanswered, and lets go of connections. */
+  abstract void finish();
+
+  final void start() {
+    thread.start();
+  }
+
+  final void stop() {
+    stopping = true;
+  }
+
+  final void join() throws InterruptedException {
+    thread.join();
+  }
+
+  final void expectProgressOnEveryStream(String activity) {
+    PARTITIONS.forEach(partition -> progressed(activity, partition.partition(), 0));
+  }
+
+  final void progressed(String activity, int stream, long beganNanos) {
+    history.progressed(activity + " on " + stream, beganNanos);
+  }
+
+  final Map<String, Object> kafkaSettings(Map<String, Object> own) {
+    var settings = new HashMap<>(own);
+    settings.put("bootstrap.servers", fleet.bootstrapServers());
+    settings.put("client.id", name);
+    settings.put("request.timeout.ms", (int) TIMEOUT.toMillis());
+    settings.put("socket.connection.setup.timeout.ms", TIMEOUT.toMillis());
+    settings.put("socket.connection.setup.timeout.max.ms", TIMEOUT.toMillis());
+    return settings;
+  }
+
+  final KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> own) {
+    var bytes = new ByteArrayDeserializer();
+    return new KafkaConsumer<>(kafkaSettings(own), bytes, bytes);
+  }
+
+  static void rest(int millis) {
+    LockSupport.parkNanos(Duration.ofMillis(millis).toNanos() * (ChaosCluster.IS_CRAMPED ? 4 : 1));
+  }
+
+  private void run() {
+    try {
+      while (!stopping) {
+        step();
+      }
+      finish();
+    } catch (RuntimeException e) {
+      history.breach(Promise.NO_FATAL_ERROR, name + " got " + e + ", caused by " + e.getCause());
+    }
+  }
+}

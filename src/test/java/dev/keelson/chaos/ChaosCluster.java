@@ -1,0 +1,283 @@
+package dev.keelson.chaos;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keelson.local.LocalCluster;
+import dev.keelson.local.LocalNode;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes under test, as their operator sees them. */
+final class ChaosCluster implements AutoCloseable {
+  static final String TOPIC = "scans";
+  static final int STREAMS = 10;
+  static final int SEEDS = 3;
+
+  /** With fewer cores than nodes, clients send less, and nodes do without the slow compiler. */
+  static final boolean IS_CRAMPED = Runtime.getRuntime().availableProcessors() < ChaosCluster.NODES;
+
+  private static final int NODES = 5;
+  private static final int MEMORY_MIB = 256;
+
+  /** What {@code keelson server --help} says that the JVM needs besides. */
+  private static final int JVM_MIB = 250;
+
+  /** Only a hang takes this long. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** {@code status} is 0 if no answer came. */
+  record Reply(int status, JsonNode body) {}
+
+  /** Ends a run, once the breach that caused it is on record. */
+  static final class StuckException extends RuntimeException {
+    StuckException(String message) {
+      super(message);
+    }
+  }
+
+  final PeerProxy switchboard = new PeerProxy();
+
+  private final ClientHistory history;
+  private final LocalCluster cluster;
+  private final List<LocalNode> members = new CopyOnWriteArrayList<>();
+  private final Set<LocalNode> meantToRun = ConcurrentHashMap.newKeySet();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private long peakMib;
+  private int probes;
+
+  ChaosCluster(ClientHistory history, Path directory) {
+    this.history = history;
+    cluster =
+        LocalCluster.ofNodes(NODES)
+            .in(directory)
+            .flags("--faults", "--memory", MEMORY_MIB + "m")
+            .environment("KEELSON_JAVA_OPTS", IS_CRAMPED ? "-XX:TieredStopAtLevel=1" : "")
+            .peersVia(switchboard::extension)
+            .build();
+    members.addAll(cluster.nodes());
+  }
+
+  void open() {
+    startAll();
+    order("PUT", "/v1/streams/" + TOPIC, "{\"partitions\":" + STREAMS + "}");
+    order(
+        "PUT",
+        "/v1/streams/" + BulkPublisher.TOPIC,
+        "{\"retentionBytes\":" + BulkPublisher.RETENTION_BYTES + "}");
+    awaitWhole();
+  }
+
+  List<LocalNode> members() {
+    return List.copyOf(members);
+  }
+
+  LocalNode anyMember() {
+    List<LocalNode> now = members();
+    return now.get(ThreadLocalRandom.current().nextInt(now.size()));
+  }
+
+  String bootstrapServers() {
+    return members.stream()
+        .limit(SEEDS)
+        .map(node -> node.kafka().toString())
+        .collect(Collectors.joining(","));
+  }
+
+  Path directory() {
+    return cluster.directory();
+  }
+
+  long peakMib() {
+    return peakMib;
+  }
+
+  void kill(LocalNode node) {
+    excuse(node);
+    node.kill();
+  }
+
+  void stop(LocalNode node) {
+    excuse(node);
+    int status = node.stop();
+    if (status != 0) {
+      history.breach(Promise.NO_CRASH, "node " + node.id() + " met SIGTERM with status " + status);
+    }
+  }
+
+  /** Starts the members that are not running, and waits until they listen. */
+  void startAll() {
+    members.forEach(this::examine);
+    members.parallelStream().filter(node -> !node.isRunning()).forEach(LocalNode::start);
+    meantToRun.addAll(members);
+  }
+
+  void add() {
+    LocalNode node = cluster.addNode();
+    members.add(node);
+    meantToRun.add(node);
+  }
+
+  void drain(LocalNode node) {
+    order("PUT", "/v1/nodes/" + node.id() + "/drain", "");
+    await(
+        () -> {
+          JsonNode nodes = call(node, "GET", "/v1/nodes", "").body().path("nodes");
+          boolean empty =
+              nodes
+                  .valueStream()
+                  .anyMatch(
+                      n -> n.path("id").asInt() == node.id() && n.path("replicas").asInt() == 0);
+          return empty ? null : "node " + node.id() + " does not drain: " + nodes;
+        });
+  }
+
+  void remove(LocalNode node) {
+    stop(node);
+    members.remove(node);
+    order("DELETE", "/v1/nodes/" + node.id(), "");
+    node.wipe();
+  }
+
+  void setDiskFault(LocalNode node, String method, String fault) {
+    await(() -> failure(call(node, method, "/v1/nodes/" + node.id() + "/fault", fault)));
+  }
+
+  /** Asks any member, until one says that it is done. */
+  void order(String method, String path, String body) {
+    await(
+        () -> {
+          Reply reply = call(anyMember(), method, path, body);
+          return method.equals("DELETE") && reply.status() == 404 ? null : failure(reply);
+        });
+  }
+
+  /** Waits until every node calls the cluster healthy, and the controller takes changes. */
+  void awaitWhole() {
+    order("PUT", "/v1/streams/probe-" + (probes + 1), "");
+    order("DELETE", "/v1/streams/probe-" + probes, "");
+    probes++;
+    for (LocalNode node : members) {
+      await(
+          () -> {
+            JsonNode status = call(node, "GET", "/v1/status", "").body();
+            boolean healthy = status.path("health").asText().equalsIgnoreCase("healthy");
+            return healthy ? null : "node " + node.id() + " says " + status.path("reason");
+          });
+      await(
+          Promise.METADATA_STAYS,
+          () -> {
+            JsonNode streams = call(node, "GET", "/v1/streams", "").body();
+            List<String> names = streams.findValuesAsText("name");
+            boolean right = names.equals(List.of(BulkPublisher.TOPIC, "probe-" + probes, TOPIC));
+            return right ? null : "node " + node.id() + " lists the streams " + names;
+          });
+    }
+  }
+
+  /** Waits until {@code obstacle} gives null. */
+  void await(Supplier<@Nullable String> obstacle) {
+    await(Promise.PROGRESS, obstacle);
+  }
+
+  private void await(Promise promise, Supplier<@Nullable String> obstacle) {
+    long deadlineNanos = history.nanos() + PATIENCE.toNanos();
+    for (String reason = obstacle.get(); reason != null; reason = obstacle.get()) {
+      members.forEach(this::examine);
+      if (history.nanos() > deadlineNanos) {
+        history.breach(promise, reason);
+        throw new StuckException(reason);
+      }
+      LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+    }
+  }
+
+  Reply send(HttpRequest request) {
+    try {
+      var response = http.send(request, BodyHandlers.ofByteArray());
+      return new Reply(response.statusCode(), JSON.readTree(response.body()));
+    } catch (IOException e) {
+      return new Reply(0, JSON.getNodeFactory().textNode(e.toString()));
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Records each error in the nodes' logs. Warnings about a damaged disk are expected. */
+  void examineLogs() {
+    for (LocalNode node : cluster.nodes()) {
+      node.log()
+          .lines()
+          .filter(line -> line.matches("\\S+ ERROR .*|[\\w.$]+(Exception|Error)\\b.*"))
+          .forEach(line -> history.breach(Promise.NO_CRASH, "node " + node.id() + ": " + line));
+    }
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+    switchboard.close();
+    http.shutdownNow();
+  }
+
+  private Reply call(LocalNode node, String method, String path, String body) {
+    return send(
+        HttpRequest.newBuilder(node.httpUri(path))
+            .method(method, BodyPublishers.ofString(body))
+            .timeout(Duration.ofSeconds(10))
+            .build());
+  }
+
+  private static @Nullable String failure(Reply reply) {
+    return reply.status() / 100 == 2 ? null : "the operator is told " + reply;
+  }
+
+  private void excuse(LocalNode node) {
+    examine(node);
+    meantToRun.remove(node);
+  }
+
+  private void examine(LocalNode node) {
+    if (!meantToRun.contains(node)) {
+      return;
+    }
+    if (!node.isRunning()) {
+      history.breach(Promise.NO_CRASH, "node " + node.id() + " has exited");
+      throw new StuckException("node " + node.id() + " has exited");
+    }
+    long mib = peakResidentMib(node);
+    if (mib > Math.max(peakMib, MEMORY_MIB + JVM_MIB)) {
+      history.breach(Promise.BOUNDED_MEMORY, "node " + node.id() + " has held " + mib + " MiB");
+    }
+    peakMib = Math.max(peakMib, mib);
+  }
+
+  /** Zero where the system does not say. */
+  private static long peakResidentMib(LocalNode node) {
+    try {
+      return Files.readAllLines(Path.of("/proc/" + node.pid() + "/status")).stream()
+          .filter(line -> line.startsWith("VmHWM"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
+          .sum();
+    } catch (IOException notLinux) {
+      return 0;
+    }
+  }
+}

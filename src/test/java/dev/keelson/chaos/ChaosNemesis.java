@@ -1,0 +1,280 @@
+package dev.keelson.chaos;
+
+import dev.keelson.local.LocalNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Deals out faults in an order that the seed decides. After each it mends everything, and waits
+ * until the cluster is whole and every client gets on again. So no two nodes lose their memory at
+ * once, though any other fault may strike while one catches up.
+ */
+final class ChaosNemesis {
+  enum Fault {
+    KILL,
+    TERMINATE,
+    PAUSE,
+    SLOW_DISK,
+    SPIKY_DISK,
+    FROZEN_DISK,
+    ISOLATE,
+    MUTE,
+    DEAFEN,
+    CUT_ONE_LINK,
+    KILL_ALL,
+    FREEZE_MAJORITY,
+    SPLIT,
+    STORM,
+    WIPE,
+    ROLL_BACK,
+    DAMAGE,
+    DRAIN
+  }
+
+  /** These leave a healthy, connected majority. */
+  private static final List<Fault> MINOR =
+      List.of(Fault.values()).subList(0, Fault.CUT_ONE_LINK.ordinal() + 1);
+
+  private final ChaosCluster fleet;
+  private final ClientHistory history;
+  private final Random random;
+  private final Deque<Fault> deck = new ArrayDeque<>();
+  private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
+  private final Set<LocalNode> paused = new HashSet<>();
+  private final Set<LocalNode> slowed = new HashSet<>();
+
+  ChaosNemesis(ChaosCluster fleet, ClientHistory history, long seed) {
+    this.fleet = fleet;
+    this.history = history;
+    this.random = new Random(seed);
+  }
+
+  Map<Fault, Integer> counts() {
+    return counts;
+  }
+
+  /** From a deck, so that every kind comes up soon. Damage has many forms, and so more cards. */
+  void dealOne() {
+    if (deck.isEmpty()) {
+      var cards = new ArrayList<>(List.of(Fault.values()));
+      cards.addAll(Collections.nCopies(3, Fault.DAMAGE));
+      deck.addAll(shuffled(cards));
+    }
+    deal(deck.remove());
+  }
+
+  void deal(Fault fault) {
+    inflict(fault, anyOf(fleet.members()));
+    if (MINOR.contains(fault)) {
+      // Now and then long enough for a group's session to end.
+      sleepUpTo(random.nextInt(5) == 0 ? 10_000 : 2_000);
+      awaitProgress();
+    }
+    mend();
+    fleet.awaitWhole();
+    awaitProgress();
+  }
+
+  /** Waits until every client has begun and finished something, on each of its streams. */
+  void awaitProgress() {
+    long sinceNanos = history.nanos();
+    var last = new ArrayList<String>();
+    fleet.await(
+        () -> {
+          List<String> stuck =
+              history.progressNanos.entrySet().stream()
+                  .filter(activity -> activity.getValue() < sinceNanos)
+                  .map(Map.Entry::getKey)
+                  .sorted()
+                  .toList();
+          if (stuck.isEmpty()) {
+            return null;
+          }
+          last.clear();
+          last.addAll(stuck);
+          return "these are stuck: " + stuck;
+        });
+    long millis = (history.nanos() - sinceNanos) / 1_000_000;
+    say(
+        "all clients got on within %d ms%s"
+            .formatted(millis, millis > 1_000 ? ", last " + last : ""));
+  }
+
+  void mend() {
+    fleet.switchboard.heal();
+    paused.forEach(LocalNode::resume);
+    paused.clear();
+    slowed.stream().filter(LocalNode::isRunning).forEach(n -> fleet.setDiskFault(n, "DELETE", ""));
+    slowed.clear();
+    fleet.startAll();
+    say("mended");
+  }
+
+  private void inflict(Fault fault, LocalNode node) {
+    counts.merge(fault, 1, Integer::sum);
+    say(fault + ", with node " + node.id());
+    List<LocalNode> others = shuffled(fleet.members());
+    others.remove(node);
+    switch (fault) {
+      case KILL -> fleet.kill(node);
+      case TERMINATE -> fleet.stop(node);
+      case PAUSE -> {
+        paused.add(node);
+        node.pause();
+      }
+      case SLOW_DISK -> slow(node, "{\"syncDelayMillis\":" + random.nextInt(50, 2_500) + "}");
+      case SPIKY_DISK -> slow(node, "{\"syncDelayMillis\":700,\"percent\":2}");
+      case FROZEN_DISK -> slow(node, "{\"stall\":true}");
+      case ISOLATE -> separate(List.of(node), others);
+      case MUTE -> cut(List.of(node), others);
+      case DEAFEN -> cut(others, List.of(node));
+      case CUT_ONE_LINK -> separate(List.of(node), others.subList(0, 1));
+      case KILL_ALL -> fleet.members().forEach(fleet::kill);
+      case FREEZE_MAJORITY -> freeze(others);
+      case SPLIT -> split(others, node);
+      case STORM -> storm();
+      case WIPE -> forget(node, node::wipe);
+      case ROLL_BACK -> rollBack(node);
+      case DAMAGE ->
+          forget(node, () -> say("damaged" + FolderDamage.damage(node.dataDirectory(), random)));
+      case DRAIN -> drain(node);
+    }
+  }
+
+  private void freeze(List<LocalNode> nodes) {
+    nodes.forEach(node -> slow(node, "{\"stall\":true}"));
+    long fromNanos = history.nanos();
+    sleepUpTo(8_000);
+    history.freezes.add(new ClientHistory.Freeze(fromNanos, history.nanos()));
+    if (random.nextBoolean()) {
+      // What they held in memory for their disks is gone.
+      nodes.forEach(fleet::kill);
+    }
+  }
+
+  private void split(List<LocalNode> others, LocalNode node) {
+    separate(others.subList(0, 2), others.subList(2, others.size()));
+    if (random.nextBoolean()) {
+      // Otherwise it is a bridge that both sides can reach.
+      separate(List.of(node), others.subList(0, 2));
+    }
+    sleepUpTo(6_000);
+  }
+
+  /** Several minor faults in quick succession, which together may leave no majority. */
+  private void storm() {
+    for (LocalNode node : shuffled(fleet.members()).subList(0, random.nextInt(2, 5))) {
+      inflict(anyOf(MINOR), node);
+      sleepUpTo(1_000);
+      if (random.nextInt(3) == 0) {
+        fleet.switchboard.hangUp();
+      }
+    }
+    sleepUpTo(3_000);
+  }
+
+  private void rollBack(LocalNode node) {
+    Path backup = fleet.directory().resolve("backup");
+    node.pause();
+    FolderDamage.copy(node.dataDirectory(), backup);
+    node.resume();
+    if (random.nextBoolean()) {
+      // The backup is then from an earlier run of the process.
+      fleet.kill(node);
+      fleet.startAll();
+    }
+    fleet.awaitWhole();
+    awaitProgress();
+    sleepUpTo(3_000);
+    forget(node, () -> FolderDamage.copy(backup, node.dataDirectory()));
+    FolderDamage.delete(backup);
+  }
+
+  private void forget(LocalNode node, Runnable loss) {
+    LocalNode laggard = anyOf(fleet.members());
+    boolean risky = !laggard.equals(node) && random.nextBoolean();
+    if (risky) {
+      // Some messages are then on just one good disk, and the two that lack them are a majority.
+      inflict(Fault.FROZEN_DISK, laggard);
+      sleepUpTo(1_500);
+    }
+    fleet.kill(node);
+    loss.run();
+    if (risky) {
+      fleet.kill(laggard);
+    }
+    fleet.startAll();
+    if (random.nextBoolean()) {
+      aftershock();
+    }
+  }
+
+  private void aftershock() {
+    sleepUpTo(1_000);
+    inflict(random.nextInt(4) == 0 ? Fault.KILL_ALL : anyOf(MINOR), anyOf(fleet.members()));
+    sleepUpTo(2_000);
+  }
+
+  /** Seeds come back, since new nodes and clients find the cluster through them. */
+  private void drain(LocalNode node) {
+    fleet.order("PUT", "/v1/nodes/" + node.id() + "/drain", "");
+    aftershock();
+    mend();
+    fleet.drain(node);
+    if (node.id() <= ChaosCluster.SEEDS) {
+      fleet.order("DELETE", "/v1/nodes/" + node.id() + "/drain", "");
+    } else {
+      fleet.remove(node);
+      fleet.add();
+    }
+    aftershock();
+  }
+
+  private void slow(LocalNode node, String fault) {
+    slowed.add(node);
+    fleet.setDiskFault(node, "PUT", fault);
+  }
+
+  private void separate(List<LocalNode> side, List<LocalNode> otherSide) {
+    cut(side, otherSide);
+    cut(otherSide, side);
+  }
+
+  private void cut(List<LocalNode> senders, List<LocalNode> receivers) {
+    senders.forEach(from -> receivers.forEach(to -> fleet.switchboard.cut(from.id(), to.id())));
+  }
+
+  private <T> T anyOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private <T> List<T> shuffled(List<T> items) {
+    var copy = new ArrayList<>(items);
+    Collections.shuffle(copy, random);
+    return copy;
+  }
+
+  private void sleepUpTo(int millis) {
+    long untilNanos = history.nanos() + Duration.ofMillis(random.nextInt(millis)).toNanos();
+    while (history.nanos() < untilNanos) {
+      LockSupport.parkNanos(untilNanos - history.nanos());
+    }
+  }
+
+  /** With the time of day too, which is what the nodes' logs go by. */
+  private void say(String event) {
+    System.out.printf(
+        "%tT.%<tL %8.3f  %s%n", System.currentTimeMillis(), history.nanos() / 1e9, event);
+  }
+}

@@ -1,0 +1,76 @@
+package dev.keelson.chaos;
+
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** All that clients sent and were told. Times are from the start of the run, on one clock. */
+final class ClientHistory {
+  static final long NO_OFFSET = -1;
+
+  enum Answer {
+    SAVED,
+    REFUSED,
+    UNKNOWN
+  }
+
+  /**
+   * One message, with all its retries.
+   *
+   * @param message these rise in the order in which a producer sends them
+   * @param orderedBy the producer, if it is one whose order is promised; else empty
+   */
+  record Publish(
+      long message,
+      int stream,
+      String orderedBy,
+      long sentNanos,
+      long answeredNanos,
+      Answer answer,
+      long offset) {}
+
+  /** {@code position} is the offset that the reader was due next. */
+  record Read(String reader, int stream, long position, long offset, long message, long atNanos) {}
+
+  /** The answer to a question about an end offset or a committed offset. */
+  record Query(int stream, long askedNanos, long answeredNanos, long offset) {}
+
+  record Commit(int stream, long sentNanos, long answeredNanos, boolean confirmed, long offset) {}
+
+  /** A time throughout which at most one disk worked. */
+  record Freeze(long fromNanos, long untilNanos) {}
+
+  final Queue<Publish> publishes = new ConcurrentLinkedQueue<>();
+  final Queue<Read> reads = new ConcurrentLinkedQueue<>();
+  final Queue<Query> endOffsets = new ConcurrentLinkedQueue<>();
+  final Queue<Commit> commits = new ConcurrentLinkedQueue<>();
+  final Queue<Query> committedOffsets = new ConcurrentLinkedQueue<>();
+  final Queue<Freeze> freezes = new ConcurrentLinkedQueue<>();
+
+  /** Those that are plain to whoever meets them. */
+  final Queue<Promise.Breach> breaches = new ConcurrentLinkedQueue<>();
+
+  /** For each thing that some client keeps doing, when it began its latest success. */
+  final Map<String, Long> progressNanos = new ConcurrentHashMap<>();
+
+  private final long startNanos = System.nanoTime();
+  private final AtomicLong messages = new AtomicLong();
+
+  long nanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  long newMessage() {
+    return messages.incrementAndGet();
+  }
+
+  void progressed(String activity, long beganNanos) {
+    progressNanos.merge(activity, beganNanos, Math::max);
+  }
+
+  void breach(Promise promise, String evidence) {
+    breaches.add(new Promise.Breach(promise, "at %.3f s, %s".formatted(nanos() / 1e9, evidence)));
+  }
+}

@@ -1,0 +1,96 @@
+package dev.keelson.chaos;
+
+import dev.keelson.chaos.ClientHistory.Answer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** Kafka's Java producer, sending to every stream without waiting for answers. */
+final class KafkaPublisher extends ChaosClient {
+  private static final int GAP_MILLIS = 3;
+
+  private final boolean idempotent;
+  private final KafkaProducer<byte[], byte[]> producer;
+
+  private KafkaPublisher(
+      String name, ChaosCluster fleet, ClientHistory history, Map<String, Object> settings) {
+    super(name, fleet, history);
+    idempotent = !settings.containsKey("enable.idempotence");
+    var bytes = new ByteArraySerializer();
+    producer = new KafkaProducer<>(kafkaSettings(settings), bytes, bytes);
+    expectProgressOnEveryStream(name);
+  }
+
+  /** Retries until it is told that a message is saved. */
+  static KafkaPublisher idempotent(
+      String name, String compression, ChaosCluster fleet, ClientHistory history) {
+    return new KafkaPublisher(
+        name,
+        fleet,
+        history,
+        Map.of("linger.ms", 0, "delivery.timeout.ms", 3_600_000, "compression.type", compression));
+  }
+
+  /** Sends each message once, and asks only for the leader's word, which must be as good. */
+  static KafkaPublisher plain(String name, ChaosCluster fleet, ClientHistory history) {
+    return new KafkaPublisher(
+        name,
+        fleet,
+        history,
+        Map.of("linger.ms", 0, "enable.idempotence", false, "retries", 0, "acks", "1"));
+  }
+
+  @Override
+  void step() {
+    int stream = ThreadLocalRandom.current().nextInt(ChaosCluster.STREAMS);
+    long message = history.newMessage();
+    long sentNanos = history.nanos();
+    var _ =
+        producer.send(
+            new ProducerRecord<>(ChaosCluster.TOPIC, stream, null, ChaosMessage.bytes(message)),
+            (receipt, failure) -> {
+              Answer answer = failure == null ? Answer.SAVED : meaningOf(failure);
+              history.publishes.add(
+                  new ClientHistory.Publish(
+                      message,
+                      stream,
+                      idempotent ? name : "",
+                      sentNanos,
+                      history.nanos(),
+                      answer,
+                      receipt.offset()));
+              if (answer == Answer.SAVED) {
+                progressed(name, stream, sentNanos);
+              }
+            });
+    rest(GAP_MILLIS);
+  }
+
+  private Answer meaningOf(Exception failure) {
+    if (idempotent || !(failure instanceof RetriableException)) {
+      history.breach(Promise.NO_FATAL_ERROR, name + " got " + failure);
+      return Answer.UNKNOWN;
+    }
+    boolean definite =
+        failure instanceof NotLeaderOrFollowerException
+            || failure instanceof NotEnoughReplicasException
+            || failure instanceof KafkaStorageException
+            || failure instanceof UnknownTopicOrPartitionException
+            || failure instanceof UnknownTopicIdException;
+    return definite ? Answer.REFUSED : Answer.UNKNOWN;
+  }
+
+  @Override
+  void finish() {
+    producer.close(Duration.ofMinutes(1));
+  }
+}

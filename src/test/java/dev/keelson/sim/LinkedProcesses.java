@@ -1,0 +1,30 @@
+package dev.keelson.sim;
+
+import dev.keelson.peer.transport.Peers;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The processes to which one process has links. A link can outlive the process at its far end. */
+final class LinkedProcesses implements Peers.Listener {
+  private final Simulation simulation;
+  private final Map<Integer, Long> processByNode = new HashMap<>();
+
+  LinkedProcesses(Simulation simulation, Peers peers) {
+    this.simulation = simulation;
+    peers.addListener(this);
+  }
+
+  boolean isTo(long process) {
+    return processByNode.containsValue(process);
+  }
+
+  @Override
+  public void up(int node) {
+    processByNode.put(node, simulation.node(node).processId());
+  }
+
+  @Override
+  public void down(int node) {
+    processByNode.remove(node);
+  }
+}

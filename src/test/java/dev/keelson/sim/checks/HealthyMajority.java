@@ -1,0 +1,121 @@
+package dev.keelson.sim.checks;
+
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.faults.FaultsInForce;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Healthy voters of one partition that are all connected to each other, and are enough to elect a
+ * leader and to commit. Such nodes need no other: every committed entry is on one of them.
+ */
+record HealthyMajority(Simulation simulation, Placement placement, List<SimNode> nodes) {
+  /**
+   * Every majority that the partition has now. While its membership is changing, that means a
+   * majority of each membership that could yet be the one that counts.
+   *
+   * @param counts whether a node is healthy, and its disk can be relied on
+   */
+  static List<HealthyMajority> allOf(
+      Simulation simulation, Placement placement, Predicate<SimNode> counts) {
+    List<List<Long>> electorates = simulation.history.of(placement.partitionId()).votersInPlay();
+    List<Long> sound =
+        electorates.stream()
+            .flatMap(List::stream)
+            .distinct()
+            .filter(voter -> counts.test(simulation.node(ReplicaSlot.nodeOf(voter))))
+            .filter(voter -> MemberIds.exists(voter, placement, simulation))
+            .toList();
+    var found = new ArrayList<HealthyMajority>();
+    for (int chosen = 1; chosen < 1 << sound.size(); chosen++) {
+      List<Long> voters = subset(sound, chosen);
+      if (electorates.stream().allMatch(all -> MemberIds.isMajority(all, voters::contains))) {
+        List<SimNode> nodes =
+            voters.stream().map(ReplicaSlot::nodeOf).map(simulation::node).toList();
+        var majority = new HealthyMajority(simulation, placement, nodes);
+        if (majority.isConnected() && majority.hasBeenTold()) {
+          found.add(majority);
+        }
+      }
+    }
+    return found;
+  }
+
+  private static List<Long> subset(List<Long> all, int bits) {
+    var chosen = new ArrayList<Long>();
+    for (int i = 0; i < all.size(); i++) {
+      if ((bits >> i & 1) != 0) {
+        chosen.add(all.get(i));
+      }
+    }
+    return chosen;
+  }
+
+  private boolean isConnected() {
+    return nodes.stream()
+        .allMatch(one -> nodes.stream().allMatch(other -> FaultsInForce.areConnected(one, other)));
+  }
+
+  /** The news of a new partition may not have got through to any of its replicas. */
+  private boolean hasBeenTold() {
+    return nodes.stream()
+        .anyMatch(node -> node.metadata().placement(placement.partitionId()) != null);
+  }
+
+  /** Whether one of them was remounted, and so may wait for a replica that it cannot hear. */
+  boolean mayAwaitAbsentReplica(FaultsInForce faults) {
+    return nodes.stream()
+        .filter(faults::isRemounted)
+        .anyMatch(node -> !replicasKnownTo(node).allMatch(peer -> faults.canHaveHeard(node, peer)));
+  }
+
+  /**
+   * The nodes that are voters, or were when the node last heard. Any that has been assigned a
+   * replica counts too: a disk that was rolled back would not know of its promotion.
+   */
+  private Stream<SimNode> replicasKnownTo(SimNode node) {
+    PartitionHistory history = simulation.history.of(placement.partitionId());
+    WatchedLog log = node.log(placement.partitionId());
+    var electorates = new ArrayList<>(history.votersInPlay());
+    electorates.add(log == null ? placement.founders() : history.votersAt(log.last()));
+    Stream<ReplicaSlot> assigned =
+        Stream.of(placement, node.metadata().placement(placement.partitionId()))
+            .filter(Objects::nonNull)
+            .flatMap(known -> known.allSlots().stream());
+    return Stream.concat(
+            electorates.stream().flatMap(List::stream).map(ReplicaSlot::nodeOf),
+            assigned.map(ReplicaSlot::node))
+        .map(simulation::node);
+  }
+
+  /** The most that one of them has yet to be sent, counting all its partitions. */
+  long bytesBehind() {
+    return nodes.stream().mapToLong(this::bytesBehind).max().orElse(0);
+  }
+
+  private long bytesBehind(SimNode node) {
+    long bytes = 0;
+    for (PartitionHistory history : simulation.history.streams()) {
+      WatchedLog log = node.log(history.partitionId);
+      if (log != null) {
+        WrittenEntry agreed = log.last();
+        while (!agreed.isCommitted()) {
+          agreed = agreed.previous();
+        }
+        bytes += history.lastCommitted().endBytes - agreed.endBytes;
+      }
+    }
+    return bytes;
+  }
+
+  @Override
+  public String toString() {
+    return nodes.toString();
+  }
+}

@@ -1,0 +1,84 @@
+package dev.keelson.sim.checks;
+
+/** What every simulation is held to, whether it is a story or a random run. */
+public enum Invariant {
+  ONE_LEADER_PER_TERM,
+  /** Two logs that hold an entry of one index and term are the same up to it. */
+  LOGS_MATCH,
+  /** A new leader has everything that was committed in an earlier term. */
+  LEADER_HAS_ALL_COMMITTED,
+  /** A leader's majority had durable term ceilings of its term or more. */
+  VOTES_STAY_UNDER_CEILINGS,
+  COMMITTED_NEVER_CHANGES,
+  /** No follower reports that it and its leader disagree on what is committed. */
+  NO_DIVERGENCE_IS_REPORTED,
+  /**
+   * At the instant of a commit, the entry is of the leader's term and has been fsynced by a
+   * majority. A copy that a rollback has since taken counts only while the leader's link is still
+   * to the process that fsynced it. One whose member is gone for good, as by a wipe, still counts.
+   */
+  COMMITTED_IS_DURABLE_ON_MAJORITY,
+  /**
+   * One voter or one half of a swap at a time, after the last change and an entry of this term have
+   * committed.
+   */
+  MEMBERSHIP_CHANGES_SINGLY,
+  /** What a store calls durable is found by recovery from the synced bytes alone. */
+  DURABLE_SURVIVES_POWER_CUT,
+  /** Recovery yields a prefix of some leader's log, and calls nothing committed that is not. */
+  RECOVERY_YIELDS_A_PREFIX,
+  /** A node keeps its incarnation unless its disk was tampered with. */
+  NO_FALSE_AMNESIA,
+  /** A node whose disk went back in time finds out, when a peer can tell it. */
+  ROLLBACK_IS_NOTICED,
+  DAMAGE_IS_NEVER_SERVED,
+  SAVED_MEANS_COMMITTED,
+  DUPLICATE_MEANS_STORED,
+  REFUSED_MEANS_NOT_STORED,
+  /** A producer that is told what comes next, or that it is fenced, is told the truth. */
+  SEQUENCE_ADVICE_IS_TRUE,
+  NO_DUPLICATE,
+  PRODUCER_ORDER,
+  /** Publishes through one node keep their order, unless it has given one up as unknown. */
+  CALLS_KEEP_THEIR_ORDER,
+  /** An append within a leadership is saved only after every earlier one that was not refused. */
+  LEADERSHIP_LEAVES_NO_GAP,
+  ANSWERED_ONCE_IN_TIME,
+  /** Readers get consecutive committed batches, exactly as they were published. */
+  GAP_FREE_PREFIX,
+  /** Nothing is out of range unless it is beyond the end, trimmed, or let go by retention. */
+  NOTHING_VANISHES,
+  CONFIRMED_END_IS_CURRENT,
+  /** An epoch has one leader, and epochs never fall along a stream. */
+  EPOCHS_NEVER_FALL,
+  /** Every node has the same metadata at the same version, and it reflects every answer. */
+  METADATA_AGREES,
+  /**
+   * Once a deleted topic's name is free, its streams commit nothing that they append from then on,
+   * unless one of their voters was removed while it still ran.
+   */
+  FREE_NAME_SAVES_NOTHING,
+  MEMORY_IS_BOUNDED,
+  /** No code throws, and no node leaves service unless its disk failed. */
+  NO_UNEXPECTED_FAILURE,
+  /**
+   * A partition with a healthy, connected majority saves a fresh publish in time, whatever else is
+   * broken, through any healthy node that can reach it. See {@link Liveness}.
+   */
+  PROGRESS,
+  /** Once all is healed, every replica is whole and where it should be, and no name is held. */
+  CONVERGENCE,
+  /** A cluster with nothing to do sends only heartbeats. */
+  QUIET;
+
+  /** An error, so that no handler in the code under test can take it for bad input. */
+  public static final class Violation extends AssertionError {
+    private Violation(Invariant invariant, String detail) {
+      super(invariant + ": " + detail);
+    }
+  }
+
+  public Violation broken(String detail) {
+    return new Violation(this, detail);
+  }
+}

@@ -1,0 +1,318 @@
+package dev.keelson.sim.checks;
+
+import static dev.keelson.sim.checks.Invariant.COMMITTED_IS_DURABLE_ON_MAJORITY;
+import static dev.keelson.sim.checks.Invariant.COMMITTED_NEVER_CHANGES;
+import static dev.keelson.sim.checks.Invariant.FREE_NAME_SAVES_NOTHING;
+import static dev.keelson.sim.checks.Invariant.LEADER_HAS_ALL_COMMITTED;
+import static dev.keelson.sim.checks.Invariant.LOGS_MATCH;
+import static dev.keelson.sim.checks.Invariant.MEMBERSHIP_CHANGES_SINGLY;
+import static dev.keelson.sim.checks.Invariant.ONE_LEADER_PER_TERM;
+import static dev.keelson.sim.checks.Invariant.VOTES_STAY_UNDER_CEILINGS;
+
+import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.raft.Entry;
+import dev.keelson.raft.Membership;
+import dev.keelson.sim.Moment;
+import dev.keelson.sim.SimNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that any replica of one stream has written, held to Raft's invariants as it comes. */
+public final class PartitionHistory {
+  /** What a process had fsynced, and its successor did not find. */
+  private record Rollback(long process, WrittenEntry fsynced) {}
+
+  public final long partitionId;
+  public final ResponseChecker answers = new ResponseChecker(this);
+  private final RunHistory history;
+  private final List<WrittenEntry> byIndex = new ArrayList<>();
+  private final List<WrittenEntry> committed = new ArrayList<>();
+  private final Set<Long> termsLed = new HashSet<>();
+  private final List<WrittenEntry> membershipChanges = new ArrayList<>();
+
+  /** The last entry that each member has fsynced. It outlives the member, as its word may. */
+  private final Map<Long, WrittenEntry> durable = new HashMap<>();
+
+  /** For each member whose last start found less than it had fsynced. */
+  private final Map<Long, Rollback> rollbacks = new HashMap<>();
+
+  private List<Long> founders = List.of();
+  private long recoveryVersion;
+  private long highestCommittedIndex;
+
+  /** Whether the stream has been deleted, and the controller would give its name to another. */
+  public boolean nameIsFree;
+
+  PartitionHistory(long partitionId, RunHistory history) {
+    this.partitionId = partitionId;
+    this.history = history;
+    byIndex.add(new WrittenEntry());
+    committed.add(byIndex.getFirst());
+  }
+
+  @Nullable WrittenEntry find(long index, long term) {
+    WrittenEntry at = index < byIndex.size() ? byIndex.get((int) index) : null;
+    while (at != null && at.term != term) {
+      at = at.rival;
+    }
+    return at;
+  }
+
+  public WrittenEntry lastCommitted() {
+    return committed.getLast();
+  }
+
+  @Nullable WrittenEntry committedAt(long index) {
+    return index < committed.size() ? committed.get((int) index) : null;
+  }
+
+  /** The committed entry that holds an offset below the end. */
+  public WrittenEntry holding(long offset) {
+    int low = 0;
+    int high = committed.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (committed.get(middle).endOffset > offset) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return committed.get(low);
+  }
+
+  public int elections() {
+    return termsLed.size();
+  }
+
+  public List<Long> votersAt(WrittenEntry entry) {
+    if (entry.membership != null) {
+      return entry.membership.voters();
+    }
+    if (founders.isEmpty()) {
+      founders = history.foundersOf(partitionId);
+    }
+    return founders;
+  }
+
+  /** The sets of voters that must each give a majority: during a swap, the old and the new. */
+  private List<List<Long>> electoratesAt(WrittenEntry entry) {
+    List<Long> voters = votersAt(entry);
+    if (entry.membership == null || !entry.membership.swapping()) {
+      return List.of(voters);
+    }
+    return Stream.of(entry.membership.successor(), entry.membership.predecessor())
+        .map(other -> voters.stream().filter(voter -> !voter.equals(other)).toList())
+        .toList();
+  }
+
+  /** True too if the founders are not yet known. */
+  private boolean isMajorityAt(WrittenEntry entry, LongPredicate counts) {
+    return electoratesAt(entry).stream()
+        .allMatch(voters -> voters.isEmpty() || MemberIds.isMajority(voters, counts));
+  }
+
+  /** The committed voters, and those of every change that could still be committed. */
+  public List<List<Long>> votersInPlay() {
+    membershipChanges.removeIf(change -> change.isCommitted() || !change.includes(lastCommitted()));
+    var all = new ArrayList<List<Long>>();
+    all.addAll(electoratesAt(lastCommitted()));
+    membershipChanges.forEach(change -> all.addAll(electoratesAt(change)));
+    return all;
+  }
+
+  /** A replica appends an entry after {@code previous}. The first to do so must be the leader. */
+  WrittenEntry append(WrittenEntry previous, Entry entry, SimNode node) {
+    WrittenEntry known = find(entry.index(), entry.term());
+    if (known == null) {
+      return originate(new WrittenEntry(entry, previous, node.processId()), entry, node);
+    }
+    if (!known.previous().equals(previous) || !known.hasContentOf(entry)) {
+      throw LOGS_MATCH.broken("%s has another %s of %s".formatted(node, known, this));
+    }
+    return known;
+  }
+
+  private WrittenEntry originate(WrittenEntry written, Entry entry, SimNode node) {
+    if (written.index == byIndex.size()) {
+      byIndex.add(written);
+    } else {
+      written.rival = byIndex.set((int) written.index, written);
+    }
+    written.isPosthumous = nameIsFree;
+    answers.written(written, entry.payload());
+    WrittenEntry previous = written.previous();
+    boolean opensTerm = previous.term != written.term;
+    if (opensTerm ? !termsLed.add(written.term) : previous.author != written.author) {
+      throw ONE_LEADER_PER_TERM.broken("%s wrote %s of %s".formatted(node, written, this));
+    }
+    if (opensTerm) {
+      noteRecovery(written, node);
+      checkElection(written, node);
+      history.reached(Moment.ELECTION, node, partitionId);
+    } else if (written.kind == Entry.Kind.MEMBERSHIP) {
+      checkMembershipChange(written);
+      membershipChanges.add(written);
+      history.reached(Moment.MEMBERSHIP_CHANGE, node, partitionId);
+    } else if (written.kind == Entry.Kind.DATA) {
+      written.publish = history.publishIn(entry.payload());
+    }
+    return written;
+  }
+
+  /**
+   * The first leader after a recovery has voters that no entry names, and what was committed beyond
+   * its log is given up. Any later commit on that branch breaks the usual invariants.
+   */
+  private void noteRecovery(WrittenEntry opening, SimNode leader) {
+    Placement placement = leader.metadata().placement(partitionId);
+    long version = placement == null ? 0 : placement.recovery().version();
+    if (placement == null
+        || version <= opening.recoveryVersion
+        || version < recoveryVersion
+        || Objects.requireNonNull(leader.log(partitionId)).generation() < version) {
+      return;
+    }
+    opening.recoveryVersion = version;
+    opening.membership = Membership.foundedBy(placement.founders());
+    while (version > recoveryVersion && !opening.includes(lastCommitted())) {
+      answers.givenUp(committed.removeLast());
+    }
+    recoveryVersion = version;
+  }
+
+  /** True also if a recovery has since given that entry up. */
+  boolean wasEverCommitted(long index) {
+    return index <= highestCommittedIndex;
+  }
+
+  private void checkElection(WrittenEntry opening, SimNode leader) {
+    WrittenEntry owed = lastCommitted();
+    while (owed.committedInTerm > opening.term) {
+      owed = owed.previous();
+    }
+    if (opening.term < opening.previous().term || !opening.includes(owed)) {
+      throw LEADER_HAS_ALL_COMMITTED.broken(
+          "%s leads %s from %s, without %s".formatted(leader, this, opening, owed));
+    }
+    if (!isMajorityAt(
+        opening, voter -> history.ceilingOf(ReplicaSlot.nodeOf(voter)) >= opening.term)) {
+      throw VOTES_STAY_UNDER_CEILINGS.broken(
+          "%s leads %s from %s".formatted(leader, this, opening));
+    }
+  }
+
+  private void checkMembershipChange(WrittenEntry change) {
+    WrittenEntry previous = change.previous();
+    List<Long> before = votersAt(previous);
+    WrittenEntry lastCommittedHere = previous;
+    while (!lastCommittedHere.isCommitted()) {
+      lastCommittedHere = lastCommittedHere.previous();
+    }
+    if ((!before.isEmpty() && !isOneStep(electoratesAt(previous), electoratesAt(change)))
+        || lastCommittedHere.term != change.term
+        || (previous.membership != null && previous.membership.index() > lastCommittedHere.index)) {
+      throw MEMBERSHIP_CHANGES_SINGLY.broken(
+          "%s of %s follows %s, with %s committed"
+              .formatted(change, this, MemberIds.describe(before), lastCommittedHere));
+    }
+  }
+
+  /**
+   * A voter comes or goes; or a swap begins from the present voters, or ends in one of its sides.
+   */
+  private static boolean isOneStep(List<List<Long>> before, List<List<Long>> after) {
+    List<Set<Long>> from = before.stream().map(Set::copyOf).toList();
+    List<Set<Long>> to = after.stream().map(Set::copyOf).toList();
+    if (from.size() > 1 || to.size() > 1) {
+      return from.containsAll(to) || to.containsAll(from);
+    }
+    long added = to.getFirst().stream().filter(voter -> !from.getFirst().contains(voter)).count();
+    long removed = from.getFirst().stream().filter(voter -> !to.getFirst().contains(voter)).count();
+    return added + removed <= 1;
+  }
+
+  void recovered(long member, WrittenEntry upTo, long previousProcess) {
+    WrittenEntry before = durable.put(member, upTo);
+    if (before != null && !upTo.includes(before)) {
+      rollbacks.put(member, new Rollback(previousProcess, before));
+    } else {
+      rollbacks.remove(member);
+    }
+  }
+
+  void fsynced(long member, WrittenEntry upTo) {
+    durable.put(member, upTo);
+  }
+
+  /** A replica whose log ends at {@code last} learns, or decides, that an entry is committed. */
+  void commit(WrittenEntry entry, WrittenEntry last, SimNode node) {
+    if (entry.isCommitted()) {
+      return;
+    }
+    if (!entry.includes(lastCommitted()) || entry.index <= lastCommitted().index) {
+      throw COMMITTED_NEVER_CHANGES.broken(
+          "%s commits %s of %s, but %s is committed".formatted(node, entry, this, lastCommitted()));
+    }
+    List<Long> voters = votersAt(last);
+    if (entry.term != last.term
+        || last.author != node.processId()
+        || !isMajorityAt(last, voter -> holds(voter, entry) || saidSoTruly(voter, entry, node))) {
+      throw COMMITTED_IS_DURABLE_ON_MAJORITY.broken(
+          "%s, whose log ends at %s, commits %s of %s, which %s of %s have fsynced"
+              .formatted(
+                  node,
+                  last,
+                  entry,
+                  this,
+                  MemberIds.describe(voters.stream().filter(voter -> holds(voter, entry)).toList()),
+                  MemberIds.describe(voters)));
+    }
+    if (entry.isPosthumous) {
+      throw FREE_NAME_SAVES_NOTHING.broken("%s commits %s of %s".formatted(node, entry, this));
+    }
+    boolean first = lastCommitted().term != entry.term;
+    var fresh = new ArrayList<WrittenEntry>();
+    for (WrittenEntry at = entry; !at.isCommitted(); at = at.previous()) {
+      fresh.add(at);
+    }
+    for (WrittenEntry next : fresh.reversed()) {
+      next.committedInTerm = entry.term;
+      committed.add(next);
+      highestCommittedIndex = Math.max(highestCommittedIndex, next.index);
+      answers.committed(next);
+    }
+    history.reached(first ? Moment.FIRST_COMMIT : Moment.COMMIT, node, partitionId);
+  }
+
+  /**
+   * Whether the member had fsynced the entry before its disk was put back, and the leader is still
+   * linked to the process that said so. No leader could tell that from a rollback just after the
+   * commit.
+   */
+  private boolean saidSoTruly(long member, WrittenEntry entry, SimNode leader) {
+    Rollback rollback = rollbacks.get(member);
+    return rollback != null
+        && rollback.fsynced.includes(entry)
+        && leader.isLinkedToProcess(rollback.process);
+  }
+
+  private boolean holds(long member, WrittenEntry entry) {
+    WrittenEntry upTo = durable.get(member);
+    return upTo != null && upTo.includes(entry);
+  }
+
+  @Override
+  public String toString() {
+    return "s" + partitionId;
+  }
+}

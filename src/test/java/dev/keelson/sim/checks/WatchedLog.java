@@ -1,0 +1,299 @@
+package dev.keelson.sim.checks;
+
+import static dev.keelson.sim.checks.Invariant.DAMAGE_IS_NEVER_SERVED;
+import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
+import static dev.keelson.sim.checks.Invariant.RECOVERY_YIELDS_A_PREFIX;
+
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.raft.Entry;
+import dev.keelson.sim.Moment;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.store.Store;
+import dev.keelson.store.StoredLog;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A real log that reports all it does to the stream's history. It works out for itself what is
+ * durable, from positions in the write-ahead log.
+ */
+public final class WatchedLog implements StoredLog {
+  private record Unsynced(long endPosition, WrittenEntry entry) {}
+
+  public final PartitionHistory history;
+  private final StoredLog log;
+  private final Store store;
+  private final SimNode node;
+  private final Runnable onDelete;
+  private final ArrayDeque<Unsynced> unsynced = new ArrayDeque<>(2);
+  private WrittenEntry last;
+  private WrittenEntry durable;
+
+  /** All that {@code log} holds so far must be durable. */
+  WatchedLog(StoredLog log, Store store, SimNode node, Runnable onDelete) {
+    this.log = log;
+    this.store = store;
+    this.node = node;
+    this.onDelete = onDelete;
+    this.history = node.simulation.history.of(log.id());
+    last = endOfRecovered(log, history, node);
+    durable = last;
+    history.recovered(member(), durable, node.previousProcessId());
+  }
+
+  /** The last entry of a log that recovery has found, once the log has been checked. */
+  static WrittenEntry endOfRecovered(StoredLog log, PartitionHistory history, SimNode node) {
+    WrittenEntry end = history.find(log.lastIndex(), log.termAt(log.lastIndex()));
+    boolean sound =
+        end != null
+            && end.endOffset == log.endOffset()
+            && end.upTo(log.commitIndex()).isCommitted()
+            && history.wasEverCommitted(log.recoveredSnapshot().index());
+    for (WrittenEntry at = end;
+        sound && at != null && at.index > log.baseIndex();
+        at = at.previous()) {
+      sound = log.termAt(at.index - 1) == at.previous().term;
+    }
+    if (end == null || !sound) {
+      throw RECOVERY_YIELDS_A_PREFIX.broken(
+          "%s finds %s up to %s, with %d committed and a snapshot at %d"
+              .formatted(node, history, end, log.commitIndex(), log.recoveredSnapshot().index()));
+    }
+    return end;
+  }
+
+  long member() {
+    return new ReplicaSlot(node.id(), log.generation()).member(store.incarnation());
+  }
+
+  public WrittenEntry last() {
+    return last;
+  }
+
+  /** The last entry that must survive a power cut now. */
+  public WrittenEntry durable() {
+    WrittenEntry before = durable;
+    while (!unsynced.isEmpty() && unsynced.getFirst().endPosition <= store.durablePosition()) {
+      durable = unsynced.remove().entry;
+    }
+    if (!durable.equals(before)) {
+      history.fsynced(member(), durable);
+    }
+    return durable;
+  }
+
+  @Override
+  public void append(Entry entry) {
+    last = history.append(last, entry, node);
+    log.append(entry);
+    unsynced.add(new Unsynced(store.appendedPosition(), last));
+    node.trace(() -> history + " appends " + last);
+  }
+
+  @Override
+  public void truncateAfter(long index) {
+    node.trace(() -> history + " truncates after " + index);
+    durable = durable().upTo(index);
+    history.fsynced(member(), durable);
+    last = last.upTo(index);
+    unsynced.removeIf(write -> write.entry.index > index);
+    log.truncateAfter(index);
+    node.reached(Moment.TRUNCATION, log.id());
+  }
+
+  @Override
+  public void commit(long index) {
+    node.trace(() -> history + " commits " + index);
+    durable();
+    history.commit(last.upTo(index), last, node);
+    log.commit(index);
+  }
+
+  @Override
+  public void reset(Base base, Snapshot snapshot) {
+    node.trace(() -> history + " starts again at " + base + " with state " + snapshot.index());
+    WrittenEntry start = history.committedAt(base.index());
+    if (start == null || start.term != base.term() || start.endOffset != base.offset()) {
+      throw Invariant.COMMITTED_NEVER_CHANGES.broken(
+          "%s starts %s at %s, where %s is committed".formatted(node, history, base, start));
+    }
+    log.reset(base, snapshot);
+    last = start;
+    durable = start.upTo(0);
+    unsynced.clear();
+    unsynced.add(new Unsynced(store.appendedPosition(), start));
+    node.reached(Moment.INSTALL, log.id());
+  }
+
+  @Override
+  public void delete() {
+    node.trace(() -> history + " is deleted");
+    durable();
+    onDelete.run();
+    log.delete();
+  }
+
+  @Override
+  public void attach(Owner owner) {
+    log.attach(
+        new Owner() {
+          @Override
+          public Snapshot snapshot() {
+            return owner.snapshot();
+          }
+
+          @Override
+          public void onDurable() {
+            node.trace(() -> history + " is durable to " + log.durableIndex());
+            if (log.durableIndex() > durable().index) {
+              throw DURABLE_SURVIVES_POWER_CUT.broken(
+                  "%s calls %d of %s durable, but has fsynced only %s"
+                      .formatted(node, log.durableIndex(), history, durable));
+            }
+            owner.onDurable();
+          }
+
+          @Override
+          public void onDamage(long index) {
+            node.trace(() -> history + " is damaged at " + index);
+            owner.onDamage(index);
+          }
+        });
+  }
+
+  @Override
+  public void replay(Consumer<Entry> visitor) {
+    log.replay(
+        entry -> {
+          requireSound(entry, history.find(entry.index(), entry.term()));
+          visitor.accept(entry);
+        });
+  }
+
+  @Override
+  public void readFromIndex(long index, int maxBytes, Priority priority, Consumer<Read> done) {
+    log.readFromIndex(index, maxBytes, priority, checked(done));
+  }
+
+  @Override
+  public void readFromOffset(long offset, int maxBytes, Priority priority, Consumer<Read> done) {
+    log.readFromOffset(offset, maxBytes, priority, checked(done));
+  }
+
+  @Override
+  public void findByTime(long timeMillis, long fromOffset, Consumer<Read> done) {
+    log.findByTime(timeMillis, fromOffset, checked(done));
+  }
+
+  private Consumer<Read> checked(Consumer<Read> done) {
+    return read -> {
+      if (read instanceof Read.Entries(_, List<Entry> entries)) {
+        entries.forEach(entry -> requireSound(entry, history.committedAt(entry.index())));
+      }
+      done.accept(read);
+    };
+  }
+
+  private void requireSound(Entry entry, @Nullable WrittenEntry expected) {
+    if (expected == null || !expected.hasContentOf(entry)) {
+      throw DAMAGE_IS_NEVER_SERVED.broken(
+          "%s reads %s of %s, which should be %s".formatted(node, entry, history, expected));
+    }
+  }
+
+  @Override
+  public long id() {
+    return log.id();
+  }
+
+  @Override
+  public long generation() {
+    return log.generation();
+  }
+
+  @Override
+  public void setGeneration(long generation) {
+    log.setGeneration(generation);
+    history.fsynced(member(), durable());
+    node.trace(() -> history + " is kept as " + MemberIds.describe(List.of(member())));
+  }
+
+  @Override
+  public Snapshot recoveredSnapshot() {
+    return log.recoveredSnapshot();
+  }
+
+  @Override
+  public Base base() {
+    return log.base();
+  }
+
+  @Override
+  public long baseIndex() {
+    return log.baseIndex();
+  }
+
+  @Override
+  public long lastIndex() {
+    return log.lastIndex();
+  }
+
+  @Override
+  public long termAt(long index) {
+    return log.termAt(index);
+  }
+
+  @Override
+  public long durableIndex() {
+    return log.durableIndex();
+  }
+
+  @Override
+  public long commitIndex() {
+    return log.commitIndex();
+  }
+
+  @Override
+  public long endOffset() {
+    return log.endOffset();
+  }
+
+  @Override
+  public long sizeBytes() {
+    return log.sizeBytes();
+  }
+
+  @Override
+  public @Nullable Entry cached(long index) {
+    return log.cached(index);
+  }
+
+  @Override
+  public long cachedIndexOf(long offset) {
+    return log.cachedIndexOf(offset);
+  }
+
+  @Override
+  public void retain(long ageMillis, long bytes, long startOffset) {
+    // Wall clocks jump, so nothing can be demanded of a stream that is kept by age.
+    if (ageMillis >= 0 && ageMillis < Simulation.MAX_CLOCK_ERROR_MILLIS) {
+      history.answers.mayKeepOnly(0);
+    } else if (bytes >= 0) {
+      history.answers.mayKeepOnly(bytes);
+    }
+    log.retain(ageMillis, bytes, startOffset);
+  }
+
+  @Override
+  public long startAt(Base peersBase, List<Entry> entries) {
+    return log.startAt(peersBase, entries);
+  }
+
+  @Override
+  public void repair(List<Entry> entries, Runnable whenWritten) {
+    log.repair(entries, whenWritten);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.keelson.sim.checks;
+
+import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
+
+import dev.keelson.sim.Moment;
+import dev.keelson.sim.SimNode;
+import dev.keelson.store.Store;
+import dev.keelson.store.StoredLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A real store that remembers all it has promised, so that a recovery can be held to it. */
+public final class WatchedStore implements Store {
+  private static final String CEILING_NOTE = "term-ceiling";
+
+  private final Store store;
+  private final SimNode node;
+  private final Map<Long, WatchedLog> logs = new TreeMap<>();
+
+  /** Each note's last durable value, and those written since. Null stands for no value. */
+  private final Map<String, List<byte @Nullable []>> notes = new TreeMap<>();
+
+  private boolean renewing;
+
+  WatchedStore(Store store, SimNode node) {
+    this.store = store;
+    this.node = node;
+    store.logs().forEach(this::watch);
+    byte[] ceiling = store.note(CEILING_NOTE);
+    if (ceiling != null) {
+      fsynced(CEILING_NOTE, ceiling);
+    }
+  }
+
+  public @Nullable WatchedLog log(long partitionId) {
+    return logs.get(partitionId);
+  }
+
+  public Collection<WatchedLog> watchedLogs() {
+    return logs.values();
+  }
+
+  /** Whether a store recovered from this one's disk could rightly have another incarnation. */
+  boolean isRenewing() {
+    return renewing;
+  }
+
+  /** Checks that a store recovered from this one's disk has all that this one called durable. */
+  void requireKeptBy(Store recovered) {
+    var found = new HashMap<Long, StoredLog>();
+    recovered.logs().forEach(log -> found.put(log.id(), log));
+    for (WatchedLog log : logs.values()) {
+      StoredLog copy = found.get(log.id());
+      WrittenEntry end = copy == null ? null : WatchedLog.endOfRecovered(copy, log.history, node);
+      if (log.durable().index > 0 && (end == null || !end.includes(log.durable()))) {
+        throw DURABLE_SURVIVES_POWER_CUT.broken(
+            "%s had fsynced %s of %s, but recovery ends at %s"
+                .formatted(node, log.durable(), log.history, end));
+      }
+    }
+    notes.forEach(
+        (key, values) -> {
+          if (values.stream().noneMatch(value -> Arrays.equals(value, recovered.note(key)))) {
+            throw DURABLE_SURVIVES_POWER_CUT.broken(node + " loses its note " + key);
+          }
+        });
+  }
+
+  private WatchedLog watch(StoredLog log) {
+    var watched = new WatchedLog(log, store, node, () -> logs.remove(log.id()));
+    logs.put(log.id(), watched);
+    return watched;
+  }
+
+  private void fsynced(String key, byte[] value) {
+    if (key.equals(CEILING_NOTE)) {
+      node.simulation.history.ceilingFsynced(node.id(), ByteBuffer.wrap(value).getLong());
+    }
+  }
+
+  @Override
+  public StoredLog create(long id, long generation) {
+    WatchedLog log = watch(store.create(id, generation));
+    node.trace(() -> log.history + " is created as " + MemberIds.describe(List.of(log.member())));
+    return log;
+  }
+
+  @Override
+  public void putNote(String key, byte[] value, Runnable whenDurable) {
+    List<byte @Nullable []> values = notes.computeIfAbsent(key, _ -> new ArrayList<>());
+    if (values.isEmpty()) {
+      values.add(store.note(key));
+    }
+    values.add(value);
+    store.putNote(
+        key,
+        value,
+        () -> {
+          values.removeFirst();
+          fsynced(key, value);
+          whenDurable.run();
+        });
+    if (key.equals(CEILING_NOTE)) {
+      node.trace(() -> "raises its ceiling to " + ByteBuffer.wrap(value).getLong());
+      node.reached(Moment.CEILING_RAISE, -1);
+    }
+  }
+
+  @Override
+  public void renewIncarnation(Runnable whenDurable) {
+    node.promises.requireTamperedWith();
+    renewing = true;
+    store.renewIncarnation(
+        () -> {
+          renewing = false;
+          whenDurable.run();
+        });
+  }
+
+  @Override
+  public boolean hasNewIncarnation() {
+    return store.hasNewIncarnation();
+  }
+
+  @Override
+  public long mountId() {
+    return store.mountId();
+  }
+
+  @Override
+  public Collection<StoredLog> logs() {
+    return List.copyOf(logs.values());
+  }
+
+  @Override
+  public int incarnation() {
+    return store.incarnation();
+  }
+
+  @Override
+  public byte @Nullable [] note(String key) {
+    return store.note(key);
+  }
+
+  @Override
+  public long appendedPosition() {
+    return store.appendedPosition();
+  }
+
+  @Override
+  public long durablePosition() {
+    return store.durablePosition();
+  }
+
+  @Override
+  public long capacityBytes() {
+    return store.capacityBytes();
+  }
+
+  @Override
+  public long roomBytes() {
+    return store.roomBytes();
+  }
+
+  @Override
+  public long oldestPendingWriteNanos() {
+    return store.oldestPendingWriteNanos();
+  }
+
+  @Override
+  public void onSync(LongConsumer durationNanos) {
+    store.onSync(durationNanos);
+  }
+
+  @Override
+  public void probe() {
+    store.probe();
+  }
+
+  @Override
+  public long freeBytes() {
+    return store.freeBytes();
+  }
+
+  @Override
+  public boolean isFull() {
+    return store.isFull();
+  }
+}

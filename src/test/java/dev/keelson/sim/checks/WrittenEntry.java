@@ -1,0 +1,126 @@
+package dev.keelson.sim.checks;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.raft.Membership;
+import dev.keelson.sim.clients.Publish;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** An entry that some leader wrote. Those of a stream form a tree, and each log is a path in it. */
+public final class WrittenEntry {
+  private static final int MAX_HEADER_BYTES = 48;
+
+  public final long index;
+  public final long term;
+  final Entry.Kind kind;
+  final int records;
+  final long timeMillis;
+
+  /** No less than what a store needs for the log up to here. */
+  public final long endBytes;
+
+  /** The offset after this entry's records. */
+  public final long endOffset;
+
+  /** The process that wrote it. */
+  final long author;
+
+  /** The newest membership up to here, or null while the founders rule. */
+  @Nullable Membership membership;
+
+  /** The metadata version of the last recovery before it was written, or 0. */
+  long recoveryVersion;
+
+  /** Another entry with the same index. */
+  @Nullable WrittenEntry rival;
+
+  /** What a simulated client published, if this is that. */
+  @Nullable Publish publish;
+
+  /** The term of the leader that committed it, or 0. */
+  long committedInTerm;
+
+  /** Whether its stream's name could already have been another's when it was written. */
+  boolean isPosthumous;
+
+  private final @Nullable WrittenEntry previous;
+  private final int checksum;
+
+  /** What comes before a stream's first entry. */
+  WrittenEntry() {
+    index = 0;
+    term = 0;
+    kind = Entry.Kind.LEADER;
+    records = 0;
+    endBytes = 0;
+    timeMillis = 0;
+    endOffset = 0;
+    author = 0;
+    membership = null;
+    previous = null;
+    checksum = 0;
+  }
+
+  WrittenEntry(Entry entry, WrittenEntry previous, long author) {
+    this.previous = previous;
+    this.author = author;
+    recoveryVersion = previous.recoveryVersion;
+    index = entry.index();
+    term = entry.term();
+    kind = entry.kind();
+    records = entry.records();
+    endBytes = previous.endBytes + MAX_HEADER_BYTES + entry.payload().remaining();
+    timeMillis = entry.timeMillis();
+    endOffset = previous.endOffset + records;
+    checksum = checksum(entry.payload().duplicate());
+    membership =
+        kind == Entry.Kind.MEMBERSHIP
+            ? Membership.decode(entry.payload().duplicate())
+            : previous.membership;
+  }
+
+  long firstOffset() {
+    return endOffset - records;
+  }
+
+  boolean isCommitted() {
+    return committedInTerm > 0 || index == 0;
+  }
+
+  boolean hasContentOf(Entry entry) {
+    return entry.term() == term
+        && entry.kind() == kind
+        && entry.records() == records
+        && checksum(entry.payload().duplicate()) == checksum;
+  }
+
+  /** The entry on the way here whose index is {@code atMost}, or this one if that is lower. */
+  public WrittenEntry upTo(long atMost) {
+    WrittenEntry at = this;
+    while (at.index > atMost && at.previous != null) {
+      at = at.previous;
+    }
+    return at;
+  }
+
+  WrittenEntry previous() {
+    return upTo(index - 1);
+  }
+
+  boolean includes(WrittenEntry earlier) {
+    return upTo(earlier.index).equals(earlier);
+  }
+
+  public static int checksum(ByteBuffer bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  @Override
+  public String toString() {
+    Object detail = kind == Entry.Kind.MEMBERSHIP ? MemberIds.describe(membership) : publish;
+    return "%d@%d %s%s".formatted(index, term, kind, detail == null ? "" : " " + detail);
+  }
+}

@@ -1,0 +1,248 @@
+package dev.keelson.sim.clients;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.sim.checks.Invariant.METADATA_AGREES;
+
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.HeldNames;
+import dev.keelson.cluster.metadata.Metadata;
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.sim.Dice;
+import dev.keelson.sim.RunSettings;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.checks.PartitionHistory;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Changes topics and nodes at random, and holds every node's metadata to what it was told. */
+public final class SimAdmin {
+  public static final int MAX_NODES = 8;
+
+  private static final long CHORE_GAP_NANOS = millis(900);
+  private static final int MAX_TOPICS = 6;
+
+  private final Simulation simulation;
+  private final RunSettings settings;
+  private final Dice dice;
+  private final LongConsumer onNewStream;
+  private final Map<Long, Integer> digestByVersion = new HashMap<>();
+
+  /** Every topic that any node has seen, and the version by which it existed. */
+  private final Map<String, Long> createdBy = new LinkedHashMap<>();
+
+  private final Map<Long, String> topicByStream = new HashMap<>();
+  private final Set<String> neverCreated = new HashSet<>();
+  private final Set<String> condemned = new HashSet<>();
+  private final Set<Integer> dismissed = new HashSet<>();
+  private int names;
+  private boolean stopped;
+
+  public SimAdmin(Simulation simulation, RunSettings settings, LongConsumer onNewStream) {
+    this.simulation = simulation;
+    this.settings = settings;
+    this.dice = new Dice(simulation.scheduler.newRandom());
+    this.onNewStream = onNewStream;
+    simulation.onEachProcess(node -> node.core().cluster().onChange(() -> check(node)));
+  }
+
+  public void start() {
+    for (int i = 0; i < settings.topics(); i++) {
+      createTopic(anyNode());
+    }
+    doChoreLater();
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  /** Whether the topic may have been deleted, or may yet be. */
+  public boolean isCondemned(String topic) {
+    return condemned.contains(topic);
+  }
+
+  /** Whether the metadata lacks a stream that it is new enough to have had. */
+  public boolean isDeleted(long partitionId, Metadata metadata) {
+    return metadata.placement(partitionId) == null
+        && metadata.version()
+            >= createdBy.getOrDefault(topicByStream.get(partitionId), Long.MAX_VALUE);
+  }
+
+  /** Whether the node may have been removed, or may yet be. */
+  public boolean isDismissed(SimNode node) {
+    return dismissed.contains(node.id());
+  }
+
+  private void doChoreLater() {
+    simulation.after(
+        dice.gap(CHORE_GAP_NANOS),
+        () -> {
+          if (!stopped) {
+            SimNode via = anyNode();
+            if (via.isRunning()) {
+              doChore(via);
+            }
+            doChoreLater();
+          }
+        });
+  }
+
+  private void doChore(SimNode via) {
+    List<Topic> topics = List.copyOf(via.metadata().topics());
+    if (settings.changesNodes() && dice.chance(0.5)) {
+      changeNodes(via);
+    } else if (topics.isEmpty() || (topics.size() < MAX_TOPICS && dice.chance(0.3))) {
+      createTopic(via);
+    } else if (topics.size() > 1 && dice.chance(0.25)) {
+      Topic topic = dice.pick(topics);
+      condemned.add(topic.name());
+      submit(via, new Command.DeleteTopics(List.of(topic.id())), _ -> {});
+    } else if (dice.chance(0.3)) {
+      var alter = new Command.AlterSettings(dice.pick(topics).id(), null, someRetention(), null);
+      submit(via, alter, _ -> {});
+    } else {
+      // Large values make the controller compact its log.
+      var value = ByteBuffer.wrap(dice.bytes((int) dice.scaled(1, Command.MAX_VALUE_BYTES)));
+      for (long count = dice.chance(0.05) ? 40 : 1; count > 0; count--) {
+        var put = new Command.PutValue("key", value, false);
+        simulation.after(millis(10 * count), () -> submit(via, put, _ -> {}));
+      }
+    }
+  }
+
+  private void createTopic(SimNode via) {
+    String name = "topic" + names++;
+    int replicas =
+        settings.nodes() >= 5 && dice.chance(0.2)
+            ? 5
+            : !settings.disksLie() && dice.chance(0.1) ? 1 : 3;
+    long retentionMillis = dice.chance(0.1) ? dice.scaled(200, 5_000) : -1;
+    var settings =
+        new TopicSettings(retentionMillis, dice.chance(0.3) ? someRetention() : -1, 1 << 20, false);
+    submit(
+        via,
+        new Command.CreateTopics(List.of(new NewTopic(name, 1, replicas, settings))),
+        result -> checkCreation(via, name, result));
+  }
+
+  private long someRetention() {
+    return dice.scaled(500, 100_000);
+  }
+
+  private void changeNodes(SimNode via) {
+    int id = anyNode().id();
+    Node node = via.metadata().node(id);
+    if (node != null && node.state() == Node.State.DRAINING) {
+      if (dice.chance(0.5)) {
+        submit(via, new Command.ResumeNode(id), _ -> {});
+      } else {
+        dismissed.add(id);
+        submit(via, new Command.RemoveNode(id), _ -> {});
+      }
+    } else if (simulation.nodes().size() < MAX_NODES && dice.chance(0.3)) {
+      simulation.addNode();
+    } else {
+      submit(via, new Command.DrainNode(id), _ -> {});
+    }
+  }
+
+  private void submit(SimNode via, Command command, Consumer<CommandResult> done) {
+    via.trace(() -> "is asked for " + command);
+    via.<CommandResult>request(
+        (core, reply) -> core.cluster().submit(command, reply),
+        new CommandResult.Unknown(),
+        result -> {
+          via.trace(() -> "answers " + command + " with " + result);
+          done.accept(result);
+        });
+  }
+
+  private void checkCreation(SimNode via, String name, CommandResult result) {
+    boolean truthful =
+        switch (result) {
+          case CommandResult.Decided decided when decided.verdict() == Verdict.DONE ->
+              via.metadata().topic(name) != null || condemned.contains(name);
+          case CommandResult.Decided _, CommandResult.Unavailable _ ->
+              neverCreated.add(name) && !createdBy.containsKey(name);
+          case CommandResult.Unknown _ -> true;
+        };
+    if (!truthful) {
+      throw METADATA_AGREES.broken("%s answered %s for %s".formatted(via, result, name));
+    }
+  }
+
+  private void check(SimNode node) {
+    Metadata metadata = node.metadata();
+    node.trace(() -> "has metadata " + metadata.version() + ": " + describe(metadata));
+    int digest =
+        Objects.hash(
+            metadata.clusterId(),
+            List.copyOf(metadata.nodes()),
+            List.copyOf(metadata.topics()),
+            metadata.placements(),
+            HeldNames.all(metadata),
+            metadata.values(""));
+    if (digestByVersion.computeIfAbsent(metadata.version(), _ -> digest) != digest) {
+      throw METADATA_AGREES.broken(node + " differs at version " + metadata.version());
+    }
+    for (Topic topic : metadata.topics()) {
+      if (neverCreated.contains(topic.name())) {
+        throw METADATA_AGREES.broken(topic.name() + " was refused, but exists");
+      }
+      if (createdBy.putIfAbsent(topic.name(), metadata.version()) == null) {
+        topic.partitionIds().forEach(partitionId -> topicByStream.put(partitionId, topic.name()));
+        simulation.after(0, () -> topic.partitionIds().forEach(onNewStream::accept));
+      }
+    }
+    createdBy.forEach(
+        (name, version) -> {
+          if (version <= metadata.version() && metadata.topic(name) == null && !isCondemned(name)) {
+            throw METADATA_AGREES.broken(name + " has vanished on " + node);
+          }
+        });
+    topicByStream.forEach(
+        (partitionId, name) -> {
+          if (isDeleted(partitionId, metadata) && !HeldNames.include(name, metadata)) {
+            PartitionHistory history = simulation.history.of(partitionId);
+            history.nameIsFree |= !hasRemovedVoter(history, metadata);
+          }
+        });
+  }
+
+  /** The controller takes a removed node to be gone for good, but here it goes on running. */
+  private boolean hasRemovedVoter(PartitionHistory history, Metadata metadata) {
+    return history.votersInPlay().stream()
+        .flatMap(List::stream)
+        .map(ReplicaSlot::nodeOf)
+        .anyMatch(id -> dismissed.contains(id) && metadata.node(id) == null);
+  }
+
+  private static String describe(Metadata metadata) {
+    var text = new StringBuilder();
+    metadata.nodes().forEach(node -> text.append("n%d %s, ".formatted(node.id(), node.state())));
+    for (var placement : metadata.placements()) {
+      text.append("s%d on %s".formatted(placement.partitionId(), placement.replicas()));
+      text.append(placement.isMoving() ? " moving, " : ", ");
+    }
+    return text.toString();
+  }
+
+  private SimNode anyNode() {
+    return dice.pick(simulation.nodes());
+  }
+}

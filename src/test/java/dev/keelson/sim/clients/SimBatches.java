@@ -1,0 +1,68 @@
+package dev.keelson.sim.clients;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keelson.sim.checks.WrittenEntry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Kafka record batches whose last eight bytes say which publish they are. */
+public final class SimBatches {
+  public static final long FIRST_ID = 0x51A7_0000_0000_0000L;
+
+  private static final int EPOCH_AT = 12;
+
+  /** From here on, a batch is stored exactly as it was published. */
+  private static final int UNSTAMPED_AT = 16;
+
+  private SimBatches() {}
+
+  static ByteBuffer build(
+      long id, long timeMillis, Publish.@Nullable Sequence sequence, List<byte[]> values) {
+    Header[] tag = {new RecordHeader("id", ByteBuffer.allocate(8).putLong(id).array())};
+    var records = new SimpleRecord[values.size()];
+    for (int i = 0; i < records.length; i++) {
+      records[i] = new SimpleRecord(timeMillis, null, values.get(i), tag);
+    }
+    return sequence == null
+        ? MemoryRecords.withRecords(Compression.NONE, records).buffer()
+        : MemoryRecords.withIdempotentRecords(
+                Compression.NONE,
+                sequence.producer(),
+                (short) sequence.epoch(),
+                sequence.first(),
+                records)
+            .buffer();
+  }
+
+  public static long idOf(ByteBuffer batch) {
+    return batch.remaining() < Long.BYTES ? 0 : batch.getLong(batch.limit() - Long.BYTES);
+  }
+
+  public static long offsetOf(ByteBuffer batch) {
+    return batch.getLong(batch.position());
+  }
+
+  public static int epochOf(ByteBuffer batch) {
+    return batch.getInt(batch.position() + EPOCH_AT);
+  }
+
+  public static int checksum(ByteBuffer batch) {
+    return WrittenEntry.checksum(batch.duplicate().position(batch.position() + UNSTAMPED_AT));
+  }
+
+  public static List<String> texts(ByteBuffer batch) {
+    var texts = new ArrayList<String>();
+    for (var message : MemoryRecords.readableRecords(batch.slice()).records()) {
+      texts.add(UTF_8.decode(message.value()).toString());
+    }
+    return texts;
+  }
+}

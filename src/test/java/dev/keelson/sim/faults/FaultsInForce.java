@@ -1,0 +1,268 @@
+package dev.keelson.sim.faults;
+
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.SimAdmin;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which nodes and links are healthy, and since when, going by what has been done to them. It never
+ * asks a node for its opinion of itself or of its peers.
+ */
+public final class FaultsInForce {
+  /** What the nemesis does to a node that cannot be seen on its disk, host or loop. */
+  public enum Ailment {
+    SLOW_DISK,
+    /** The disk is quick again, but jobs that began while it was slow are still under way. */
+    SLOW_JOBS,
+    FULL_DISK,
+    /** It is leaving, or its next fsync will fail. */
+    WILL_STOP,
+    /** It has been taken out of the cluster, or may have been. */
+    REMOVED
+  }
+
+  /** In this time two healthy nodes have linked, heard each other, and saved what they heard. */
+  static final long ACQUAINTED_AFTER_NANOS = seconds(3);
+
+  private static final long LONGEST_USUAL_JOB_NANOS = millis(50);
+
+  /** The load alone can give a simulated disk this much to do, and that disk is then slow. */
+  private static final long OVERLOADED_NANOS = millis(500);
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private static final class Machine {
+    final EnumSet<Ailment> ailments = EnumSet.noneOf(Ailment.class);
+    final long[] steadySinceNanos = new long[SimAdmin.MAX_NODES + 1];
+
+    /** The nodes with which the present process has had time to get acquainted. */
+    final BitSet heard = new BitSet();
+
+    /** Those of them with which it then shared a partition. It has no link to most others. */
+    final BitSet heardAsCoReplica = new BitSet();
+
+    boolean healthy;
+    boolean remounted;
+    long process;
+    int powerCuts;
+    int tamperings;
+    @Nullable Integer incarnation;
+
+    /**
+     * The incarnation that the disk had when it was tampered with, until it is known to keep it.
+     */
+    @Nullable Integer suspect;
+
+    Machine() {
+      Arrays.fill(steadySinceNanos, NEVER);
+    }
+  }
+
+  private final Simulation simulation;
+  private final List<Machine> machines = new ArrayList<>();
+  private long changedAtNanos;
+  private long mendedAtNanos;
+
+  FaultsInForce(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  public void begin(SimNode node, Ailment ailment) {
+    of(node).ailments.add(ailment);
+  }
+
+  void end(SimNode node, Ailment ailment) {
+    if (of(node).ailments.remove(ailment) && ailment == Ailment.SLOW_DISK) {
+      begin(node, Ailment.SLOW_JOBS);
+    }
+  }
+
+  boolean has(SimNode node, Ailment ailment) {
+    return of(node).ailments.contains(ailment);
+  }
+
+  /** A fault has just begun. */
+  void struck() {
+    changedAtNanos = simulation.nanos();
+    observe();
+  }
+
+  /** A fault has just ended. */
+  void mended() {
+    mendedAtNanos = simulation.nanos();
+    struck();
+  }
+
+  /** Some connection of the node has been broken or stalled, though a new one would work. */
+  void interrupted(SimNode node) {
+    Arrays.fill(of(node).steadySinceNanos, NEVER);
+    machines.forEach(other -> other.steadySinceNanos[node.id()] = NEVER);
+  }
+
+  public long changedAtNanos() {
+    return changedAtNanos;
+  }
+
+  /** When a fault last ended, or a process last started. */
+  public long mendedAtNanos() {
+    return mendedAtNanos;
+  }
+
+  public boolean isHealthy(SimNode node) {
+    return of(node).healthy;
+  }
+
+  /** Whether a new connection between the two would carry anything, both ways. */
+  public static boolean areConnected(SimNode one, SimNode other) {
+    return one.host().carriesAllTo(other.host()) && other.host().carriesAllTo(one.host());
+  }
+
+  /**
+   * For how long both have been healthy and connected, without a break; negative if they are not.
+   */
+  long steadyForNanos(SimNode one, SimNode other) {
+    return simulation.nanos() - of(one).steadySinceNanos[other.id()];
+  }
+
+  /**
+   * Whether its disk was tampered with, and it may yet have to give up its incarnation for that.
+   */
+  public boolean isSuspect(SimNode node) {
+    return of(node).suspect != null;
+  }
+
+  /** Whether its file system was mounted anew, and it may not have got over that yet. */
+  public boolean isRemounted(SimNode node) {
+    return of(node).remounted;
+  }
+
+  /** Whether the node's present process has heard the other node, or can do so now. */
+  public boolean canHaveHeard(SimNode node, SimNode other) {
+    return of(node).heardAsCoReplica.get(other.id()) || steadyForNanos(node, other) >= 0;
+  }
+
+  /** Brings all up to date. Called at each fault, and often enough to see processes come and go. */
+  public void observe() {
+    List<SimNode> nodes = simulation.nodes();
+    nodes.forEach(this::observeNode);
+    for (SimNode node : nodes) {
+      Machine machine = of(node);
+      for (SimNode other : nodes) {
+        long[] sinceNanos = machine.steadySinceNanos;
+        boolean steady = machine.healthy && isHealthy(other) && areConnected(node, other);
+        sinceNanos[other.id()] =
+            steady ? Math.min(sinceNanos[other.id()], simulation.nanos()) : NEVER;
+        if (steadyForNanos(node, other) >= ACQUAINTED_AFTER_NANOS) {
+          machine.heard.set(other.id());
+          if (machine.remounted
+              && !machine.heardAsCoReplica.get(other.id())
+              && shareAPartition(node, other)) {
+            machine.heardAsCoReplica.set(other.id());
+          }
+        }
+      }
+      if (machine.remounted) {
+        endDoubt(node, machine);
+      }
+    }
+  }
+
+  private boolean shareAPartition(SimNode one, SimNode other) {
+    return simulation.metadata().placements().stream()
+        .anyMatch(placement -> placement.replicas().containsAll(List.of(one.id(), other.id())));
+  }
+
+  private void observeNode(SimNode node) {
+    Machine machine = of(node);
+    if (node.disk().busyForNanos() <= LONGEST_USUAL_JOB_NANOS) {
+      machine.ailments.remove(Ailment.SLOW_JOBS);
+    }
+    boolean healthy =
+        node.isRunning()
+            && !node.loop().isPaused()
+            && !node.disk().isFrozen()
+            && node.disk().busyForNanos() <= OVERLOADED_NANOS
+            && node.host().lagNanos() == 0
+            && machine.ailments.isEmpty();
+    boolean restarted = machine.process != node.processId();
+    if (restarted || healthy != machine.healthy) {
+      changedAtNanos = simulation.nanos();
+      mendedAtNanos = restarted || healthy ? changedAtNanos : mendedAtNanos;
+    }
+    if (restarted) {
+      machine.heard.clear();
+      machine.heardAsCoReplica.clear();
+      interrupted(node);
+    }
+    if (machine.tamperings != node.tamperings()) {
+      machine.suspect = machine.incarnation;
+      machine.heard.clear();
+      machine.heardAsCoReplica.clear();
+      interrupted(node);
+    }
+    machine.remounted |=
+        machine.powerCuts != node.powerCuts() || machine.tamperings != node.tamperings();
+    Integer incarnation = node.promises.incarnation();
+    if (incarnation != null) {
+      machine.incarnation = incarnation;
+      machine.suspect = incarnation.equals(machine.suspect) ? incarnation : null;
+    }
+    machine.healthy = healthy;
+    machine.process = node.processId();
+    machine.powerCuts = node.powerCuts();
+    machine.tamperings = node.tamperings();
+  }
+
+  /** A remount is behind a node once it has heard everyone, or has waited as long as it may. */
+  private void endDoubt(SimNode node, Machine machine) {
+    if (steadyForNanos(node, node) < ACQUAINTED_AFTER_NANOS) {
+      return;
+    }
+    long waitNanos = simulation.setup.restartWaitNanos + ACQUAINTED_AFTER_NANOS;
+    if (machine.heard.cardinality() == simulation.nodes().size()) {
+      machine.remounted = false;
+      machine.suspect = null;
+    } else if (machine.suspect == null) {
+      machine.remounted =
+          simulation.nodes().stream()
+              .noneMatch(other -> !other.equals(node) && steadyForNanos(node, other) >= waitNanos);
+    }
+  }
+
+  /** Every fault in force, in words. Empty if there is none. */
+  public List<String> describe() {
+    var faults = new ArrayList<String>();
+    for (SimNode node : simulation.nodes()) {
+      var own = new ArrayList<Object>(of(node).ailments);
+      if (!node.isRunning() || node.loop().isPaused()) {
+        own.add(node.isRunning() ? "paused" : "down");
+      }
+      if (node.disk().isFrozen()) {
+        own.add("frozen disk");
+      }
+      if (node.isRunning()) {
+        own.addAll(node.host().describeFaults());
+      }
+      if (!own.isEmpty()) {
+        faults.add(node + " " + own);
+      }
+    }
+    return faults;
+  }
+
+  private Machine of(SimNode node) {
+    while (machines.size() < node.id()) {
+      machines.add(new Machine());
+    }
+    return machines.get(node.id() - 1);
+  }
+}
