@@ -15,7 +15,8 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Partitions;
-import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,7 +83,7 @@ public final class Groups {
     peers
         .rpc()
         .respond(
-            Peers.Service.GROUPS,
+            Service.GROUPS,
             Envelope.Addressed::decode,
             (from, message, reply) ->
                 called(message, answer -> reply.accept(unlessCrowded(from, answer))));

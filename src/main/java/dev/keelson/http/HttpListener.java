@@ -26,7 +26,7 @@ import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReplicaManager;
-import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.node.Peers;
 import dev.keelson.status.Monitor;
 import dev.keelson.status.Overview;
 import dev.keelson.store.Store;

@@ -16,7 +16,7 @@ import dev.keelson.node.net.ClientPorts;
 import dev.keelson.node.net.ConnectionBudget;
 import dev.keelson.node.net.EventLoop;
 import dev.keelson.node.net.Memory;
-import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.node.Peers;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.Passwords;
 import dev.keelson.store.Store;

@@ -9,7 +9,7 @@ import dev.keelson.node.net.EventLoop;
 import dev.keelson.node.net.TcpNetwork;
 import dev.keelson.node.net.Wire;
 import dev.keelson.peer.health.DiskReport;
-import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.node.Links;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.NodeSecrets;
 import dev.keelson.store.StoreSettings;

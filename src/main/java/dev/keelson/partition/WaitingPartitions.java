@@ -7,7 +7,7 @@ import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.node.Links;
 import dev.keelson.raft.Membership;
 import java.util.Collection;
 import java.util.List;

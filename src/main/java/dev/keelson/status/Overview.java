@@ -7,7 +7,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaStatus;
-import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.node.Peers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

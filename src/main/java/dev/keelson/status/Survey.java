@@ -2,8 +2,8 @@ package dev.keelson.status;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.transport.Peers;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

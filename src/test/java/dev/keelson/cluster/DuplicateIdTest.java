@@ -4,7 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.node.Peers;
 import dev.keelson.sim.SecondProcess;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;

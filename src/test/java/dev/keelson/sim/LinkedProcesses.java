@@ -1,6 +1,6 @@
 package dev.keelson.sim;
 
-import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.node.Peers;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -48,8 +48,8 @@ public final class IdClaims {
             claimant.incarnation(),
             claimant.peer(),
             health.isUp(known.id())
-                ? DuplicateIds.PATIENCE_NANOS
-                : DuplicateIds.SHORT_PATIENCE_NANOS,
+                ? DuplicateIds.PROBE_TIMEOUT_NANOS
+                : DuplicateIds.SHORT_PROBE_TIMEOUT_NANOS,
             isHeld -> {
               verdicts.set(index, isHeld ? Verdict.ALREADY_EXISTS : Verdict.DONE);
               unanswered.remove(index);

@@ -4,9 +4,9 @@ import dev.keelson.cluster.gossip.GossipPeers.Kind;
 import dev.keelson.cluster.metadata.Decoder;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.loop.Loop;
+import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.PeerRpc;
-import dev.keelson.peer.transport.Peers;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
 

@@ -1,8 +1,8 @@
 package dev.keelson.cluster.gossip;
 
 import dev.keelson.cluster.metadata.Encoder;
-import dev.keelson.peer.transport.Peers;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

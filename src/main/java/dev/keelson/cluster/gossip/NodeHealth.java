@@ -9,7 +9,7 @@ import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.node.Peers;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;

@@ -16,7 +16,7 @@ import dev.keelson.loop.Backoff;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
-import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.node.Peers;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;

@@ -9,7 +9,8 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.store.disk.FaultyDisk;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -58,7 +59,7 @@ public final class FaultRoutes {
     peers
         .rpc()
         .respond(
-            Peers.Service.FAULT,
+            Service.FAULT,
             in -> new Fault(in.get() == 1, in.getLong(), in.getDouble()),
             (_, fault, reply) -> reply.accept(ByteBuffer.wrap(new byte[] {apply(fault)})));
   }
@@ -95,7 +96,7 @@ public final class FaultRoutes {
         .rpc()
         .call(
             node,
-            Peers.Service.FAULT,
+            Service.FAULT,
             fault,
             TIMEOUT_NANOS,
             in -> in.get() == 1,

@@ -12,7 +12,7 @@ import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.function.Consumer;

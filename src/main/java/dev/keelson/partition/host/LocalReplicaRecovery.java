@@ -4,7 +4,7 @@ import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
-import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.node.Links;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;

@@ -25,9 +25,9 @@ import dev.keelson.partition.replication.DamageRepair;
 import dev.keelson.partition.replication.Replicator;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.peer.transport.Links;
-import dev.keelson.peer.transport.Peers;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Raft;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
@@ -133,7 +133,9 @@ public final class ReplicaHost implements ReplicaManager {
   /** Whether the replica is waiting for an absent peer after a restart. */
   public boolean isWaitingAfterRestart(long partitionId) {
     Replica replica = replica(partitionId);
-    return replica != null && !replica.takesPart() && links.restartWait().isRollCalled();
+    return replica != null
+        && !replica.takesPart()
+        && links.restartWait().hasWaitedForReachablePeers();
   }
 
   public @Nullable Replica replica(long partitionId) {

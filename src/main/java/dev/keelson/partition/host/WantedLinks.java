@@ -1,8 +1,8 @@
 package dev.keelson.partition.host;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.peer.transport.Links;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.node.Links;
+import dev.keelson.peer.transport.Service;
 import java.util.TreeSet;
 import org.agrona.collections.Int2IntCounterMap;
 

@@ -10,7 +10,7 @@ import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.node.Links;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
 import java.util.ArrayList;

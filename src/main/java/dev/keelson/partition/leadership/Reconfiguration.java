@@ -5,7 +5,7 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.node.Links;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;

@@ -11,7 +11,7 @@ import dev.keelson.partition.Partitions;
 import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.HashMap;

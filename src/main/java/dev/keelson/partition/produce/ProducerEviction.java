@@ -4,8 +4,8 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.peer.transport.Links;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.node.Links;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.List;

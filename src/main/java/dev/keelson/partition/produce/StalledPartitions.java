@@ -4,7 +4,7 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
-import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.node.Links;
 import java.util.function.LongSupplier;
 
 /**

@@ -14,8 +14,8 @@ import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.replication.FollowerCursor;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.identity.RestartWait;
-import dev.keelson.peer.transport.Links;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.node.Links;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Host;
 import dev.keelson.raft.Membership;
@@ -238,7 +238,9 @@ public final class Replica implements Host, StoredLog.Owner {
    */
   public boolean takesPart() {
     RestartWait wait = links.restartWait();
-    takesPart = takesPart || (wait.isRollCalled() && (wait.isOver() || hasHeardTheOtherReplicas()));
+    takesPart =
+        takesPart
+            || (wait.hasWaitedForReachablePeers() && (wait.isOver() || hasHeardTheOtherReplicas()));
     return takesPart;
   }
 

@@ -2,7 +2,7 @@ package dev.keelson.partition.replication;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.host.ReplicaHost;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;

@@ -6,7 +6,7 @@ import dev.keelson.partition.PartitionEvent;
 import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Priority;

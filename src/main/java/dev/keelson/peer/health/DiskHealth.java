@@ -3,7 +3,7 @@ package dev.keelson.peer.health;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.node.Links;
 import dev.keelson.store.Store;
 import java.util.List;
 import org.slf4j.Logger;

@@ -2,13 +2,13 @@ package dev.keelson.peer.identity;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
+import dev.keelson.peer.Founder;
+import dev.keelson.peer.Founding;
 import dev.keelson.peer.PeerSettings;
+import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.HandshakeMessage;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import dev.keelson.peer.transport.Link;
-import dev.keelson.peer.transport.Links;
-import dev.keelson.peer.transport.Peers.Founder;
-import dev.keelson.peer.transport.Peers.Founding;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DuplicateIds {
   /** As long as a link may take to open. Only a silent machine uses it up. */
-  public static final long PATIENCE_NANOS = Nanos.seconds(2);
+  public static final long PROBE_TIMEOUT_NANOS = Nanos.seconds(2);
 
   /** For a node of which there is already no sign of life. */
-  public static final long SHORT_PATIENCE_NANOS = Nanos.millis(300);
+  public static final long SHORT_PROBE_TIMEOUT_NANOS = Nanos.millis(300);
 
   private final Links links;
   private final PeerSettings settings;
@@ -88,7 +88,7 @@ public final class DuplicateIds {
     probe(
         settings.node(),
         address,
-        PATIENCE_NANOS,
+        PROBE_TIMEOUT_NANOS,
         holder -> {
           if (holder != null && !holder.boot().equals(links.rollbackDetector.boot())) {
             giveWayTo(address);
@@ -117,7 +117,7 @@ public final class DuplicateIds {
       probe(
           node,
           known,
-          missed ? SHORT_PATIENCE_NANOS : PATIENCE_NANOS,
+          missed ? SHORT_PROBE_TIMEOUT_NANOS : PROBE_TIMEOUT_NANOS,
           holder -> {
             probing.remove(node);
             boolean isFree = holder == null || holder.boot().equals(caller.boot());
@@ -145,7 +145,7 @@ public final class DuplicateIds {
               if (answer != null) {
                 boolean isIt = answer.node() == node && links.bootstrap.admits(answer);
                 done.accept(isIt ? answer : null);
-              } else if (link != null && links.loop.nanos() - startNanos >= PATIENCE_NANOS) {
+              } else if (link != null && links.loop.nanos() - startNanos >= PROBE_TIMEOUT_NANOS) {
                 // It takes no new connection just now, but its heartbeats have gone on all along.
                 done.accept(link.hello);
               } else {

@@ -55,7 +55,7 @@ public final class RestartWait {
   }
 
   /** Whether the peers within reach have had their turn. Until then no replica takes part. */
-  public boolean isRollCalled() {
+  public boolean hasWaitedForReachablePeers() {
     return rollCalled;
   }
 

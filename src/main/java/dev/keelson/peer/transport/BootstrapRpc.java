@@ -31,7 +31,7 @@ public final class BootstrapRpc {
   private Responder<ByteBuffer> responder = (_, _, _) -> {};
   private @Nullable Long clusterId;
 
-  BootstrapRpc(Loop loop, Network network, int self) {
+  public BootstrapRpc(Loop loop, Network network, int self) {
     this.loop = loop;
     this.network = network;
     this.self = self;

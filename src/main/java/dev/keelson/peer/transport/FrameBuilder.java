@@ -1,6 +1,5 @@
 package dev.keelson.peer.transport;
 
-import dev.keelson.peer.transport.Peers.Service;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -13,7 +12,7 @@ import java.util.zip.CRC32C;
  * message: kind(1) service(1) call(4) length(4) bytes
  * </pre>
  */
-final class FrameBuilder {
+public final class FrameBuilder {
   static final int FRAME_HEADER_BYTES = 20;
 
   private static final int MESSAGE_HEADER_BYTES = 10;
@@ -63,7 +62,7 @@ final class FrameBuilder {
         .putInt(length);
   }
 
-  int sizeBytes() {
+  public int sizeBytes() {
     return buffer.position() - FRAME_HEADER_BYTES;
   }
 

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A connection whose reader changes as it goes from handshake to link. */
-final class FrameChannel implements Network.Handler {
+public final class FrameChannel implements Network.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(FrameChannel.class);
 
   private Network.@Nullable Connection connection;

@@ -3,11 +3,11 @@ package dev.keelson.peer.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.peer.Address;
+import dev.keelson.peer.Founder;
+import dev.keelson.peer.Founding;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.identity.RollbackDetector.Boot;
 import dev.keelson.peer.identity.RollbackDetector.Mark;
-import dev.keelson.peer.transport.Peers.Founder;
-import dev.keelson.peer.transport.Peers.Founding;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

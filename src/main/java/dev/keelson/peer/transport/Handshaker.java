@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
+import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.HandshakeMessage.Attach;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import dev.keelson.peer.transport.HandshakeMessage.Question;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>After a stall, the new data connection must first carry several large frames each way. So
  * while the fault lasts the link stays down, and does not come up only to stall again.
  */
-final class Handshaker {
+public final class Handshaker {
   private static final long TIMEOUT_NANOS = Nanos.seconds(2);
   private static final long RIGHT_OF_WAY_NANOS = Nanos.millis(500);
   private static final int MAX_PENDING = 4096;
@@ -74,17 +75,17 @@ final class Handshaker {
     }
   }
 
-  Handshaker(Loop loop, Network network, Links links) {
+  public Handshaker(Loop loop, Network network, Links links) {
     this.loop = loop;
     this.network = network;
     this.links = links;
   }
 
-  boolean isOpening(int node) {
+  public boolean isOpening(int node) {
     return pending.stream().anyMatch(handshake -> handshake.node == node);
   }
 
-  void dial(int node, Address address) {
+  public void dial(int node, Address address) {
     var handshake = new Handshake(true, node, FrameChannel.dial(network, address));
     long session = loop.random().nextLong() | 1;
     handshake.control.readWith(
@@ -115,7 +116,7 @@ final class Handshaker {
     handshake.sendAttach(data, hello.session(), handshake.trialsWanted());
   }
 
-  Network.Handler accept(Network.Connection connection) {
+  public Network.Handler accept(Network.Connection connection) {
     if (pending.size() >= MAX_PENDING) {
       pending.getFirst().abandon();
     }
@@ -203,13 +204,13 @@ final class Handshaker {
     links.establish(hello, handshake.control, data, attach.heartbeat());
   }
 
-  void expire() {
+  public void expire() {
     while (!pending.isEmpty() && loop.nanos() - pending.getFirst().startedNanos > TIMEOUT_NANOS) {
       pending.getFirst().abandon();
     }
   }
 
-  void abandonAll() {
+  public void abandonAll() {
     List.copyOf(pending).forEach(Handshake::abandon);
   }
 

@@ -15,7 +15,7 @@ import java.util.List;
  * @param highestTerm the highest term that it knows of, for others to keep their ceilings above
  * @param wanted whether the sender has a use for the link
  */
-record Heartbeat(
+public record Heartbeat(
     long durablePosition,
     long sentBytes,
     long creditLimit,

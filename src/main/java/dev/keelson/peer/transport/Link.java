@@ -2,7 +2,8 @@ package dev.keelson.peer.transport;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.identity.RollbackDetector;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.Peers;
 import java.nio.ByteBuffer;
 
 /**
@@ -23,7 +24,7 @@ public final class Link implements FrameBuilder.Reader, PeerRpc.Path {
   final long number;
 
   public final HandshakeMessage.Hello hello;
-  final int incarnation;
+  public final int incarnation;
   private final Links links;
   private final Peer peer;
   private final FrameChannel control;
@@ -39,7 +40,7 @@ public final class Link implements FrameBuilder.Reader, PeerRpc.Path {
   private long dataMovedAtNanos;
   private long heartbeatAtNanos;
 
-  Link(
+  public Link(
       Links links,
       Peer peer,
       HandshakeMessage.Hello hello,
@@ -61,7 +62,7 @@ public final class Link implements FrameBuilder.Reader, PeerRpc.Path {
     data.readWith(FrameBuilder::check, this::onData, () -> links.drop(peer));
   }
 
-  Heartbeat latest() {
+  public Heartbeat latest() {
     return latest;
   }
 
@@ -69,7 +70,7 @@ public final class Link implements FrameBuilder.Reader, PeerRpc.Path {
     return sendLimit - sentBytes - peer.batch.sizeBytes();
   }
 
-  void beat(boolean wanted) {
+  public void beat(boolean wanted) {
     Heartbeat heartbeat = links.heartbeat(sentBytes, receivedBytes, wanted);
     control.send(heartbeat.encode(ByteBuffer.allocate(Heartbeat.BYTES)).flip());
   }
@@ -89,7 +90,7 @@ public final class Link implements FrameBuilder.Reader, PeerRpc.Path {
   }
 
   /** Whether the other end has gone silent, or has stopped reading. */
-  boolean hasFailed(long nowNanos) {
+  public boolean hasFailed(long nowNanos) {
     return nowNanos - heardAtNanos > SILENCE_NANOS || queuedBytes() > Peers.MAX_QUEUED_BYTES;
   }
 
@@ -97,7 +98,7 @@ public final class Link implements FrameBuilder.Reader, PeerRpc.Path {
    * Whether one of the two connections has stopped while the other goes on. Called each tick. Part
    * of a frame counts as progress, so a large one on a narrow network is no stall.
    */
-  boolean hasStalled(long nowNanos) {
+  public boolean hasStalled(long nowNanos) {
     if (receivedBytes >= latest.sentBytes() || data.arrivedBytes() != arrivedBytesAtTick) {
       dataMovedAtNanos = nowNanos;
     }
@@ -105,12 +106,12 @@ public final class Link implements FrameBuilder.Reader, PeerRpc.Path {
     return nowNanos - Math.min(dataMovedAtNanos, heartbeatAtNanos) > STALL_NANOS;
   }
 
-  long queuedBytes() {
+  public long queuedBytes() {
     return data.queuedBytes();
   }
 
   /** This node was not listening for a while, and that is not the other's fault. */
-  void excuse(long nanos) {
+  public void excuse(long nanos) {
     // What was read on waking has been timed already, and must not be put into the future.
     long nowNanos = links.loop.nanos();
     heardAtNanos = Math.min(heardAtNanos + nanos, nowNanos);
@@ -118,7 +119,7 @@ public final class Link implements FrameBuilder.Reader, PeerRpc.Path {
     heartbeatAtNanos = Math.min(heartbeatAtNanos + nanos, nowNanos);
   }
 
-  void close() {
+  public void close() {
     control.close();
     data.close();
   }

@@ -2,7 +2,6 @@ package dev.keelson.peer.transport;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.transport.Peers.Service;
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -13,33 +12,33 @@ public final class Peer {
   private static final long FIRST_REDIAL_NANOS = Nanos.millis(20);
   private static final long LAST_REDIAL_NANOS = Nanos.millis(300);
 
-  final int node;
-  final FrameBuilder batch = new FrameBuilder();
+  public final int node;
+  public final FrameBuilder batch = new FrameBuilder();
   public final Set<Service> keptFor = EnumSet.noneOf(Service.class);
-  @Nullable Link link;
+  public @Nullable Link link;
   boolean flushDue;
 
   /** When the oldest message in the batch began to wait for a link. */
-  long waitingSinceNanos;
+  public long waitingSinceNanos;
 
   private long wantedUntilNanos;
   private long redialAtNanos;
   private long redialNanos = FIRST_REDIAL_NANOS;
 
-  Peer(int node) {
+  public Peer(int node) {
     this.node = node;
   }
 
-  void used(long nowNanos) {
+  public void used(long nowNanos) {
     wantedUntilNanos = nowNanos + IDLE_NANOS;
   }
 
-  boolean isWanted(long nowNanos) {
+  public boolean isWanted(long nowNanos) {
     return !keptFor.isEmpty() || nowNanos < wantedUntilNanos;
   }
 
   /** Whether it is time to call again. Each attempt puts the next one further off. */
-  boolean takeTurnToDial(Loop loop) {
+  public boolean takeTurnToDial(Loop loop) {
     if (loop.nanos() < redialAtNanos) {
       return false;
     }
@@ -48,7 +47,7 @@ public final class Peer {
     return true;
   }
 
-  void linked(Link opened) {
+  public void linked(Link opened) {
     link = opened;
 
     redialNanos = FIRST_REDIAL_NANOS;

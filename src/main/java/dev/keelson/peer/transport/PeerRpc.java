@@ -1,8 +1,8 @@
 package dev.keelson.peer.transport;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.FrameBuilder.Kind;
-import dev.keelson.peer.transport.Peers.Service;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -50,7 +50,7 @@ public final class PeerRpc {
   private Runnable beforeFlush = () -> {};
   private boolean flushScheduled;
 
-  PeerRpc(Loop loop, Store store, Links links) {
+  public PeerRpc(Loop loop, Store store, Links links) {
     this.loop = loop;
     this.store = store;
     this.links = links;
@@ -129,12 +129,12 @@ public final class PeerRpc {
   }
 
   /** Whether a route has turned up for calls that are waiting for the node's link. */
-  boolean hasFoundRouteTo(int node) {
+  public boolean hasFoundRouteTo(int node) {
     return relays.isSought(node) && relays.routeTo(node) != null;
   }
 
   /** The node has a link again, or is no longer wanted. */
-  void forgetRouteTo(int node) {
+  public void forgetRouteTo(int node) {
     relays.forget(node);
   }
 
@@ -168,7 +168,7 @@ public final class PeerRpc {
     }
   }
 
-  void flushSoon(Peer peer) {
+  public void flushSoon(Peer peer) {
     if (!peer.flushDue) {
       peer.flushDue = true;
       dueForFlush.add(peer);
@@ -205,12 +205,12 @@ public final class PeerRpc {
   }
 
   /** Drops what has not been sent to the peer, and fails the calls that it has not answered. */
-  void abandon(Peer peer) {
+  public void abandon(Peer peer) {
     peer.batch.clear();
     calls.failTo(peer.node);
   }
 
-  void expireCalls(long nowNanos) {
+  public void expireCalls(long nowNanos) {
     calls.expire(nowNanos);
   }
 

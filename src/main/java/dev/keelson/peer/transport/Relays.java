@@ -2,7 +2,7 @@ package dev.keelson.peer.transport;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.transport.Peers.Service;
+import dev.keelson.peer.node.Links;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -16,7 +16,7 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.PeerSettings;
-import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.node.Links;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.network.SimNetwork;

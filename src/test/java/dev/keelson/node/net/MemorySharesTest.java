@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.node.HeapDivision;
 import dev.keelson.partition.Partitions;
-import dev.keelson.peer.transport.Peers;
+import dev.keelson.peer.node.Peers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

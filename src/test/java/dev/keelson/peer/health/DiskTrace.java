@@ -3,7 +3,7 @@ package dev.keelson.peer.health;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 
-import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.node.Links;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.health.DiskTrace.Model;
 import dev.keelson.peer.health.DiskTrace.Result;
-import dev.keelson.peer.transport.Links;
+import dev.keelson.peer.node.Links;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;

@@ -1,8 +1,9 @@
-package dev.keelson.peer.transport;
+package dev.keelson.peer.node;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
+import dev.keelson.peer.Founding;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.health.DiskHealth;
@@ -13,7 +14,16 @@ import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.identity.RollbackDetector;
 import dev.keelson.peer.identity.TermCeiling;
+import dev.keelson.peer.transport.BootstrapRpc;
+import dev.keelson.peer.transport.FrameChannel;
+import dev.keelson.peer.transport.HandshakeMessage;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
+import dev.keelson.peer.transport.Handshaker;
+import dev.keelson.peer.transport.Heartbeat;
+import dev.keelson.peer.transport.Link;
+import dev.keelson.peer.transport.Peer;
+import dev.keelson.peer.transport.PeerRpc;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -219,7 +229,7 @@ public final class Links implements Peers {
   /** The highest term in which a node, which may be this one, can vote; -1 if it cannot now. */
   public long ceilingOf(int node) {
     if (node == self()) {
-      return restartWait.isRollCalled() && fence.allowsVotes() && !renewing
+      return restartWait.hasWaitedForReachablePeers() && fence.allowsVotes() && !renewing
           ? ceiling.durable()
           : -1;
     }
@@ -255,7 +265,7 @@ public final class Links implements Peers {
         rollbackDetector.marksOf(to));
   }
 
-  Heartbeat heartbeat(long sentBytes, long receivedBytes, boolean wanted) {
+  public Heartbeat heartbeat(long sentBytes, long receivedBytes, boolean wanted) {
     return new Heartbeat(
         store.durablePosition(),
         sentBytes,
@@ -270,13 +280,13 @@ public final class Links implements Peers {
    * What each link may have on its way here. A quarter of the store is held back, so that a node
    * whose disk has stopped can go on leading until it has handed off.
    */
-  long creditShareBytes() {
+  public long creditShareBytes() {
     long spareBytes = store.roomBytes() - store.capacityBytes() / 4;
     return Math.clamp(spareBytes / Math.clamp(up.size(), 4, 16), 0, MAX_CREDIT_BYTES);
   }
 
   /** Whether a link to the sender may go ahead. Finds out here if this node's disk has lied. */
-  boolean admits(Hello hello) {
+  public boolean admits(Hello hello) {
     if (!bootstrap.admits(hello) || hello.node() == self() || renewing) {
       return false;
     }
@@ -306,7 +316,7 @@ public final class Links implements Peers {
         });
   }
 
-  void establish(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first) {
+  public void establish(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first) {
     Peer peer = peer(hello.node());
     drop(peer);
 
@@ -320,7 +330,7 @@ public final class Links implements Peers {
     listeners.forEach(listener -> listener.up(peer.node));
   }
 
-  void drop(Peer peer) {
+  public void drop(Peer peer) {
     if (peer.link != null) {
       peer.link.close();
       peer.link = null;
@@ -424,16 +434,16 @@ public final class Links implements Peers {
   }
 
   /** The other nodes whose addresses are known, in ascending order. */
-  List<Integer> known() {
+  public List<Integer> known() {
     return addresses.keySet().stream().filter(this::knows).sorted().toList();
   }
 
-  boolean knows(int node) {
+  public boolean knows(int node) {
     return node != self() && addresses.containsKey(node);
   }
 
   /** Whether the last link to the node ended in a stall. */
-  boolean hasStalled(int node) {
+  public boolean hasStalled(int node) {
     return stalled.contains(node);
   }
 

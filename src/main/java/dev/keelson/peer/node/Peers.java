@@ -1,9 +1,13 @@
-package dev.keelson.peer.transport;
+package dev.keelson.peer.node;
 
 import dev.keelson.peer.Address;
+import dev.keelson.peer.Founding;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.RecoveryFence;
+import dev.keelson.peer.transport.BootstrapRpc;
+import dev.keelson.peer.transport.PeerRpc;
+import dev.keelson.peer.transport.Service;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -16,31 +20,6 @@ import org.jspecify.annotations.Nullable;
 public interface Peers {
   /** A link is closed when more than this waits for its socket. */
   long MAX_QUEUED_BYTES = 64 << 20;
-
-  /** Each layer above has its own kind of message. The ordinal is sent, so new ones go last. */
-  enum Service {
-    RAFT,
-    FORWARD,
-    READ,
-    REPAIR,
-    GOSSIP,
-    CONTROLLER,
-    GROUPS,
-    STATUS,
-    FAULT,
-    FORGET,
-    RECEIPT,
-    FIND_ROUTE,
-    RELAY,
-    PROBE,
-    RECOVERY
-  }
-
-  /** A seed, as it was when the cluster formed. */
-  record Founder(int node, int incarnation, Address address) {}
-
-  /** How the cluster began. The same on every node, for ever. */
-  record Founding(long clusterId, List<Founder> founders) {}
 
   /** Changes to links. */
   interface Listener {

@@ -1,0 +1,20 @@
+package dev.keelson.peer.transport;
+
+/** Says which handler a message is for. The ordinal is sent, so new services go last. */
+public enum Service {
+  RAFT,
+  FORWARD,
+  READ,
+  REPAIR,
+  GOSSIP,
+  CONTROLLER,
+  GROUPS,
+  STATUS,
+  FAULT,
+  FORGET,
+  RECEIPT,
+  FIND_ROUTE,
+  RELAY,
+  PROBE,
+  RECOVERY
+}
