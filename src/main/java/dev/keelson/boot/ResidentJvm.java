@@ -3,11 +3,9 @@ package dev.keelson.boot;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.keelson.os.Libc;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import java.lang.module.ModuleFinder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,13 +36,7 @@ public final class ResidentJvm {
    * possible: off Linux, or under a low RLIMIT_MEMLOCK.
    */
   public static boolean lock() {
-    Linker linker = Linker.nativeLinker();
-    var symbol = linker.defaultLookup().find("mlock2");
-    if (symbol.isEmpty()) {
-      return false;
-    }
-    var signature = FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-    MethodHandle mlock2 = linker.downcallHandle(symbol.get(), signature);
+    var mlock2 = new Libc("mlock2", JAVA_LONG, JAVA_LONG, JAVA_INT);
     try {
       for (String mapping : Files.readAllLines(Path.of("/proc/self/maps"))) {
         if (mapping.contains(" /") && mapping.contains(" r") && !lock(mlock2, mapping)) {
@@ -57,16 +49,12 @@ public final class ResidentJvm {
     }
   }
 
-  private static boolean lock(MethodHandle mlock2, String mapping) {
+  private static boolean lock(Libc mlock2, String mapping) {
     String[] range = mapping.split("[- ]", 3);
     long start = Long.parseUnsignedLong(range[0], 16);
     long bytes = Long.parseUnsignedLong(range[1], 16) - start;
     // Of the JDK's image, only the index is used through its mapping.
     int when = mapping.endsWith("/lib/modules") ? MLOCK_ONFAULT : MLOCK_NOW;
-    try {
-      return (int) mlock2.invokeExact(start, bytes, when) == 0;
-    } catch (Throwable e) {
-      throw new LinkageError("mlock2", e);
-    }
+    return mlock2.call(start, bytes, when) == 0;
   }
 }

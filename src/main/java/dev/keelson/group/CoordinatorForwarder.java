@@ -28,20 +28,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class CoordinatorForwarder {
 
-  private static final int ERRAND_OVERHEAD_BYTES = 256;
+  private static final int REQUEST_OVERHEAD_BYTES = 256;
   private static final long PROBE_TIMEOUT_NANOS = Nanos.seconds(1);
   private static final long GIVE_UP_NANOS = Nanos.seconds(5);
 
   private record Target(int node, long coordinator) {}
 
-  private static final class Errand {
+  private static final class PendingRequest {
     final ByteBuffer message;
     final long takenAtNanos;
     final long deadlineNanos;
     final Function<ByteBuffer, Answer> decoder;
     final Consumer<Answer> done;
 
-    Errand(
+    PendingRequest(
         ByteBuffer message,
         long takenAtNanos,
         long timeoutNanos,
@@ -59,7 +59,7 @@ final class CoordinatorForwarder {
   private final Peers peers;
   private final Cluster cluster;
   private final long partitionId;
-  private final Set<Errand> errands = new LinkedHashSet<>();
+  private final Set<PendingRequest> pending = new LinkedHashSet<>();
   private final GroupRequestBudget budget;
   private @Nullable Target target;
   private boolean searching;
@@ -90,34 +90,34 @@ final class CoordinatorForwarder {
       done.accept(Answer.refusal(error));
       return;
     }
-    var errand = new Errand(message, loop.nanos(), timeoutNanos, decoder, done);
-    errands.add(errand);
+    var request = new PendingRequest(message, loop.nanos(), timeoutNanos, decoder, done);
+    pending.add(request);
     budget.charge(weightBytes(message));
     if (target != null) {
-      dispatch(errand, target);
+      dispatch(request, target);
     } else if (!searching) {
       beginSearch();
     }
   }
 
-  private void dispatch(Errand errand, Target to) {
+  private void dispatch(PendingRequest request, Target to) {
     long sentIn = search;
     peers
         .rpc()
         .call(
             to.node(),
             Service.GROUPS,
-            Envelope.address(errand.message, partitionId, to.coordinator()),
-            Math.max(1, errand.deadlineNanos - loop.nanos()),
-            errand.decoder,
+            Envelope.address(request.message, partitionId, to.coordinator()),
+            Math.max(1, request.deadlineNanos - loop.nanos()),
+            request.decoder,
             answer -> {
               if (sentIn != search) {
                 return;
               }
               if (answer != null && answer.error() != Errors.NOT_COORDINATOR) {
-                finish(errand, answer);
-              } else if (loop.nanos() >= errand.deadlineNanos) {
-                finish(errand, Answer.refusal(Errors.NOT_COORDINATOR));
+                finish(request, answer);
+              } else if (loop.nanos() >= request.deadlineNanos) {
+                finish(request, Answer.refusal(Errors.NOT_COORDINATOR));
               } else {
                 beginSearch();
               }
@@ -139,7 +139,7 @@ final class CoordinatorForwarder {
     Placement placement = cluster.metadata().placement(partitionId);
     if (placement == null || waitedNanos > GIVE_UP_NANOS) {
       searching = false;
-      List.copyOf(errands).forEach(e -> finish(e, Answer.refusal(Errors.NOT_COORDINATOR)));
+      List.copyOf(pending).forEach(e -> finish(e, Answer.refusal(Errors.NOT_COORDINATOR)));
       return;
     }
     for (ReplicaSlot slot : placement.allSlots()) {
@@ -164,22 +164,22 @@ final class CoordinatorForwarder {
   private void found(Target coordinator) {
     target = coordinator;
     searching = false;
-    for (Errand errand : errands) {
+    for (PendingRequest request : pending) {
       // A coordinator that is on this node already is found within the cycle.
-      if (loop.nanos() > errand.takenAtNanos) {
-        Envelope.markHeld(errand.message);
+      if (loop.nanos() > request.takenAtNanos) {
+        Envelope.markHeld(request.message);
       }
-      dispatch(errand, coordinator);
+      dispatch(request, coordinator);
     }
   }
 
-  private void finish(Errand errand, Answer answer) {
-    errands.remove(errand);
-    budget.charge(-weightBytes(errand.message));
-    errand.done.accept(answer);
+  private void finish(PendingRequest request, Answer answer) {
+    pending.remove(request);
+    budget.charge(-weightBytes(request.message));
+    request.done.accept(answer);
   }
 
   private static int weightBytes(ByteBuffer message) {
-    return ERRAND_OVERHEAD_BYTES + message.remaining();
+    return REQUEST_OVERHEAD_BYTES + message.remaining();
   }
 }

@@ -18,14 +18,14 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Stands in front of a {@link Coordinator} for one leadership, and decides when each request may
- * start and when its answer may leave. Requests start in order, once the ledger is loaded. An
+ * Stands in front of a {@link GroupCoordinator} for one leadership, and decides when each request
+ * may start and when its answer may leave. Requests start in order, once the ledger is loaded. An
  * answer leaves once all that it could reflect is saved. If the leadership ends first, it is
  * NOT_COORDINATOR.
  */
 final class CoordinatorRuntime {
 
-  private static final int TICKET_OVERHEAD_BYTES = 256;
+  private static final int REQUEST_OVERHEAD_BYTES = 256;
 
   /** Tells this leadership from every other, on this node or another. */
   final long id;
@@ -34,10 +34,10 @@ final class CoordinatorRuntime {
   private final Cluster cluster;
   private final LeaderHandle leadership;
   private final GroupStateLog state;
-  private final Coordinator coordinator;
+  private final GroupCoordinator coordinator;
   private final Compaction compaction;
-  private final Set<Ticket> open = new LinkedHashSet<>();
-  private final Deque<Ticket> unstarted = new ArrayDeque<>();
+  private final Set<OpenRequest> open = new LinkedHashSet<>();
+  private final Deque<OpenRequest> unstarted = new ArrayDeque<>();
   private final GroupRequestBudget budget;
   private boolean loaded;
 
@@ -53,7 +53,7 @@ final class CoordinatorRuntime {
     this.cluster = cluster;
     this.leadership = leadership;
     this.state = new GroupStateLog(loop, leadership, stateBytes);
-    this.coordinator = new Coordinator(loop, cluster, leadership, state);
+    this.coordinator = new GroupCoordinator(loop, cluster, leadership, state);
     this.compaction = new Compaction(state, leadership);
   }
 
@@ -62,7 +62,7 @@ final class CoordinatorRuntime {
         () -> {
           loaded = true;
           startRequests();
-          coordinator.startSweeping();
+          coordinator.startExpiry();
         });
   }
 
@@ -70,27 +70,29 @@ final class CoordinatorRuntime {
     return state.table().weightBytes();
   }
 
-  void addPositions(List<CommittedOffset> positions, int most) {
+  void addCommittedOffsets(List<CommittedOffset> offsets, int limit) {
     if (loaded) {
-      state.table().addPositions(positions, most);
+      state.table().addCommittedOffsets(offsets, limit);
     }
   }
 
   void close() {
-    open.stream().toList().forEach(ticket -> ticket.send(Envelope.refusal(Errors.NOT_COORDINATOR)));
+    open.stream()
+        .toList()
+        .forEach(request -> request.send(Envelope.refusal(Errors.NOT_COORDINATOR)));
     unstarted.clear();
   }
 
   void take(Envelope envelope, int sizeBytes, Consumer<ByteBuffer> reply) {
-    var ticket = new Ticket(TICKET_OVERHEAD_BYTES + sizeBytes, envelope, reply);
+    var request = new OpenRequest(REQUEST_OVERHEAD_BYTES + sizeBytes, envelope, reply);
     boolean busy = !budget.hasRoomFor(0) || state.isBacklogged();
-    if (busy && !(loaded && unstarted.isEmpty() && ticket.api() == ApiKeys.HEARTBEAT)) {
+    if (busy && !(loaded && unstarted.isEmpty() && request.api() == ApiKeys.HEARTBEAT)) {
       reply.accept(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
       return;
     }
-    open.add(ticket);
-    budget.charge(ticket.weightBytes);
-    unstarted.add(ticket);
+    open.add(request);
+    budget.charge(request.weightBytes);
+    unstarted.add(request);
     startRequests();
   }
 
@@ -100,23 +102,23 @@ final class CoordinatorRuntime {
     }
     while (!unstarted.isEmpty()
         && unstarted.element().envelope.metadataVersion() <= cluster.metadata().version()) {
-      Ticket ticket = unstarted.remove();
-      if (ticket.mayHaveLongAnswer() && !budget.hasRoomFor(-ticket.weightBytes)) {
+      OpenRequest request = unstarted.remove();
+      if (request.mayHaveLongAnswer() && !budget.hasRoomFor(-request.weightBytes)) {
         // Such requests are small, so any number may have been let in while none could start.
-        ticket.send(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+        request.send(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
       } else {
-        coordinator.handle(ticket.envelope, ticket);
+        coordinator.handle(request.envelope, request);
       }
     }
     compaction.startIfDue();
   }
 
-  private final class Ticket implements GroupReply<ApiMessage> {
+  private final class OpenRequest implements GroupReply<ApiMessage> {
     private final Envelope envelope;
     private final Consumer<ByteBuffer> reply;
     private int weightBytes;
 
-    Ticket(int weightBytes, Envelope envelope, Consumer<ByteBuffer> reply) {
+    OpenRequest(int weightBytes, Envelope envelope, Consumer<ByteBuffer> reply) {
       this.weightBytes = weightBytes;
       this.envelope = envelope;
       this.reply = reply;

@@ -24,8 +24,8 @@ record GroupExpiry(
     Cluster cluster,
     LeaderHandle leadership,
     GroupStateLog state,
-    Consumer<String> wake) {
-  private static final int FACTS_PER_STEP = 256;
+    Consumer<String> activate) {
+  private static final int RECORDS_PER_STEP = 256;
   private static final long STEP_NANOS = Nanos.millis(10);
   private static final long REST_NANOS = Nanos.seconds(60);
 
@@ -38,7 +38,7 @@ record GroupExpiry(
       return;
     }
     GroupRecordKey last = visited;
-    for (int i = 0; i < FACTS_PER_STEP && !state.isBacklogged(); i++) {
+    for (int i = 0; i < RECORDS_PER_STEP && !state.isBacklogged(); i++) {
       var next = state.table().after(last);
       if (next == null) {
         loop.schedule(REST_NANOS, this::start);
@@ -48,15 +48,15 @@ record GroupExpiry(
       if (isObsolete(last, next.getValue())) {
         state.put(last, null);
       } else if (next.getValue() instanceof Summary summary && summary.phase() != Phase.EMPTY) {
-        wake.accept(last.group());
+        activate.accept(last.group());
       }
     }
     GroupRecordKey reached = last;
     loop.schedule(STEP_NANOS, () -> stepAfter(reached));
   }
 
-  private boolean isObsolete(GroupRecordKey key, GroupRecord fact) {
-    return switch (fact) {
+  private boolean isObsolete(GroupRecordKey key, GroupRecord record) {
+    return switch (record) {
       case Membership _ -> false;
       case Summary _ -> {
         var next = state.table().after(key);

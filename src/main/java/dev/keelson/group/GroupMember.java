@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A membership, with what only its present coordinator knows: its session and what it awaits. */
 final class GroupMember {
-  Membership fact;
+  Membership membership;
   @Nullable GroupReply<? super JoinGroupResponseData> joining;
   @Nullable GroupReply<? super SyncGroupResponseData> syncing;
   private long heardNanos;
 
-  GroupMember(Membership fact, long nowNanos) {
-    this.fact = fact;
+  GroupMember(Membership membership, long nowNanos) {
+    this.membership = membership;
     this.heardNanos = nowNanos;
   }
 
@@ -29,7 +29,7 @@ final class GroupMember {
   }
 
   boolean isExpired(long nowNanos) {
-    return !isWaiting() && nowNanos - heardNanos > Nanos.millis(fact.sessionMillis());
+    return !isWaiting() && nowNanos - heardNanos > Nanos.millis(membership.sessionMillis());
   }
 
   void answerJoin(JoinGroupResponseData response, long nowNanos) {

@@ -52,9 +52,12 @@ final class GroupMembers {
     GroupMember member = bySlot.get(Membership.slot(memberId, instance));
     if (member == null && instance == null) {
       // Old versions of a request cannot carry a static member's name.
-      return all().stream().filter(m -> m.fact.memberId().equals(memberId)).findAny().orElse(null);
+      return all().stream()
+          .filter(m -> m.membership.memberId().equals(memberId))
+          .findAny()
+          .orElse(null);
     }
-    return member != null && member.fact.memberId().equals(memberId) ? member : null;
+    return member != null && member.membership.memberId().equals(memberId) ? member : null;
   }
 
   Errors whyNotFound(@Nullable String instance) {
@@ -64,27 +67,29 @@ final class GroupMembers {
   }
 
   /** By how much {@link #put} would change the table's weight. */
-  int growthBytes(Membership fact) {
-    return state.table().growthBytes(GroupRecordKey.membership(group, fact.slot()), fact);
+  int growthBytes(Membership membership) {
+    return state
+        .table()
+        .growthBytes(GroupRecordKey.membership(group, membership.slot()), membership);
   }
 
   /** Adds a member, or updates the one in its slot. */
-  GroupMember put(Membership fact) {
-    GroupMember member = bySlot.get(fact.slot());
-    if (member == null || !member.fact.equals(fact)) {
-      state.put(GroupRecordKey.membership(group, fact.slot()), fact);
+  GroupMember put(Membership membership) {
+    GroupMember member = bySlot.get(membership.slot());
+    if (member == null || !member.membership.equals(membership)) {
+      state.put(GroupRecordKey.membership(group, membership.slot()), membership);
     }
     if (member == null) {
-      member = new GroupMember(fact, loop.nanos());
-      bySlot.put(fact.slot(), member);
+      member = new GroupMember(membership, loop.nanos());
+      bySlot.put(membership.slot(), member);
     }
-    member.fact = fact;
+    member.membership = membership;
     return member;
   }
 
   void remove(GroupMember member) {
-    bySlot.remove(member.fact.slot());
-    state.put(GroupRecordKey.membership(group, member.fact.slot()), null);
+    bySlot.remove(member.membership.slot());
+    state.put(GroupRecordKey.membership(group, member.membership.slot()), null);
     member.interrupt(Errors.UNKNOWN_MEMBER_ID, loop.nanos());
   }
 
@@ -96,15 +101,15 @@ final class GroupMembers {
   }
 
   /** Of the protocols common to all, the first choice of the most members. */
-  String favouriteProtocol() {
+  String selectProtocol() {
     Map<String, Integer> votes = new LinkedHashMap<>();
-    for (Protocol protocol : all().iterator().next().fact.protocols()) {
+    for (Protocol protocol : all().iterator().next().membership.protocols()) {
       if (all().stream().allMatch(member -> offers(member, protocol.name()))) {
         votes.put(protocol.name(), 0);
       }
     }
     for (GroupMember member : all()) {
-      member.fact.protocols().stream()
+      member.membership.protocols().stream()
           .filter(protocol -> votes.containsKey(protocol.name()))
           .findFirst()
           .ifPresent(protocol -> votes.merge(protocol.name(), 1, Integer::sum));
@@ -115,7 +120,7 @@ final class GroupMembers {
   /** The topics that any member reads, if the members are consumers. */
   Set<String> subscribedTopics() {
     Set<String> topics = new HashSet<>();
-    all().forEach(member -> topics.addAll(topicsOf(member.fact)));
+    all().forEach(member -> topics.addAll(topicsOf(member.membership)));
     return topics;
   }
 
@@ -131,6 +136,6 @@ final class GroupMembers {
   }
 
   private static boolean offers(GroupMember member, String protocol) {
-    return member.fact.metadataFor(protocol) != null;
+    return member.membership.metadataFor(protocol) != null;
   }
 }

@@ -56,8 +56,8 @@ public final class Groups {
   private final long partitionBytes;
   private final HeapAccount.Share forwarded;
   private final HeapAccount.Share coordinated;
-  private final Map<Long, CoordinatorRuntime> desks = new TreeMap<>();
-  private final Map<Long, CoordinatorForwarder> couriers = new HashMap<>();
+  private final Map<Long, CoordinatorRuntime> runtimes = new TreeMap<>();
+  private final Map<Long, CoordinatorForwarder> forwarders = new HashMap<>();
   private final List<Runnable> awaitingTopic = new ArrayList<>();
 
   /**
@@ -73,7 +73,7 @@ public final class Groups {
       Cluster cluster,
       HeapAccount account,
       long stateBytes) {
-    this.partitionBytes = Math.min(GroupLimits.MOST_PARTITION_BYTES, stateBytes / PARTITIONS);
+    this.partitionBytes = Math.min(GroupLimits.MAX_PARTITION_BYTES, stateBytes / PARTITIONS);
     this.forwarded = GroupRequestBudget.ofNode(account, GroupLimits.groupBytes(partitionBytes));
     this.coordinated = GroupRequestBudget.ofNode(account, GroupLimits.groupBytes(partitionBytes));
     this.loop = loop;
@@ -86,14 +86,15 @@ public final class Groups {
             Service.GROUPS,
             Envelope.Addressed::decode,
             (from, message, reply) ->
-                called(message, answer -> reply.accept(unlessCrowded(from, answer))));
+                onRequest(message, answer -> reply.accept(unlessBacklogged(from, answer))));
     partitions.onLeadership(this::coordinate);
-    cluster.onChange(() -> List.copyOf(desks.values()).forEach(CoordinatorRuntime::startRequests));
+    cluster.onChange(
+        () -> List.copyOf(runtimes.values()).forEach(CoordinatorRuntime::startRequests));
   }
 
   /** The heap that the members and offsets of the groups coordinated here take. */
   public long stateBytes() {
-    return desks.values().stream().mapToLong(CoordinatorRuntime::stateBytes).sum();
+    return runtimes.values().stream().mapToLong(CoordinatorRuntime::stateBytes).sum();
   }
 
   /** Creates the topic if need be, and calls back whether or not that worked. */
@@ -154,11 +155,11 @@ public final class Groups {
     }
   }
 
-  /** The offsets that groups coordinated here have committed, up to {@code most} of them. */
-  public List<CommittedOffset> positions(int most) {
-    var positions = new ArrayList<CommittedOffset>();
-    desks.values().forEach(desk -> desk.addPositions(positions, most));
-    return positions;
+  /** The offsets that groups coordinated here have committed, up to {@code limit} of them. */
+  public List<CommittedOffset> committedOffsets(int limit) {
+    var offsets = new ArrayList<CommittedOffset>();
+    runtimes.values().forEach(runtime -> runtime.addCommittedOffsets(offsets, limit));
+    return offsets;
   }
 
   /** Lists the groups in one partition. */
@@ -188,8 +189,8 @@ public final class Groups {
             version,
             request);
     short apiKey = request.apiKey();
-    CoordinatorForwarder courier =
-        couriers.computeIfAbsent(
+    CoordinatorForwarder forwarder =
+        forwarders.computeIfAbsent(
             partitionId,
             _ ->
                 new CoordinatorForwarder(
@@ -198,7 +199,7 @@ public final class Groups {
     ByteBuffer message = envelope.encode();
     loop.runOrFail(
         () ->
-            courier.send(
+            forwarder.send(
                 message,
                 awaitsMembers ? REBALANCE_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
                 bytes -> Envelope.Answer.decode(bytes, apiKey, version),
@@ -215,24 +216,24 @@ public final class Groups {
   }
 
   /** A short request can have a long answer, and those must not pile up in a link. */
-  private ByteBuffer unlessCrowded(int node, ByteBuffer answer) {
+  private ByteBuffer unlessBacklogged(int node, ByteBuffer answer) {
     return answer.remaining() > SHORT_ANSWER_BYTES && peers.rpc().queuedBytes(node) > partitionBytes
         ? Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS)
         : answer;
   }
 
-  private void called(Envelope.Addressed message, Consumer<ByteBuffer> reply) {
+  private void onRequest(Envelope.Addressed message, Consumer<ByteBuffer> reply) {
     long partitionId = message.partitionId();
     Envelope envelope = message.envelope();
     coordinate(partitions.leadership(partitionId));
-    CoordinatorRuntime desk = desks.get(partitionId);
+    CoordinatorRuntime runtime = runtimes.get(partitionId);
     if (envelope == null) {
       reply.accept(
-          desk == null
+          runtime == null
               ? ByteBuffer.allocate(0)
-              : ByteBuffer.allocate(Long.BYTES).putLong(0, desk.id));
-    } else if (desk != null && desk.id == message.coordinator()) {
-      desk.take(envelope, message.sizeBytes(), reply);
+              : ByteBuffer.allocate(Long.BYTES).putLong(0, runtime.id));
+    } else if (runtime != null && runtime.id == message.coordinator()) {
+      runtime.take(envelope, message.sizeBytes(), reply);
     } else {
       reply.accept(Envelope.refusal(Errors.NOT_COORDINATOR));
     }
@@ -243,22 +244,22 @@ public final class Groups {
     Topic topic = topic();
     if (leadership == null
         || leadership.isOver()
-        || desks.containsKey(leadership.partitionId())
+        || runtimes.containsKey(leadership.partitionId())
         || topic == null
         || !topic.partitionIds().contains(leadership.partitionId())) {
       return;
     }
-    var desk =
+    var runtime =
         new CoordinatorRuntime(
             loop, cluster, leadership, partitionBytes, new GroupRequestBudget(coordinated));
-    desks.put(leadership.partitionId(), desk);
+    runtimes.put(leadership.partitionId(), runtime);
     leadership.watch(
         () -> {
-          if (leadership.isOver() && desks.remove(leadership.partitionId(), desk)) {
-            desk.close();
+          if (leadership.isOver() && runtimes.remove(leadership.partitionId(), runtime)) {
+            runtime.close();
           }
         });
-    desk.open();
+    runtime.open();
   }
 
   private boolean isLedHere(long partitionId) {

@@ -39,7 +39,7 @@ public final class LagMetrics {
     metrics.<CommittedOffset>gauges(
         "group_committed_offset",
         "The offset that a group coordinated here will read next.",
-        () -> groups.positions(MAX_POSITIONS),
+        () -> groups.committedOffsets(MAX_POSITIONS),
         at ->
             new Metrics.Series(
                 labels(at.topic(), at.partition()).add("group", at.group()), (double) at.offset()));

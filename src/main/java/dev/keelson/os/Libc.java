@@ -8,26 +8,44 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
-/** A function of the C library that returns an int. One that the system lacks returns -1. */
+/**
+ * One function of the C library that returns an int, for the few system calls that the JDK does not
+ * offer. Making one takes milliseconds, so callers keep it. A function that this system lacks
+ * returns -1, as a call that failed does.
+ */
 public final class Libc {
+  private final String function;
   private final @Nullable MethodHandle handle;
 
-  @SuppressWarnings("restricted")
   public Libc(String function, MemoryLayout... arguments) {
+    this(function, FunctionDescriptor.of(JAVA_INT, arguments));
+  }
+
+  @SuppressWarnings("restricted")
+  private Libc(String function, FunctionDescriptor signature, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
-    handle =
+    this.function = function;
+    this.handle =
         linker
             .defaultLookup()
             .find(function)
-            .map(at -> linker.downcallHandle(at, FunctionDescriptor.of(JAVA_INT, arguments)))
+            .map(address -> linker.downcallHandle(address, signature, options))
             .orElse(null);
+  }
+
+  /** A function that C declares with an ellipsis after its first {@code fixedArguments}. */
+  public static Libc variadic(String function, int fixedArguments, MemoryLayout... arguments) {
+    return new Libc(
+        function,
+        FunctionDescriptor.of(JAVA_INT, arguments),
+        Linker.Option.firstVariadicArg(fixedArguments));
   }
 
   public int call(Object... arguments) {
     try {
       return handle == null ? -1 : (int) handle.invokeWithArguments(arguments);
     } catch (Throwable e) {
-      throw new LinkageError("cannot call the C library", e);
+      throw new LinkageError("cannot call " + function + " in the C library", e);
     }
   }
 }

@@ -10,8 +10,8 @@ import dev.keelson.loop.Nanos;
  * @param indexStrideBytes how much of a segment lies between two points of its index
  * @param checkpointBytes how much write-ahead log a checkpoint is due after
  * @param reserveBytes the free space below which the disk counts as full
- * @param sweepNanos the longest that entries wait to be moved to segments. The other background
- *     work is timed in multiples of it.
+ * @param flushIntervalNanos the longest that entries wait to be moved to segments. The other
+ *     background work is timed in multiples of it.
  */
 public record StoreSettings(
     int nodeId,
@@ -22,7 +22,7 @@ public record StoreSettings(
     int indexStrideBytes,
     long checkpointBytes,
     long reserveBytes,
-    long sweepNanos) {
+    long flushIntervalNanos) {
 
   public StoreSettings {
     if (Integer.bitCount(chunkBytes) != 1 || chunkBytes < 256 || memoryBytes < 8L * chunkBytes) {

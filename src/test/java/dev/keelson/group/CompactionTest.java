@@ -31,11 +31,11 @@ class CompactionTest {
   /** Most partitions are committed once, so only the copies that compaction makes can keep them. */
   @ParameterizedTest
   @MethodSource("seeds")
-  void streamStaysShortAndPowerCutsAtAnyPointLoseNothing(long seed) {
+  void partitionStaysShortAndPowerCutsAtAnyPointLoseNothing(long seed) {
     var random = new SplittableRandom(seed);
-    var depot = new Depot(seed);
-    var topic = requireNonNull(depot.cluster.metadata().topic(Depot.TOPIC));
-    Reader reader = depot.reader();
+    var depot = new GroupCluster(seed);
+    var topic = requireNonNull(depot.cluster.metadata().topic(GroupCluster.TOPIC));
+    ScriptedConsumer reader = depot.reader();
     depot.cluster.submit(reader.via, new AddPartitions(topic.id(), PARTITIONS));
     for (int partition = 0; partition < PARTITIONS; partition++) {
       assertThat(depot.await(reader.commit(partition, 0, METADATA))).isEqualTo(Errors.NONE);
@@ -59,7 +59,7 @@ class CompactionTest {
       // This one is asked in the instant of the power cut, so it may be refused. No later one may.
       assertThat(depot.await(reader.fetch(0)))
           .satisfiesAnyOf(
-              offset -> assertThat(offset).isEqualTo(Reader.REFUSED),
+              offset -> assertThat(offset).isEqualTo(ScriptedConsumer.REFUSED),
               offset -> assertThat(offset).isBetween(atLeastFirst, sent[0]));
       for (int partition = 0; partition < PARTITIONS; partition++) {
         long atLeast = acknowledged[partition];
@@ -72,7 +72,7 @@ class CompactionTest {
     assertThat(leadership.endOffset() - leadership.startOffset()).isLessThan(500);
   }
 
-  private void commit(Reader reader, int partition) {
+  private void commit(ScriptedConsumer reader, int partition) {
     long offset = ++sent[partition];
     var _ =
         reader

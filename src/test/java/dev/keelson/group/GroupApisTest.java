@@ -1,7 +1,7 @@
 package dev.keelson.group;
 
-import static dev.keelson.group.Depot.GROUP;
-import static dev.keelson.group.Depot.TOPIC;
+import static dev.keelson.group.GroupCluster.GROUP;
+import static dev.keelson.group.GroupCluster.TOPIC;
 import static dev.keelson.loop.Nanos.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,7 +67,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The group APIs as bytes, through the door of the coordinator's node. */
 class GroupApisTest {
-  private final Depot depot = new Depot();
+  private final GroupCluster depot = new GroupCluster();
   private final SimNode node = depot.coordinator();
   private final Set<String> forbidden = new HashSet<>();
   private final Map<ApiKeys, ApiVersion> advertised = new EnumMap<>(ApiKeys.class);
@@ -113,7 +113,7 @@ class GroupApisTest {
   void groupLivesAndDiesInEveryVersion(int nearestVersion) {
     version = nearestVersion;
     assertThat(findCoordinator()).isEqualTo(depot.coordinator().id());
-    Reader other = depot.reader();
+    ScriptedConsumer other = depot.reader();
     other.instance = "other";
     String me = version >= 4 ? join("").memberId() : "";
     var _ = other.join();

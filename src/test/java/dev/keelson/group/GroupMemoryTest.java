@@ -20,24 +20,25 @@ import org.junit.jupiter.api.Test;
 class GroupMemoryTest {
   private static final int MEMBER_BYTES = 500_000;
 
-  private final Depot depot = new Depot();
+  private final GroupCluster depot = new GroupCluster();
 
   @Test
-  void membersBeyondTheStreamsShareAreRefused() {
+  void membersBeyondThePartitionsShareAreRefused() {
     List<CompletableFuture<JoinGroupResponseData>> joins =
         IntStream.range(0, 12).mapToObj(this::join).toList();
 
     assertThat(joins.stream().map(depot::await).filter(joined -> joined.errorCode() == 0))
-        .hasSizeBetween(1, (int) (Depot.STATE_BYTES / 8 / MEMBER_BYTES));
+        .hasSizeBetween(1, (int) (GroupCluster.STATE_BYTES / 8 / MEMBER_BYTES));
   }
 
   @Test
   void crowdThatAsksForALargeAnswerIsToldToTryAgain() {
     JoinGroupResponseData joined = depot.await(join(0));
-    var sync = new SyncGroupRequestData().setGroupId(Depot.GROUP).setMemberId(joined.memberId());
+    var sync =
+        new SyncGroupRequestData().setGroupId(GroupCluster.GROUP).setMemberId(joined.memberId());
     sync.setGenerationId(joined.generationId());
     depot.await(depot.call(depot.coordinator(), sync, 3, _ -> new SyncGroupResponseData()));
-    var describe = new DescribeGroupsRequestData().setGroups(List.of(Depot.GROUP));
+    var describe = new DescribeGroupsRequestData().setGroups(List.of(GroupCluster.GROUP));
 
     List<CompletableFuture<DescribeGroupsResponseData>> answers =
         Stream.generate(
@@ -53,7 +54,8 @@ class GroupMemoryTest {
   }
 
   private CompletableFuture<JoinGroupResponseData> join(int member) {
-    var request = new JoinGroupRequestData().setGroupId(Depot.GROUP).setProtocolType("bulky");
+    var request =
+        new JoinGroupRequestData().setGroupId(GroupCluster.GROUP).setProtocolType("bulky");
     request.setSessionTimeoutMs(10_000).setRebalanceTimeoutMs(10_000);
     request.setGroupInstanceId("member " + member);
     var protocol = new JoinGroupRequestProtocol().setName("range");

@@ -16,10 +16,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MovingCoordinatorTest {
-  private final Depot depot = new Depot();
+  private final GroupCluster depot = new GroupCluster();
   private final SimNode first = depot.coordinator();
-  private final Reader north = depot.reader();
-  private final Reader south = depot.reader();
+  private final ScriptedConsumer north = depot.reader();
+  private final ScriptedConsumer south = depot.reader();
   private final List<CompletableFuture<Errors>> answers = new ArrayList<>();
   private final List<Long> commitNanos = new ArrayList<>();
   private long committed;
@@ -99,7 +99,7 @@ class MovingCoordinatorTest {
     var fetched = north.fetch(0);
     first.resume();
 
-    assertThat(depot.await(fetched)).isEqualTo(Reader.REFUSED);
+    assertThat(depot.await(fetched)).isEqualTo(ScriptedConsumer.REFUSED);
   }
 
   @Test
@@ -146,7 +146,7 @@ class MovingCoordinatorTest {
   private void moveCoordinator() {
     SimNode slow = depot.coordinator();
     slow.disk().setSyncNanos(seconds(2));
-    var _ = depot.cluster.publish(Depot.TOPIC, "parcel");
+    var _ = depot.cluster.publish(GroupCluster.TOPIC, "parcel");
     depot.cluster.await("a hand-off", () -> !depot.coordinator().equals(slow));
     slow.disk().setSyncNanos(millis(2));
     depot.cluster.runFor(seconds(3));

@@ -7,9 +7,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class RebalanceTest {
-  private final Depot depot = new Depot();
-  private final Reader north = depot.reader();
-  private final Reader south = depot.reader();
+  private final GroupCluster depot = new GroupCluster();
+  private final ScriptedConsumer north = depot.reader();
+  private final ScriptedConsumer south = depot.reader();
 
   @Test
   void membersThatStartTogetherShareTheFirstGeneration() {
@@ -65,7 +65,7 @@ class RebalanceTest {
     var _ = north.join();
     depot.await(south.join());
     depot.cluster.runFor(seconds(1));
-    Reader leader = north.leads() ? north : south;
+    ScriptedConsumer leader = north.leads() ? north : south;
     var synced = (north.leads() ? south : north).sync();
 
     beatFor(leader, 31);
@@ -98,7 +98,7 @@ class RebalanceTest {
   void staticMemberThatRestartsKeepsItsShareAndFencesItsFormerSelf() {
     north.instance = "north";
     depot.form(north, south);
-    Reader restarted = depot.reader();
+    ScriptedConsumer restarted = depot.reader();
     restarted.instance = "north";
 
     depot.form(restarted);
@@ -108,7 +108,7 @@ class RebalanceTest {
     assertThat(depot.await(north.commit(1))).isEqualTo(Errors.FENCED_INSTANCE_ID);
   }
 
-  private void beatFor(Reader reader, int durationSeconds) {
+  private void beatFor(ScriptedConsumer reader, int durationSeconds) {
     for (int second = 0; second < durationSeconds; second++) {
       var _ = reader.heartbeat();
       depot.cluster.runFor(seconds(1));

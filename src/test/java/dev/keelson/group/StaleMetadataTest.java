@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class StaleMetadataTest {
   @Test
   void offsetOfADeletedTopicIsNotGivenOutByNodesThatForgotTheDeletion() {
-    var depot = new Depot(Simulation.ofNodes(9));
+    var depot = new GroupCluster(Simulation.ofNodes(9));
     Simulation cluster = depot.cluster;
     List<SimNode> seeds = cluster.nodes().subList(0, 3);
     List<SimNode> others = cluster.nodes().subList(3, 9);
@@ -22,15 +22,15 @@ class StaleMetadataTest {
     cluster.runFor(seconds(2));
 
     others.forEach(node -> node.disk().freeze());
-    var topic = requireNonNull(cluster.metadata().topic(Depot.TOPIC));
+    var topic = requireNonNull(cluster.metadata().topic(GroupCluster.TOPIC));
     cluster.submit(seeds.getFirst(), new DeleteTopics(List.of(topic.id())));
     cluster.nodes().forEach(SimNode::cutPower);
     others.forEach(node -> node.disk().thaw());
     others.forEach(SimNode::start);
     cluster.runFor(seconds(10));
 
-    assertThat(depot.coordinator().metadata().topic(Depot.TOPIC)).isNotNull();
-    assertThat(depot.await(depot.reader().fetch(0))).isEqualTo(Reader.REFUSED);
+    assertThat(depot.coordinator().metadata().topic(GroupCluster.TOPIC)).isNotNull();
+    assertThat(depot.await(depot.reader().fetch(0))).isEqualTo(ScriptedConsumer.REFUSED);
 
     seeds.forEach(SimNode::start);
     cluster.runFor(seconds(5));

@@ -123,6 +123,6 @@ public record RunSettings(
         store.indexStrideBytes(),
         store.checkpointBytes(),
         store.reserveBytes(),
-        store.sweepNanos());
+        store.flushIntervalNanos());
   }
 }

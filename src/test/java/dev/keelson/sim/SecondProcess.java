@@ -67,7 +67,7 @@ public final class SecondProcess {
           DiskStore.open(
               loop,
               disk,
-              disk.lanes(loop),
+              disk.queues(loop),
               simulation.setup.store.apply(id),
               failure -> {
                 throw new AssertionError(failure);

@@ -273,7 +273,7 @@ public final class SimNode {
     try {
       opened =
           DiskStore.open(
-              loop, disk, disk.lanes(loop), setup.store.apply(id), e -> diskFailed(loop, e));
+              loop, disk, disk.queues(loop), setup.store.apply(id), e -> diskFailed(loop, e));
     } catch (IOException e) {
       loop.kill();
       disk.crash();

@@ -13,9 +13,9 @@ public final class GroupLimits {
   public static final int MEMBER_BYTES = 1 << 20;
 
   /** For the facts in one partition, on a node that has memory enough. */
-  public static final int MOST_PARTITION_BYTES = 32 << 20;
+  public static final int MAX_PARTITION_BYTES = 32 << 20;
 
-  private static final int MOST_GROUP_BYTES = 8 << 20;
+  private static final int MAX_GROUP_BYTES = 8 << 20;
 
   public static final int MIN_SESSION_MILLIS = 1000;
   public static final int MAX_SESSION_MILLIS = 30 * 60 * 1000;
@@ -30,6 +30,6 @@ public final class GroupLimits {
 
   /** A group's members and offsets together; so also the most that one answer holds. */
   public static long groupBytes(long partitionBytes) {
-    return Math.min(MOST_GROUP_BYTES, partitionBytes - partitionBytes / 4);
+    return Math.min(MAX_GROUP_BYTES, partitionBytes - partitionBytes / 4);
   }
 }

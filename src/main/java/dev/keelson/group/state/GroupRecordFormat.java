@@ -25,7 +25,7 @@ final class GroupRecordFormat {
 
   private GroupRecordFormat() {}
 
-  static byte[] encode(GroupRecordKey key, @Nullable GroupRecord fact) {
+  static byte[] encode(GroupRecordKey key, @Nullable GroupRecord record) {
     var bytes = new ByteArrayOutputStream(96);
     try (var out = new DataOutputStream(bytes)) {
       out.writeByte(VERSION);
@@ -33,8 +33,8 @@ final class GroupRecordFormat {
       out.writeByte(key.kind().ordinal());
       out.writeUTF(key.name());
       out.writeInt(key.partition());
-      out.writeBoolean(fact != null);
-      switch (fact) {
+      out.writeBoolean(record != null);
+      switch (record) {
         case null -> {}
         case Summary summary -> write(out, summary);
         case Membership membership -> write(out, membership);

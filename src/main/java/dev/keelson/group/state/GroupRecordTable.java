@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest fact for each key in one partition, and what they weigh. */
 public final class GroupRecordTable {
-  private final NavigableMap<GroupRecordKey, GroupRecord> facts = new TreeMap<>();
+  private final NavigableMap<GroupRecordKey, GroupRecord> records = new TreeMap<>();
   private final NavigableMap<String, Summary> summaries = new TreeMap<>();
   private final Map<String, Integer> bytesByGroup = new HashMap<>();
   private final long limitBytes;
@@ -27,21 +27,21 @@ public final class GroupRecordTable {
   }
 
   /** Sets a fact, or with null removes it. */
-  public void apply(GroupRecordKey key, @Nullable GroupRecord fact) {
-    int growthBytes = growthBytes(key, fact);
+  public void apply(GroupRecordKey key, @Nullable GroupRecord record) {
+    int growthBytes = growthBytes(key, record);
     weightBytes += growthBytes;
     if (bytesByGroup.merge(key.group(), growthBytes, Integer::sum) == 0) {
       bytesByGroup.remove(key.group());
     }
-    if (fact == null) {
-      facts.remove(key);
+    if (record == null) {
+      records.remove(key);
     } else {
-      facts.put(key, fact);
+      records.put(key, record);
     }
-    if (fact instanceof GroupRecord.Offset offset) {
+    if (record instanceof GroupRecord.Offset offset) {
       latestMillis = Math.max(latestMillis, offset.commitMillis());
     }
-    if (fact instanceof Summary summary) {
+    if (record instanceof Summary summary) {
       latestMillis = Math.max(latestMillis, summary.sinceMillis());
       summaries.put(key.group(), summary);
     } else if (key.kind() == Kind.SUMMARY) {
@@ -50,8 +50,8 @@ public final class GroupRecordTable {
   }
 
   /** By how much {@link #apply} would change the weight. */
-  public int growthBytes(GroupRecordKey key, @Nullable GroupRecord fact) {
-    return weightBytes(key, fact) - weightBytes(key, facts.get(key));
+  public int growthBytes(GroupRecordKey key, @Nullable GroupRecord record) {
+    return weightBytes(key, record) - weightBytes(key, records.get(key));
   }
 
   /** What does not grow always fits, so that a full partition still serves the groups it has. */
@@ -78,44 +78,46 @@ public final class GroupRecordTable {
   }
 
   public @Nullable Offset offset(GroupRecordKey key) {
-    return (Offset) facts.get(key);
+    return (Offset) records.get(key);
   }
 
   public List<Membership> memberships(String group) {
     List<Membership> found = new ArrayList<>();
-    facts
+    records
         .subMap(GroupRecordKey.membership(group, ""), GroupRecordKey.offset(group, "", 0))
         .values()
-        .forEach(fact -> found.add((Membership) fact));
+        .forEach(record -> found.add((Membership) record));
     return found;
   }
 
   /** In order of topic and partition. */
   public List<GroupRecordKey> offsetKeys(String group) {
     return List.copyOf(
-        facts
+        records
             .subMap(GroupRecordKey.offset(group, "", 0), GroupRecordKey.summary(group + '\0'))
             .keySet());
   }
 
-  public void addPositions(List<CommittedOffset> positions, int most) {
-    for (var fact : facts.entrySet()) {
-      if (positions.size() >= most) {
+  public void addCommittedOffsets(List<CommittedOffset> offsets, int limit) {
+    for (var record : records.entrySet()) {
+      if (offsets.size() >= limit) {
         return;
       }
-      if (fact.getValue() instanceof Offset at) {
-        var key = fact.getKey();
-        positions.add(new CommittedOffset(key.group(), key.name(), key.partition(), at.offset()));
+      if (record.getValue() instanceof Offset at) {
+        var key = record.getKey();
+        offsets.add(new CommittedOffset(key.group(), key.name(), key.partition(), at.offset()));
       }
     }
   }
 
   /** The next fact, or with null the first: a way to walk the table while it changes. */
   public Map.@Nullable Entry<GroupRecordKey, GroupRecord> after(@Nullable GroupRecordKey key) {
-    return key == null ? facts.firstEntry() : facts.higherEntry(key);
+    return key == null ? records.firstEntry() : records.higherEntry(key);
   }
 
-  private static int weightBytes(GroupRecordKey key, @Nullable GroupRecord fact) {
-    return fact == null ? 0 : 2 * (key.group().length() + key.name().length()) + fact.weightBytes();
+  private static int weightBytes(GroupRecordKey key, @Nullable GroupRecord record) {
+    return record == null
+        ? 0
+        : 2 * (key.group().length() + key.name().length()) + record.weightBytes();
   }
 }

@@ -70,9 +70,9 @@ public final class GroupStateLog {
   }
 
   /** Sets a fact, or with null removes it. */
-  public void put(GroupRecordKey key, @Nullable GroupRecord fact) {
-    table.apply(key, fact);
-    byte[] change = GroupRecordFormat.encode(key, fact);
+  public void put(GroupRecordKey key, @Nullable GroupRecord record) {
+    table.apply(key, record);
+    byte[] change = GroupRecordFormat.encode(key, record);
     unsent.add(change);
     unsentBytes += change.length;
     madeChanges++;

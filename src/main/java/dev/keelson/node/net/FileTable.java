@@ -3,9 +3,7 @@ package dev.keelson.node.net;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
+import dev.keelson.os.Libc;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -40,22 +38,10 @@ final class FileTable {
       return;
     }
     int files = Math.toIntExact(clients + RESERVED_FILES);
-    Linker linker = Linker.nativeLinker();
-    MethodHandle fcntl =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("fcntl"),
-            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
-            Linker.Option.firstVariadicArg(2));
-    MethodHandle close =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("close"), FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-    try {
-      int last = (int) fcntl.invokeExact(STANDARD_ERROR, F_DUPFD, files - 1);
-      if (last >= 0) {
-        var _ = (int) close.invokeExact(last);
-      }
-    } catch (Throwable e) {
-      throw new LinkageError("fcntl", e);
+    Libc fcntl = Libc.variadic("fcntl", 2, JAVA_INT, JAVA_INT, JAVA_INT);
+    int last = fcntl.call(STANDARD_ERROR, F_DUPFD, files - 1);
+    if (last >= 0) {
+      new Libc("close", JAVA_INT).call(last);
     }
   }
 }

@@ -30,16 +30,16 @@ public final class CheckpointCodec {
    * A checkpoint that has been read. Its logs are not in it as images, but beside it, ready for the
    * write-ahead log's changes.
    */
-  public record Loaded(Checkpoint checkpoint, FolderFingerprint seal, List<LogState> logs) {}
+  public record Loaded(Checkpoint checkpoint, FolderFingerprint fingerprint, List<LogState> logs) {}
 
   private CheckpointCodec() {}
 
-  static void write(Checkpoint checkpoint, FolderFingerprint seal, OutputStream stream)
+  static void write(Checkpoint checkpoint, FolderFingerprint fingerprint, OutputStream stream)
       throws IOException {
     CRC32C crc = new CRC32C();
     DataOutputStream out = new DataOutputStream(new CheckedOutputStream(stream, crc));
     WalFrame.Place from = checkpoint.replayFrom();
-    write(out, seal.number(), seal.stamp());
+    write(out, fingerprint.number(), fingerprint.stamp());
     out.writeInt(checkpoint.incarnation());
 
     write(out, checkpoint.position(), checkpoint.salt(), checkpoint.walFileBytes());
@@ -93,7 +93,7 @@ public final class CheckpointCodec {
   static Loaded read(InputStream stream) throws IOException {
     CRC32C crc = new CRC32C();
     DataInputStream in = new DataInputStream(new CheckedInputStream(stream, crc));
-    FolderFingerprint seal = new FolderFingerprint(in.readLong(), in.readLong());
+    FolderFingerprint fingerprint = new FolderFingerprint(in.readLong(), in.readLong());
     Checkpoint checkpoint =
         new Checkpoint(
             in.readInt(),
@@ -117,7 +117,7 @@ public final class CheckpointCodec {
     require(
         Checksum.arePlausible(
             checkpoint.position(), from.position(), from.offset(), checkpoint.nextSegmentSerial()));
-    return new Loaded(checkpoint, seal, logs);
+    return new Loaded(checkpoint, fingerprint, logs);
   }
 
   private static Map<String, byte[]> readNotes(DataInputStream in) throws IOException {

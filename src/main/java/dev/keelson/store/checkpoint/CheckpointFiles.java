@@ -42,11 +42,11 @@ public final class CheckpointFiles {
   private final int bufferBytes;
 
   /** One checkpoint is on its way at a time, and the loop orders its steps. */
-  private long lastSeal;
+  private long lastFingerprint;
 
-  /** No seal in the folder has a higher number than {@code lastSeal}. */
-  public CheckpointFiles(Disk disk, StoreSettings settings, long lastSeal) {
-    this.lastSeal = lastSeal;
+  /** No seal in the folder has a higher number than {@code lastFingerprint}. */
+  public CheckpointFiles(Disk disk, StoreSettings settings, long lastFingerprint) {
+    this.lastFingerprint = lastFingerprint;
     this.disk = disk;
     this.nodeId = settings.nodeId();
     this.bufferBytes = settings.chunkBytes() / 2;
@@ -61,50 +61,50 @@ public final class CheckpointFiles {
   }
 
   /** About how much space a draft of this catalog would take. */
-  static long estimateBytes(StoreContents catalog) {
+  static long estimateBytes(StoreContents contents) {
     long bytes = FreeSpace.BLOCK_BYTES;
-    for (byte[] note : catalog.notes.values()) {
+    for (byte[] note : contents.notes.values()) {
       bytes += note.length;
     }
-    for (DiskLog log : catalog.logs.values()) {
+    for (DiskLog log : contents.logs.values()) {
       LogState state = log.state();
-      bytes += state.unspilledBytes() + 2L * state.snapshot().state().length;
+      bytes += state.unflushedBytes() + 2L * state.snapshot().state().length;
       bytes += 64L * (2 + state.segments().size());
     }
     return DRAFTS.size() * bytes;
   }
 
   /** Writes a checkpoint that does not count yet. */
-  public void draft(Checkpoint checkpoint) throws IOException {
+  public void writeDraft(Checkpoint checkpoint) throws IOException {
     for (String name : DRAFTS) {
       disk.delete(name);
     }
-    FolderFingerprint seal = FolderFingerprint.create(disk, ++lastSeal);
+    FolderFingerprint fingerprint = FolderFingerprint.create(disk, ++lastFingerprint);
     try (Disk.File first = disk.openOrCreate(DRAFTS.getFirst());
         Disk.File second = disk.openOrCreate(DRAFTS.getLast())) {
       var out = new BufferedOutputStream(new Output(List.of(first, second)), bufferBytes);
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
       header.putLong(MAGIC).putInt(VERSION).putInt(nodeId);
       out.write(header.putInt(Checksum.of(header, 0, CHECKED_BYTES)).array());
-      CheckpointCodec.write(checkpoint, seal, out);
+      CheckpointCodec.write(checkpoint, fingerprint, out);
       out.flush();
     }
   }
 
   /** Makes the draft count. The contents of all files that it refers to must be durable. */
-  public void adopt() throws IOException {
+  public void commit() throws IOException {
     disk.syncTogether(
-        List.of(DRAFTS.getFirst(), DRAFTS.getLast(), FolderFingerprint.name(lastSeal)));
+        List.of(DRAFTS.getFirst(), DRAFTS.getLast(), FolderFingerprint.name(lastFingerprint)));
     disk.syncFolder();
     for (int i = 0; i < COPIES.size(); i++) {
       disk.rename(DRAFTS.get(i), COPIES.get(i));
     }
     disk.syncFolder();
-    disk.delete(FolderFingerprint.name(lastSeal - 1));
+    disk.delete(FolderFingerprint.name(lastFingerprint - 1));
   }
 
-  public long lastSeal() {
-    return lastSeal;
+  public long lastFingerprint() {
+    return lastFingerprint;
   }
 
   /** The first sound copy among the files {@code present}, if there is one. */

@@ -32,7 +32,7 @@ import java.util.TreeMap;
  * only then lets log files and dropped segments go.
  */
 public final class Checkpointer {
-  private static final int SWEEPS_BETWEEN_CHECKPOINTS = 30;
+  private static final int FLUSHES_BETWEEN_CHECKPOINTS = 30;
   private static final int SNAPSHOTS_PER_CYCLE = 16;
   private static final int SNAPSHOT_BYTES_PER_CYCLE = 64 << 10;
 
@@ -68,7 +68,7 @@ public final class Checkpointer {
   private final StoreSettings settings;
   private final DiskWorkers workers;
   private final Wal wal;
-  private final StoreContents catalog;
+  private final StoreContents contents;
   private final FreeSpace space;
   private final CheckpointFiles files;
   private final SegmentFiles segmentFiles;
@@ -80,7 +80,7 @@ public final class Checkpointer {
   private long cutNanos;
   private long earlierCutPosition;
   private long earlierCutNanos;
-  private long adoptedPosition;
+  private long committedPosition;
   private long dueNanos;
 
   public Checkpointer(
@@ -89,28 +89,28 @@ public final class Checkpointer {
       StoreSettings settings,
       DiskWorkers workers,
       Wal wal,
-      StoreContents catalog,
+      StoreContents contents,
       FreeSpace space) {
     this.loop = loop;
     this.disk = disk;
     this.settings = settings;
     this.workers = workers;
     this.wal = wal;
-    this.catalog = catalog;
+    this.contents = contents;
     this.space = space;
-    this.files = new CheckpointFiles(disk, settings, catalog.firstSeal);
+    this.files = new CheckpointFiles(disk, settings, contents.firstFingerprint);
     this.segmentFiles = new SegmentFiles(disk, settings);
     this.cutPosition = wal.end();
     this.cutNanos = loop.nanos();
     this.earlierCutPosition = cutPosition;
     this.earlierCutNanos = cutNanos;
-    this.adoptedPosition = wal.end();
+    this.committedPosition = wal.end();
   }
 
   /** How much more the log may grow before a checkpoint must finish. */
   public long roomBytes() {
     long maxBytes = settings.memoryBytes() + MAX_CHECKPOINTS_BEHIND * settings.checkpointBytes();
-    return maxBytes - (wal.end() - adoptedPosition);
+    return maxBytes - (wal.end() - committedPosition);
   }
 
   /** True if a checkpoint should begin without waiting for the next timed sweep. */
@@ -134,8 +134,8 @@ public final class Checkpointer {
         && syncingEarly.add(name)) {
       unsyncedFrom.remove(name);
       long bytesPerSecond = paceBytesPerSecond();
-      workers.upkeep.call(
-          () -> disk.syncGently(name, from, bytesPerSecond),
+      workers.maintenance.call(
+          () -> disk.syncPaced(name, from, bytesPerSecond),
           sentBytes -> {
             syncingEarly.remove(name);
             unsyncedFrom.computeIfPresent(name, (_, next) -> Math.max(next, sentBytes));
@@ -167,7 +167,7 @@ public final class Checkpointer {
       boolean[] found = {false};
       Slices.forEach(
           loop,
-          catalog.logs.values(),
+          contents.logs.values(),
           log -> found[0] |= hasSegmentsToDrop(log),
           () -> {
             if (found[0]) {
@@ -180,24 +180,24 @@ public final class Checkpointer {
   }
 
   private void begin(Runnable resume, Runnable whenOver) {
-    if (!space.claim(CheckpointFiles.estimateBytes(catalog))) {
+    if (!space.claim(CheckpointFiles.estimateBytes(contents))) {
       resume.run();
       return;
     }
     running = true;
-    takeSnapshots(new ArrayDeque<>(catalog.logs.values()), () -> draft(resume, whenOver));
+    takeSnapshots(new ArrayDeque<>(contents.logs.values()), () -> draft(resume, whenOver));
   }
 
   private boolean isDue() {
     return isUrgent()
-        || !catalog.discarded.isEmpty()
+        || !contents.discarded.isEmpty()
         || loop.nanos() >= dueNanos + MAX_IDLE_NANOS
         || (loop.nanos() >= dueNanos && wal.end() > cutPosition);
   }
 
   private boolean hasSegmentsToDrop(DiskLog log) {
-    return log.state().hasFoundStart()
-        || log.retention().expired(log.state(), catalog.clock.millis()) > 0;
+    return log.state().hasFoundNewBase()
+        || log.retention().expired(log.state(), contents.clock.millis()) > 0;
   }
 
   private void takeSnapshots(Queue<DiskLog> left, Runnable then) {
@@ -218,8 +218,8 @@ public final class Checkpointer {
   private void draft(Runnable resume, Runnable whenOver) {
     Checkpoint checkpoint = cut();
     Pending pending = takePending(checkpoint);
-    workers.spill.run(
-        () -> files.draft(checkpoint),
+    workers.flush.run(
+        () -> files.writeDraft(checkpoint),
         () -> {
           syncSegments(pending, whenOver);
           resume.run();
@@ -228,32 +228,32 @@ public final class Checkpointer {
 
   private Checkpoint cut() {
     List<LogState.Image> images = new ArrayList<>();
-    for (DiskLog log : catalog.logs.values()) {
+    for (DiskLog log : contents.logs.values()) {
       LogState state = log.state();
-      catalog.discarded.addAll(state.takeNewStart());
+      contents.discarded.addAll(state.moveToNewBase());
       List<Segment> segments = state.segments();
       long covered = state.snapshot().index();
       int droppable =
           BinarySearch.last(segments.size(), i -> segments.get(i).lastIndex() <= covered) + 1;
-      int expired = log.retention().expired(state, catalog.clock.millis());
-      catalog.discarded.addAll(state.dropOldest(Math.min(expired, droppable)));
+      int expired = log.retention().expired(state, contents.clock.millis());
+      contents.discarded.addAll(state.dropOldest(Math.min(expired, droppable)));
       images.add(state.image(wal.memory().view()));
     }
     earlierCutPosition = cutPosition;
     earlierCutNanos = cutNanos;
     cutPosition = wal.end();
     cutNanos = loop.nanos();
-    dueNanos = loop.nanos() + SWEEPS_BETWEEN_CHECKPOINTS * settings.sweepNanos();
-    catalog.discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
+    dueNanos = loop.nanos() + FLUSHES_BETWEEN_CHECKPOINTS * settings.flushIntervalNanos();
+    contents.discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
     return new Checkpoint(
-        catalog.incarnation,
+        contents.incarnation,
         cutPosition,
         wal.salt(),
         settings.walFileBytes(),
         wal.durable(),
-        catalog.nextSegmentSerial,
-        catalog.clock.millis(),
-        new TreeMap<>(catalog.notes),
+        contents.nextSegmentSerial,
+        contents.clock.millis(),
+        new TreeMap<>(contents.notes),
         images);
   }
 
@@ -263,10 +263,10 @@ public final class Checkpointer {
             checkpoint.position(),
             checkpoint.replayFrom(),
             new LinkedHashMap<>(unsyncedFrom),
-            new ArrayDeque<>(catalog.discarded),
+            new ArrayDeque<>(contents.discarded),
             List.copyOf(waiters));
     unsyncedFrom.clear();
-    catalog.discarded.clear();
+    contents.discarded.clear();
     waiters.clear();
     return pending;
   }
@@ -275,7 +275,8 @@ public final class Checkpointer {
   private void syncSegments(Pending pending, Runnable whenOver) {
     SequencedMap<String, Long> left = pending.unsyncedFrom();
     if (left.isEmpty()) {
-      wal.whenDurable(() -> workers.upkeep.run(files::adopt, () -> finish(pending, whenOver)));
+      wal.whenDurable(
+          () -> workers.maintenance.run(files::commit, () -> finish(pending, whenOver)));
       return;
     }
     boolean hurried = isFallingBehind() || !waiters.isEmpty() || !pending.waiters().isEmpty();
@@ -283,18 +284,18 @@ public final class Checkpointer {
     if (hurried) {
       List<String> names = left.keySet().stream().limit(Disk.MAX_SYNCS_TOGETHER).toList();
       names.forEach(left::remove);
-      workers.upkeep.run(() -> disk.syncTogether(names), next);
+      workers.maintenance.run(() -> disk.syncTogether(names), next);
     } else {
       Map.Entry<String, Long> first = left.pollFirstEntry();
       long bytesPerSecond = paceBytesPerSecond();
-      workers.upkeep.run(
-          () -> disk.syncGently(first.getKey(), first.getValue(), bytesPerSecond), next);
+      workers.maintenance.run(
+          () -> disk.syncPaced(first.getKey(), first.getValue(), bytesPerSecond), next);
     }
   }
 
   private void finish(Pending pending, Runnable whenOver) {
     running = false;
-    adoptedPosition = pending.position();
+    committedPosition = pending.position();
     wal.files().recycleBefore(pending.replayFrom().file());
     delete(pending.discarded());
     pending.waiters().forEach(Runnable::run);
@@ -304,7 +305,7 @@ public final class Checkpointer {
   private void delete(Queue<Segment> segments) {
     Segment segment = segments.poll();
     if (segment != null) {
-      workers.upkeep.run(() -> segmentFiles.delete(segment), () -> delete(segments));
+      workers.maintenance.run(() -> segmentFiles.delete(segment), () -> delete(segments));
     }
   }
 }

@@ -30,7 +30,7 @@ public record FolderFingerprint(long number, long stamp) {
 
   /** The caller syncs the file and its name. */
   public static FolderFingerprint create(Disk disk, long number) throws IOException {
-    return new FolderFingerprint(number, disk.createSeal(name(number)));
+    return new FolderFingerprint(number, disk.createStamped(name(number)));
   }
 
   public boolean isBroken(Disk disk) throws IOException {

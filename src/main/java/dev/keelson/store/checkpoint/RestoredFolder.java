@@ -16,8 +16,8 @@ public final class RestoredFolder {
   public static void mark(Path folder) throws IOException {
 
     try (FileDisk disk = FileDisk.lock(folder)) {
-      List<Long> seals = FolderFingerprint.numbers(disk.list());
-      for (long number : seals) {
+      List<Long> fingerprints = FolderFingerprint.numbers(disk.list());
+      for (long number : fingerprints) {
         disk.delete(FolderFingerprint.name(number));
       }
       disk.syncFolder();

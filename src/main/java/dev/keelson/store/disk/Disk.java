@@ -14,7 +14,7 @@ public interface Disk {
   /** The most files that one call of {@link #syncTogether} takes. */
   int MAX_SYNCS_TOGETHER = 16;
 
-  /** The rate for a {@link #syncGently} that sends each piece as soon as the last is written. */
+  /** The rate for a {@link #syncPaced} that sends each piece as soon as the last is written. */
   long UNPACED = Long.MAX_VALUE;
 
   /** An open file. */
@@ -58,13 +58,13 @@ public interface Disk {
    *
    * @return how far the file is known to have been sent
    */
-  default long syncGently(String name, long fromBytes, long bytesPerSecond) throws IOException {
+  default long syncPaced(String name, long fromBytes, long bytesPerSecond) throws IOException {
     syncTogether(List.of(name));
     return fromBytes;
   }
 
   /** Creates an empty file, and returns its {@link #stamp}. */
-  long createSeal(String name) throws IOException;
+  long createStamped(String name) throws IOException;
 
   /**
    * A number that a seal keeps for as long as it is left alone, and that no copy of it has. Throws

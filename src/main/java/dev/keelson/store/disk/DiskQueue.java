@@ -13,7 +13,7 @@ public interface DiskQueue {
   }
 
   /** Where lanes come from. */
-  interface Source {
+  interface Factory {
     DiskQueue open(String name);
   }
 

@@ -6,7 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 
 /** Real lanes: a thread for each. The loop shares no lock with them. */
-public final class DiskThreads implements DiskQueue.Source {
+public final class DiskThreads implements DiskQueue.Factory {
   private final Executor loop;
 
   /** {@code loop} is called from any thread, and runs its tasks on the loop in order. */

@@ -14,12 +14,12 @@ public final class DiskWorkers {
   }
 
   /** Work that has no result. */
-  public interface Chore {
+  public interface VoidTask {
     void run() throws IOException;
   }
 
   /** What the loop does with a result, knowing how long the work took. */
-  public interface Timed<T> {
+  public interface TimedCallback<T> {
     void accept(T result, long tookNanos);
   }
 
@@ -27,10 +27,10 @@ public final class DiskWorkers {
   public final List<Worker> wal = new ArrayList<>();
 
   /** Copies from memory to files. It never syncs, so memory is freed at the page cache's speed. */
-  public final Worker spill;
+  public final Worker flush;
 
   /** Syncs, deletes, scrubs and repairs. Their order keeps a deleted file from being recreated. */
-  public final Worker upkeep;
+  public final Worker maintenance;
 
   /**
    * Touches new memory for the first time. It uses no file, so it works while the disk is stalled.
@@ -44,16 +44,16 @@ public final class DiskWorkers {
   private volatile boolean stopped;
   private boolean reported;
 
-  public DiskWorkers(DiskQueue.Source lanes, Consumer<Throwable> onFatal) {
+  public DiskWorkers(DiskQueue.Factory queues, Consumer<Throwable> onFatal) {
     this.onFatal = onFatal;
     while (wal.size() < WalWriter.THREADS) {
-      wal.add(new Worker(lanes.open("wal" + wal.size())));
+      wal.add(new Worker(queues.open("wal" + wal.size())));
     }
-    this.spill = new Worker(lanes.open("spill"));
-    this.upkeep = new Worker(lanes.open("upkeep"));
-    this.memory = new Worker(lanes.open("memory"));
-    this.urgentReads = new Worker(lanes.open("urgent"));
-    this.backgroundReads = new Worker(lanes.open("read"));
+    this.flush = new Worker(queues.open("spill"));
+    this.maintenance = new Worker(queues.open("upkeep"));
+    this.memory = new Worker(queues.open("memory"));
+    this.urgentReads = new Worker(queues.open("urgent"));
+    this.backgroundReads = new Worker(queues.open("read"));
   }
 
   /** No further job starts or completes. */
@@ -70,16 +70,16 @@ public final class DiskWorkers {
 
   /** One disk thread. */
   public final class Worker {
-    private final DiskQueue lane;
+    private final DiskQueue queue;
 
-    private Worker(DiskQueue lane) {
-      this.lane = lane;
+    private Worker(DiskQueue queue) {
+      this.queue = queue;
     }
 
-    public void run(Chore chore, Runnable done) {
+    public void run(VoidTask action, Runnable done) {
       Task<Boolean> task =
           () -> {
-            chore.run();
+            action.run();
             return true;
           };
       call(task, _ -> done.run());
@@ -89,11 +89,11 @@ public final class DiskWorkers {
       time(task, (result, _) -> done.accept(result));
     }
 
-    public <T> void time(Task<T> task, Timed<T> done) {
-      lane.submit(() -> stopped ? _ -> {} : attempt(task, done));
+    public <T> void time(Task<T> task, TimedCallback<T> done) {
+      queue.submit(() -> stopped ? _ -> {} : attempt(task, done));
     }
 
-    private <T> DiskQueue.Completion attempt(Task<T> task, Timed<T> done) {
+    private <T> DiskQueue.Completion attempt(Task<T> task, TimedCallback<T> done) {
       try {
         T result = task.run();
         return tookNanos -> {

@@ -116,9 +116,9 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
-  public long syncGently(String name, long fromBytes, long bytesPerSecond) throws IOException {
+  public long syncPaced(String name, long fromBytes, long bytesPerSecond) throws IOException {
     beforeSync();
-    return disk.syncGently(name, fromBytes, bytesPerSecond);
+    return disk.syncPaced(name, fromBytes, bytesPerSecond);
   }
 
   @Override
@@ -128,9 +128,9 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
-  public long createSeal(String name) throws IOException {
+  public long createStamped(String name) throws IOException {
     beforeCall();
-    return disk.createSeal(name);
+    return disk.createStamped(name);
   }
 
   @Override

@@ -29,7 +29,7 @@ public final class FileDisk implements Disk, Closeable {
   private final Path folder;
   private final FileChannel lock;
   private final FileStore fileSystem;
-  private final PacedWriteback trickle = new PacedWriteback();
+  private final PacedWriteback writeback = new PacedWriteback();
   private final FileIdentity identity = new FileIdentity();
   private final ExecutorService syncers =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-sync-", 0).daemon().factory());
@@ -136,9 +136,9 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public long syncGently(String name, long fromBytes, long bytesPerSecond) throws IOException {
+  public long syncPaced(String name, long fromBytes, long bytesPerSecond) throws IOException {
     try (File file = open(name)) {
-      long sentBytes = trickle.send(folder.resolve(name), file, fromBytes, bytesPerSecond);
+      long sentBytes = writeback.send(folder.resolve(name), file, fromBytes, bytesPerSecond);
       file.sync();
       return sentBytes;
     } catch (NoSuchFileException missing) {
@@ -156,7 +156,7 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public long createSeal(String name) throws IOException {
+  public long createStamped(String name) throws IOException {
     openOrCreate(name).close();
     identity.reserve(folder.resolve(name));
     return stamp(name);

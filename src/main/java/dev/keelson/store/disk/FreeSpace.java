@@ -17,9 +17,9 @@ public final class FreeSpace {
   /** Blocks for the first look. */
   public FreeSpace(Disk disk, StoreSettings settings, DiskWorkers workers) throws IOException {
     this.disk = disk;
-    this.worker = workers.spill;
+    this.worker = workers.flush;
     this.reserveBytes = settings.reserveBytes();
-    saw(disk.freeBytes());
+    update(disk.freeBytes());
   }
 
   public long freeBytes() {
@@ -52,13 +52,13 @@ public final class FreeSpace {
     worker.call(
         disk::freeBytes,
         bytes -> {
-          saw(bytes);
+          update(bytes);
           done.run();
         });
   }
 
   /** A full disk needs a quarter more than the reserve to count as well, so it does not flap. */
-  private void saw(long bytes) {
+  private void update(long bytes) {
     freeBytes = bytes;
     wasShort = false;
     full = bytes < reserveBytes + (full ? reserveBytes / 4 : 0);

@@ -48,7 +48,7 @@ final class PacedWriteback {
         // The file may still be growing, and the sync would send that part too.
         while (at < file.size() && System.nanoTime() - beganNanos < LONGEST_NANOS) {
           long bytes = Math.min(file.size() - at, PIECE_BYTES - at % PIECE_BYTES);
-          awaitTurn(bytes, bytesPerSecond);
+          awaitPace(bytes, bytesPerSecond);
           if (writeRange.call(descriptor, at, bytes, WRITE_AND_WAIT) != 0) {
             break;
           }
@@ -61,7 +61,7 @@ final class PacedWriteback {
     return at;
   }
 
-  private void awaitTurn(long bytes, long bytesPerSecond) {
+  private void awaitPace(long bytes, long bytesPerSecond) {
     for (long earlyNanos; (earlyNanos = nextAtNanos - System.nanoTime()) > 0; ) {
       LockSupport.parkNanos(earlyNanos);
     }

@@ -29,12 +29,12 @@ public final class DiskStore implements Store {
   private final Loop loop;
   private final StoreSettings settings;
   private final DiskWorkers workers;
-  private final StoreContents catalog;
+  private final StoreContents contents;
   private final Wal wal;
   private final FreeSpace space;
-  private final SegmentFlusher sweeper;
+  private final SegmentFlusher flusher;
   private final Scrubber scrubber;
-  private final LogReader reads;
+  private final LogReader reader;
   private final boolean hasNewIncarnation;
   private final long mountId;
   private int incarnation;
@@ -45,16 +45,16 @@ public final class DiskStore implements Store {
     this.loop = loop;
     this.settings = settings;
     this.workers = workers;
-    this.catalog = new StoreContents(loop, start);
-    this.incarnation = catalog.incarnation;
+    this.contents = new StoreContents(loop, start);
+    this.incarnation = contents.incarnation;
     this.hasNewIncarnation = start.hasNewIncarnation();
     this.mountId = start.mountId();
     this.wal = new Wal(loop, disk, settings, workers, start.checkpoint());
     this.space = new FreeSpace(disk, settings, workers);
-    this.sweeper = new SegmentFlusher(loop, disk, settings, workers, wal, catalog, space);
+    this.flusher = new SegmentFlusher(loop, disk, settings, workers, wal, contents, space);
     SegmentFiles files = new SegmentFiles(disk, settings);
-    this.scrubber = new Scrubber(loop, settings, workers, files, catalog);
-    this.reads = new LogReader(loop, workers, files, wal.memory(), scrubber);
+    this.scrubber = new Scrubber(loop, settings, workers, files, contents);
+    this.reader = new LogReader(loop, workers, files, wal.memory(), scrubber);
   }
 
   /**
@@ -67,14 +67,14 @@ public final class DiskStore implements Store {
   public static DiskStore open(
       Loop loop,
       Disk disk,
-      DiskQueue.Source lanes,
+      DiskQueue.Factory queues,
       StoreSettings settings,
       Consumer<Throwable> onFatal)
       throws IOException {
     StoreRecovery.Result start = new StoreRecovery(loop, disk, settings).run();
-    DiskStore store = new DiskStore(loop, disk, settings, new DiskWorkers(lanes, onFatal), start);
+    DiskStore store = new DiskStore(loop, disk, settings, new DiskWorkers(queues, onFatal), start);
     start.logs().forEach(store::add);
-    store.sweeper.start();
+    store.flusher.start();
     store.scrubber.start();
     return store;
   }
@@ -84,7 +84,7 @@ public final class DiskStore implements Store {
    * threads and open files last until the process ends.
    */
   public void close(Runnable whenClosed) {
-    sweeper.checkpointNow(
+    flusher.checkpointNow(
         () -> {
           workers.stop();
           whenClosed.run();
@@ -99,7 +99,7 @@ public final class DiskStore implements Store {
   @Override
   public void renewIncarnation(Runnable whenDurable) {
     int drawn = loop.random().nextInt();
-    catalog.incarnation = drawn;
+    contents.incarnation = drawn;
     wal.write(new WalRecord.Incarnation(drawn));
     wal.whenDurable(
         () -> {
@@ -120,12 +120,12 @@ public final class DiskStore implements Store {
 
   @Override
   public Collection<StoredLog> logs() {
-    return List.copyOf(catalog.logs.values());
+    return List.copyOf(contents.logs.values());
   }
 
   @Override
   public StoredLog create(long id, long generation) {
-    if (catalog.logs.containsKey(id)) {
+    if (contents.logs.containsKey(id)) {
       throw new IllegalStateException("log " + id + " exists already");
     }
     wal.write(new WalRecord.Create(id, generation));
@@ -133,20 +133,20 @@ public final class DiskStore implements Store {
   }
 
   private DiskLog add(LogState state) {
-    DiskLog log = new DiskLog(state, wal, catalog, reads, scrubber);
-    catalog.logs.put(state.id(), log);
+    DiskLog log = new DiskLog(state, wal, contents, reader, scrubber);
+    contents.logs.put(state.id(), log);
     return log;
   }
 
   @Override
   public byte @Nullable [] note(String key) {
-    return catalog.notes.get(key);
+    return contents.notes.get(key);
   }
 
   @Override
   public void putNote(String key, byte[] value, Runnable whenDurable) {
     wal.write(new WalRecord.Note(key, ByteBuffer.wrap(value)));
-    catalog.notes.put(key, value.clone());
+    contents.notes.put(key, value.clone());
     wal.whenDurable(whenDurable);
   }
 
@@ -167,12 +167,12 @@ public final class DiskStore implements Store {
 
   @Override
   public long roomBytes() {
-    return sweeper.roomBytes();
+    return flusher.roomBytes();
   }
 
   /** The entries that were moved to the heap because they have waited long for a commit. */
   public long heapBytes() {
-    return sweeper.heapBytes();
+    return flusher.heapBytes();
   }
 
   @Override

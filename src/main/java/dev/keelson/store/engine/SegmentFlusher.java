@@ -30,10 +30,10 @@ import java.util.List;
 final class SegmentFlusher {
   private static final int CHUNKS_PER_STEP = 2;
   private static final int LOGS_PER_STEP = 32;
-  private static final int PAUSES_PER_SWEEP = 1000;
+  private static final int PAUSES_PER_INTERVAL = 1000;
 
   /** Entries of one log on their way to the end of {@code segment}. */
-  private record Spill(
+  private record Write(
       DiskLog log, LogState state, Segment segment, List<ByteBuffer> bodies, long bytes) {
     /** The segment and its index may each begin a block. */
     long diskBytes() {
@@ -45,14 +45,14 @@ final class SegmentFlusher {
   private final StoreSettings settings;
   private final DiskWorkers.Worker worker;
   private final Wal wal;
-  private final StoreContents catalog;
+  private final StoreContents contents;
   private final SegmentFiles files;
   private final Checkpointer checkpointer;
   private final FreeSpace space;
   private final ByteBuffer buffer;
   private final Deque<DiskLog> left = new ArrayDeque<>();
   private boolean running;
-  private long sweptPosition;
+  private long flushedPosition;
   private long targetPosition;
   private long heapBytes;
 
@@ -62,26 +62,26 @@ final class SegmentFlusher {
       StoreSettings settings,
       DiskWorkers workers,
       Wal wal,
-      StoreContents catalog,
+      StoreContents contents,
       FreeSpace space) {
     this.loop = loop;
     this.settings = settings;
-    this.worker = workers.spill;
+    this.worker = workers.flush;
     this.wal = wal;
-    this.catalog = catalog;
+    this.contents = contents;
     this.space = space;
     this.files = new SegmentFiles(disk, settings);
-    this.checkpointer = new Checkpointer(loop, disk, settings, workers, wal, catalog, space);
+    this.checkpointer = new Checkpointer(loop, disk, settings, workers, wal, contents, space);
     this.buffer = disk.allocate(settings.chunkBytes());
-    this.sweptPosition = wal.end();
+    this.flushedPosition = wal.end();
   }
 
   /** Nodes that start together should not all sweep at the same moment. */
   void start() {
-    long periodNanos = settings.sweepNanos();
-    loop.schedule(loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::sweep));
-    wal.onSync(_ -> sweepIfPressed());
-    if (!catalog.logs.isEmpty()) {
+    long periodNanos = settings.flushIntervalNanos();
+    loop.schedule(loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::flush));
+    wal.onSync(_ -> flushIfNeeded());
+    if (!contents.logs.isEmpty()) {
       // Recovery has written segments that no snapshot covers. By the next cycle there are owners.
       loop.schedule(0, () -> checkpointNow(() -> {}));
     }
@@ -104,34 +104,34 @@ final class SegmentFlusher {
   /** Runs {@code done} once a checkpoint of everything written so far is durable. */
   void checkpointNow(Runnable done) {
     checkpointer.request(done);
-    sweep();
+    flush();
   }
 
-  private void sweepIfPressed() {
-    if (wal.durable().position() - sweptPosition >= settings.memoryBytes() / 8
+  private void flushIfNeeded() {
+    if (wal.durable().position() - flushedPosition >= settings.memoryBytes() / 8
         || checkpointer.isUrgent()) {
-      sweep();
+      flush();
     }
   }
 
-  private void sweep() {
+  private void flush() {
     if (!running) {
       running = true;
       targetPosition = wal.durable().position();
-      left.addAll(catalog.logs.values());
+      left.addAll(contents.logs.values());
       space.refresh(this::step);
     }
   }
 
   private void step() {
-    List<Spill> spills = planStep();
-    if (spills.isEmpty() && !left.isEmpty()) {
+    List<Write> writes = planStep();
+    if (writes.isEmpty() && !left.isEmpty()) {
       loop.schedule(0, this::step);
-    } else if (spills.isEmpty()) {
+    } else if (writes.isEmpty()) {
       release();
-    } else if (space.claim(spills.stream().mapToLong(Spill::diskBytes).sum())) {
-      long nowMillis = catalog.clock.millis();
-      worker.call(() -> write(spills, nowMillis), grown -> onWritten(spills, grown));
+    } else if (space.claim(writes.stream().mapToLong(Write::diskBytes).sum())) {
+      long nowMillis = contents.clock.millis();
+      worker.call(() -> write(writes, nowMillis), grown -> onWritten(writes, grown));
     } else {
       left.clear();
       checkpointIfDue();
@@ -139,73 +139,73 @@ final class SegmentFlusher {
   }
 
   private void checkpointIfDue() {
-    checkpointer.beginIfDue(this::finish, this::sweepIfPressed);
+    checkpointer.beginIfDue(this::finish, this::flushIfNeeded);
   }
 
-  private List<Spill> planStep() {
-    List<Spill> spills = new ArrayList<>();
+  private List<Write> planStep() {
+    List<Write> writes = new ArrayList<>();
     long budgetBytes = (long) CHUNKS_PER_STEP * settings.chunkBytes();
     int visits = Slices.ITEMS_PER_CYCLE;
-    while (!left.isEmpty() && budgetBytes > 0 && spills.size() < LOGS_PER_STEP && visits-- > 0) {
+    while (!left.isEmpty() && budgetBytes > 0 && writes.size() < LOGS_PER_STEP && visits-- > 0) {
       DiskLog log = left.remove();
       LogState state = log.state();
       Tail tail = state.tail();
-      long first = state.spilledIndex() + 1;
-      if (first > log.spillableIndex()) {
+      long first = state.flushedIndex() + 1;
+      if (first > log.flushableIndex()) {
         continue;
       }
       Segment segment = segmentFor(log);
-      long room = log.retention().roomIn(segment, settings.segmentBytes(), catalog.clock.millis());
+      long room = log.retention().roomIn(segment, settings.segmentBytes(), contents.clock.millis());
       long limit = Math.min(budgetBytes, room);
       long next = first;
       long bytes = 0;
       do {
         bytes += Segment.RECORD_HEADER_BYTES + tail.length(next++);
-      } while (bytes < limit && next <= log.spillableIndex());
+      } while (bytes < limit && next <= log.flushableIndex());
       budgetBytes -= bytes;
       List<ByteBuffer> bodies = tail.bodies(first, next - 1, wal.memory().view());
-      spills.add(new Spill(log, state, segment, bodies, bytes));
-      if (next <= log.spillableIndex() && tail.position(next) < targetPosition) {
+      writes.add(new Write(log, state, segment, bodies, bytes));
+      if (next <= log.flushableIndex() && tail.position(next) < targetPosition) {
         left.addFirst(log);
         break;
       }
     }
-    return spills;
+    return writes;
   }
 
   private Segment segmentFor(DiskLog log) {
     LogState state = log.state();
-    long nowMillis = catalog.clock.millis();
-    Segment last = state.segmentAt(state.spilledIndex());
+    long nowMillis = contents.clock.millis();
+    Segment last = state.segmentAt(state.flushedIndex());
     if (last != null
-        && last.serial() >= catalog.firstNewSegmentSerial
+        && last.serial() >= contents.firstNewSegmentSerial
         && log.retention().roomIn(last, settings.segmentBytes(), nowMillis) > 0) {
       return last;
     }
-    return state.nextSegment(catalog.nextSegmentSerial++, nowMillis);
+    return state.nextSegment(contents.nextSegmentSerial++, nowMillis);
   }
 
-  private List<Segment> write(List<Spill> spills, long nowMillis) throws IOException {
+  private List<Segment> write(List<Write> writes, long nowMillis) throws IOException {
     List<Segment> grown = new ArrayList<>();
-    for (Spill spill : spills) {
-      grown.add(files.append(spill.segment(), spill.bodies(), buffer, nowMillis));
+    for (Write write : writes) {
+      grown.add(files.append(write.segment(), write.bodies(), buffer, nowMillis));
     }
     return grown;
   }
 
-  private void onWritten(List<Spill> spills, List<Segment> grown) {
-    for (int i = 0; i < spills.size(); i++) {
-      Spill spill = spills.get(i);
+  private void onWritten(List<Write> writes, List<Segment> grown) {
+    for (int i = 0; i < writes.size(); i++) {
+      Write write = writes.get(i);
       Segment segment = grown.get(i);
-      if (spill.log().state() == spill.state()) {
-        spill.state().spilled(segment);
-        checkpointer.written(segment, segment.bytes() - spill.segment().bytes());
+      if (write.log().state() == write.state()) {
+        write.state().flushed(segment);
+        checkpointer.written(segment, segment.bytes() - write.segment().bytes());
       } else {
-        catalog.discarded.add(segment);
+        contents.discarded.add(segment);
       }
     }
     boolean pressed = roomBytes() < settings.memoryBytes() / 2 || checkpointer.isUrgent();
-    loop.schedule(pressed ? 0 : settings.sweepNanos() / PAUSES_PER_SWEEP, this::step);
+    loop.schedule(pressed ? 0 : settings.flushIntervalNanos() / PAUSES_PER_INTERVAL, this::step);
   }
 
   /**
@@ -215,7 +215,7 @@ final class SegmentFlusher {
    */
   private void release() {
     long capacity = settings.memoryBytes();
-    long keptBytes = Math.clamp(targetPosition - sweptPosition, capacity / 16, capacity / 4);
+    long keptBytes = Math.clamp(targetPosition - flushedPosition, capacity / 16, capacity / 4);
     releaseAllBut(
         keptBytes,
         () -> {
@@ -228,7 +228,7 @@ final class SegmentFlusher {
   }
 
   private void onReleased() {
-    sweptPosition = targetPosition;
+    flushedPosition = targetPosition;
     checkpointIfDue();
   }
 
@@ -239,10 +239,10 @@ final class SegmentFlusher {
     long[] onHeap = {0};
     Slices.forEach(
         loop,
-        catalog.logs.values(),
+        contents.logs.values(),
         log ->
             onHeap[0] +=
-                log.state().tail().vacate(position, log.state().spilledIndex(), memory.view()),
+                log.state().tail().evictBefore(position, log.state().flushedIndex(), memory.view()),
         () -> {
           heapBytes = onHeap[0];
           memory.release(position);
@@ -254,7 +254,7 @@ final class SegmentFlusher {
   private void finish() {
     running = false;
     if (!space.wasShort()) {
-      sweepIfPressed();
+      flushIfNeeded();
     }
   }
 }

@@ -48,7 +48,7 @@ public final class StoreRecovery {
       Checkpoint checkpoint,
       boolean hasNewIncarnation,
       long mountId,
-      long sealNumber,
+      long fingerprintNumber,
       long firstNewSegmentSerial,
       List<LogState> logs) {}
 
@@ -72,7 +72,7 @@ public final class StoreRecovery {
   private long nextSerial;
   private long serviceMillis;
   private int nextWalFile;
-  private long bytesSinceSpill;
+  private long bytesSinceFlush;
 
   StoreRecovery(Loop loop, Disk disk, StoreSettings settings) throws IOException {
     this.loop = loop;
@@ -80,8 +80,8 @@ public final class StoreRecovery {
     this.settings = settings;
     this.segmentFiles = new SegmentFiles(disk, settings);
     this.foundFiles = disk.list();
-    long lastSeal = FolderFingerprint.numbers(foundFiles).stream().reduce(0L, Math::max);
-    this.checkpointFiles = new CheckpointFiles(disk, settings, lastSeal);
+    long lastFingerprint = FolderFingerprint.numbers(foundFiles).stream().reduce(0L, Math::max);
+    this.checkpointFiles = new CheckpointFiles(disk, settings, lastFingerprint);
     this.quarantine = new Quarantine(disk, foundFiles, settings.chunkBytes());
     this.buffer = ByteBuffer.allocate(settings.chunkBytes());
   }
@@ -93,7 +93,7 @@ public final class StoreRecovery {
     CheckpointCodec.Loaded loaded = checkpointFiles.load(foundFiles);
     if (loaded != null) {
       restore(loaded, walFiles);
-      checkSeal(loaded.seal());
+      checkFingerprint(loaded.fingerprint());
     } else {
       drawIncarnation();
       if (hasBeenUsed(walFiles)) {
@@ -143,16 +143,16 @@ public final class StoreRecovery {
     for (LogState log : logs.values()) {
       checkReplayable(log);
     }
-    if (logs.values().stream().mapToLong(LogState::unspilledBytes).sum() > buffer.capacity()) {
-      spill();
+    if (logs.values().stream().mapToLong(LogState::unflushedBytes).sum() > buffer.capacity()) {
+      flushToSegments();
     }
   }
 
   /**
    * A copy may be older than what the node acknowledged, and nothing in it can show that it is not.
    */
-  private void checkSeal(FolderFingerprint seal) throws IOException {
-    if (seal.isBroken(disk)) {
+  private void checkFingerprint(FolderFingerprint fingerprint) throws IOException {
+    if (fingerprint.isBroken(disk)) {
       LOG.warn(
           "The files in {} have been copied or restored, so they may be out of date. This node keeps them, and will catch up from its peers before it votes.",
           disk);
@@ -185,9 +185,9 @@ public final class StoreRecovery {
       }
       position = Math.max(position, framePosition + records.position());
     }
-    bytesSinceSpill += records.limit();
-    if (bytesSinceSpill > settings.memoryBytes() / 8) {
-      spill();
+    bytesSinceFlush += records.limit();
+    if (bytesSinceFlush > settings.memoryBytes() / 8) {
+      flushToSegments();
     }
     return true;
   }
@@ -244,14 +244,14 @@ public final class StoreRecovery {
    * between an owner and the entries that it must replay. A log with only a few bytes keeps them in
    * the checkpoint: a new file and an fsync for each of thousands would make the start slow.
    */
-  private void spill() throws IOException {
-    bytesSinceSpill = 0;
+  private void flushToSegments() throws IOException {
+    bytesSinceFlush = 0;
     long fewBytes =
         Math.min(
             settings.chunkBytes() / 256, settings.memoryBytes() / 8 / Math.max(1, logs.size()));
     for (LogState log : logs.values()) {
-      long from = log.spilledIndex() + 1;
-      if (from > log.commitIndex() || log.unspilledBytes() < fewBytes) {
+      long from = log.flushedIndex() + 1;
+      if (from > log.commitIndex() || log.unflushedBytes() < fewBytes) {
         continue;
       }
       Segment segment = log.segmentAt(from - 1);
@@ -261,7 +261,7 @@ public final class StoreRecovery {
         segment = log.nextSegment(nextSerial++, serviceMillis);
       }
       List<ByteBuffer> bodies = log.tail().bodies(from, log.commitIndex(), null);
-      log.spilled(segmentFiles.append(segment, bodies, buffer, serviceMillis));
+      log.flushed(segmentFiles.append(segment, bodies, buffer, serviceMillis));
       log.tail().dropThrough(log.commitIndex());
       unsynced.add(segment.fileName());
     }
@@ -306,11 +306,11 @@ public final class StoreRecovery {
             notes,
             logs.values().stream().map(log -> log.image(null)).toList());
     quarantine.copyIfDamaged(CheckpointFiles.copiesAmong(disk.list()));
-    checkpointFiles.draft(checkpoint);
-    checkpointFiles.adopt();
+    checkpointFiles.writeDraft(checkpoint);
+    checkpointFiles.commit();
 
-    for (long seal : FolderFingerprint.numbers(foundFiles)) {
-      disk.delete(FolderFingerprint.name(seal));
+    for (long fingerprint : FolderFingerprint.numbers(foundFiles)) {
+      disk.delete(FolderFingerprint.name(fingerprint));
     }
     discardStraySegments();
     quarantine.discard(oldWalFiles.stream().map(WalFiles::name).toList());
@@ -319,7 +319,7 @@ public final class StoreRecovery {
         checkpoint,
         hasNewIncarnation,
         mountId(),
-        checkpointFiles.lastSeal(),
+        checkpointFiles.lastFingerprint(),
         firstNewSerial,
         List.copyOf(logs.values()));
   }

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** One log: each change is made to its {@link LogState} and written to the {@link Wal} at once. */
 public final class DiskLog implements StoredLog, Wal.Watcher {
   private final Wal wal;
-  private final StoreContents catalog;
-  private final LogReader reads;
+  private final StoreContents contents;
+  private final LogReader reader;
   private final Scrubber scrubber;
   private LogState state;
   private @Nullable Owner owner;
@@ -26,16 +26,16 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private long durableIndex;
   private long resetEndPosition;
   private boolean tracked;
-  private boolean risen;
+  private boolean durableIndexRose;
   private boolean deleted;
 
   /** All that {@code state} holds is durable. */
   public DiskLog(
-      LogState state, Wal wal, StoreContents catalog, LogReader reads, Scrubber scrubber) {
+      LogState state, Wal wal, StoreContents contents, LogReader reader, Scrubber scrubber) {
     this.state = state;
     this.wal = wal;
-    this.catalog = catalog;
-    this.reads = reads;
+    this.contents = contents;
+    this.reader = reader;
     this.scrubber = scrubber;
     this.durableIndex = state.lastIndex();
   }
@@ -50,7 +50,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   /** Nothing leaves memory until there is an owner, whose next snapshot will cover it. */
-  public long spillableIndex() {
+  public long flushableIndex() {
     return owner == null ? 0 : Math.min(state.commitIndex(), durableIndex);
   }
 
@@ -80,7 +80,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     while (index < tail.lastIndex() && tail.position(index + 1) < durablePosition) {
       index++;
     }
-    risen = index > durableIndex;
+    durableIndexRose = index > durableIndex;
     durableIndex = index;
     tracked = index < tail.lastIndex();
     return tracked;
@@ -88,8 +88,8 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public void announce() {
-    if (risen && owner != null) {
-      risen = false;
+    if (durableIndexRose && owner != null) {
+      durableIndexRose = false;
       owner.onDurable();
     }
   }
@@ -131,7 +131,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public void replay(Consumer<Entry> visitor) {
-    reads.replay(state, visitor);
+    reader.replay(state, visitor);
   }
 
   @Override
@@ -221,17 +221,17 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public void readFromIndex(long index, int maxBytes, Priority priority, Consumer<Read> done) {
-    reads.fromIndex(this, index, maxBytes, priority, done);
+    reader.fromIndex(this, index, maxBytes, priority, done);
   }
 
   @Override
   public void readFromOffset(long offset, int maxBytes, Priority priority, Consumer<Read> done) {
-    reads.fromOffset(this, offset, maxBytes, priority, done);
+    reader.fromOffset(this, offset, maxBytes, priority, done);
   }
 
   @Override
   public void findByTime(long timeMillis, long fromOffset, Consumer<Read> done) {
-    reads.byTime(this, timeMillis, fromOffset, done);
+    reader.byTime(this, timeMillis, fromOffset, done);
   }
 
   @Override
@@ -255,7 +255,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public long startAt(Base peersBase, List<Entry> entries) {
-    return state.findStart(peersBase, entries);
+    return state.searchForBase(peersBase, entries);
   }
 
   @Override
@@ -264,7 +264,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
       deleted = true;
       owner = null;
       wal.write(new WalRecord.Delete(state.id()));
-      catalog.logs.remove(state.id());
+      contents.logs.remove(state.id());
       Base end = new Base(lastIndex(), termAt(lastIndex()), endOffset());
       replaceState(end, Snapshot.EMPTY);
     }
@@ -275,10 +275,10 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   private void replaceState(Base base, Snapshot snapshot) {
-    catalog.discarded.addAll(state.segments());
+    contents.discarded.addAll(state.segments());
     state = new LogState(state.id(), state.generation(), base, snapshot);
     durableIndex = 0;
-    risen = false;
+    durableIndexRose = false;
   }
 
   private void requireLive() {

@@ -112,7 +112,7 @@ public final class LogReader {
         return;
       }
     }
-    long index = state.spilledIndex() + 1;
+    long index = state.flushedIndex() + 1;
     while (index <= state.commitIndex()
         && !target.matches(inMemory(state, index), state.tail().offset(index))) {
       index++;
@@ -133,7 +133,7 @@ public final class LogReader {
       throw new UncheckedIOException(e);
     }
     long lastIndex = state.lastIndex();
-    for (long index = Math.max(from, state.spilledIndex() + 1); index <= lastIndex; index++) {
+    for (long index = Math.max(from, state.flushedIndex() + 1); index <= lastIndex; index++) {
       visitor.accept(inMemory(state, index));
     }
   }
@@ -177,10 +177,10 @@ public final class LogReader {
         };
     worker.call(
         () -> files.read(segment, target, maxBytes),
-        found -> done.accept(judge(log, segment, found)));
+        found -> done.accept(toRead(log, segment, found)));
   }
 
-  private Read judge(DiskLog log, Segment segment, Found found) {
+  private Read toRead(DiskLog log, Segment segment, Found found) {
     if (log.state().latest(segment) == null) {
       return new Read.Gone();
     }

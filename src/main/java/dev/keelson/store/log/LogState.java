@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one log holds: segments up to {@link #spilledIndex()}, then a tail in memory, which may
+ * What one log holds: segments up to {@link #flushedIndex()}, then a tail in memory, which may
  * overlap them. Recovery and the running store make the same changes to it. It does no I/O.
  */
 public final class LogState {
@@ -38,11 +38,11 @@ public final class LogState {
   private Tail tail;
   private Base base;
   private Snapshot snapshot;
-  private @Nullable BaseSearch newStart;
+  private @Nullable BaseSearch baseSearch;
   private long commitIndex;
   private long endOffset;
   private long segmentBytes;
-  private long unspilledBytes;
+  private long unflushedBytes;
 
   /** An empty log. */
   public LogState(long id, long generation, Base base, Snapshot snapshot) {
@@ -107,20 +107,20 @@ public final class LogState {
     return endOffset;
   }
 
-  public long spilledIndex() {
+  public long flushedIndex() {
     return segments.isEmpty() ? base.index() : segments.getLast().lastIndex();
   }
 
-  private long spilledOffset() {
+  private long flushedOffset() {
     return segments.isEmpty() ? base.offset() : segments.getLast().end().offset();
   }
 
-  public long unspilledBytes() {
-    return unspilledBytes;
+  public long unflushedBytes() {
+    return unflushedBytes;
   }
 
   long sizeBytes() {
-    return segmentBytes + unspilledBytes;
+    return segmentBytes + unflushedBytes;
   }
 
   long termAt(long index) {
@@ -133,12 +133,12 @@ public final class LogState {
   /** The segment that holds {@code index}, if one does. */
   public @Nullable Segment segmentAt(long index) {
     int found = BinarySearch.last(segments.size(), i -> segments.get(i).firstIndex() <= index);
-    return found < 0 || index > spilledIndex() ? null : segments.get(found);
+    return found < 0 || index > flushedIndex() ? null : segments.get(found);
   }
 
   /** An empty segment for the entries that are not in one yet. */
   public Segment nextSegment(long serial, long nowMillis) {
-    Point start = new Point(0, spilledIndex() + 1, spilledOffset(), Long.MIN_VALUE);
+    Point start = new Point(0, flushedIndex() + 1, flushedOffset(), Long.MIN_VALUE);
     return new Segment(id, serial, start, start, nowMillis, nowMillis);
   }
 
@@ -153,7 +153,7 @@ public final class LogState {
     tail.add(position, endOffset, bodyBytes, copy);
     terms.append(lastIndex(), term);
     endOffset += records;
-    unspilledBytes += Segment.RECORD_HEADER_BYTES + bodyBytes;
+    unflushedBytes += Segment.RECORD_HEADER_BYTES + bodyBytes;
   }
 
   /** Adds an entry that was read from a file. False if it does not belong here. */
@@ -170,7 +170,7 @@ public final class LogState {
     if (index < lastIndex()) {
       endOffset = tail.offset(index + 1);
       for (long dropped = index + 1; dropped <= lastIndex(); dropped++) {
-        unspilledBytes -= Segment.RECORD_HEADER_BYTES + tail.length(dropped);
+        unflushedBytes -= Segment.RECORD_HEADER_BYTES + tail.length(dropped);
       }
       tail.dropAfter(index);
       terms.dropAfter(index);
@@ -186,14 +186,14 @@ public final class LogState {
   }
 
   /** More of the tail is now in {@code segment}, which is the last one grown, or a new one. */
-  public void spilled(Segment segment) {
+  public void flushed(Segment segment) {
     long added = segment.bytes();
     if (!segments.isEmpty() && segments.getLast().serial() == segment.serial()) {
       added -= segments.removeLast().bytes();
     }
     segments.add(segment);
     segmentBytes += added;
-    unspilledBytes -= added;
+    unflushedBytes -= added;
   }
 
   /** Drops the oldest {@code count} segments, and returns them. */
@@ -208,27 +208,27 @@ public final class LogState {
   }
 
   /** See {@link StoredLog#startAt}. */
-  long findStart(Base wanted, List<Entry> entries) {
+  long searchForBase(Base wanted, List<Entry> entries) {
     if (wanted.index() <= base.index() || segments.isEmpty()) {
       return 0;
     }
-    if (newStart == null || !newStart.base.equals(wanted)) {
-      newStart = new BaseSearch(wanted);
+    if (baseSearch == null || !baseSearch.base.equals(wanted)) {
+      baseSearch = new BaseSearch(wanted);
     }
-    return newStart.measure(this, entries);
+    return baseSearch.measure(this, entries);
   }
 
-  public boolean hasFoundStart() {
-    return newStart != null && newStart.point() != null;
+  public boolean hasFoundNewBase() {
+    return baseSearch != null && baseSearch.point() != null;
   }
 
   /** Drops all before a start that has been found, and returns the segments that go with it. */
-  public List<Segment> takeNewStart() {
-    Point point = newStart == null ? null : newStart.point();
+  public List<Segment> moveToNewBase() {
+    Point point = baseSearch == null ? null : baseSearch.point();
     if (point == null || point.index() - 1 > snapshot.index()) {
       return List.of();
     }
-    newStart = null;
+    baseSearch = null;
     List<Segment> dropped =
         dropOldest((int) segments.stream().filter(s -> s.lastIndex() < point.index()).count());
     if (point.index() - 1 > base.index()) {
@@ -254,12 +254,12 @@ public final class LogState {
   }
 
   private void endAtSegments() {
-    commitIndex = spilledIndex();
-    endOffset = spilledOffset();
+    commitIndex = flushedIndex();
+    endOffset = flushedOffset();
     tail = new Tail(commitIndex + 1);
     terms.dropAfter(commitIndex);
     segmentBytes = segments.stream().mapToLong(Segment::bytes).sum();
-    unspilledBytes = 0;
+    unflushedBytes = 0;
   }
 
   public Image image(WalMemory.@Nullable View view) {
@@ -271,7 +271,7 @@ public final class LogState {
         snapshot,
         terms.runs(),
         List.copyOf(segments),
-        tail.bodies(spilledIndex() + 1, lastIndex(), view));
+        tail.bodies(flushedIndex() + 1, lastIndex(), view));
   }
 
   @Override

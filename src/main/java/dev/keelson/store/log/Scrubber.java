@@ -24,19 +24,19 @@ import java.util.Set;
  */
 public final class Scrubber {
   private static final int CHUNKS_PER_STEP = 2;
-  private static final int STEPS_PER_SWEEP = 8;
-  private static final int HURRIED_STEPS_PER_SWEEP = 200;
-  private static final int SWEEPS_BETWEEN_ROUNDS = 15;
-  private static final int SWEEPS_BETWEEN_REMINDERS = 3;
+  private static final int STEPS_PER_INTERVAL = 8;
+  private static final int URGENT_STEPS_PER_INTERVAL = 200;
+  private static final int INTERVALS_BETWEEN_ROUNDS = 15;
+  private static final int INTERVALS_BETWEEN_REMINDERS = 3;
 
-  private record Stop(DiskLog log, Segment segment) {}
+  private record LogSegment(DiskLog log, Segment segment) {}
 
   private final Loop loop;
   private final DiskWorkers.Worker worker;
   private final SegmentFiles files;
-  private final StoreContents catalog;
+  private final StoreContents contents;
   private final long stepBytes;
-  private final long sweepNanos;
+  private final long flushIntervalNanos;
   private final Set<Long> awaitingReminder = new HashSet<>();
   private final Set<Long> rebuilding = new HashSet<>();
 
@@ -48,52 +48,57 @@ public final class Scrubber {
       StoreSettings settings,
       DiskWorkers workers,
       SegmentFiles files,
-      StoreContents catalog) {
+      StoreContents contents) {
     this.loop = loop;
-    this.worker = workers.upkeep;
+    this.worker = workers.maintenance;
     this.rotation = loop.random().nextDouble();
     this.files = files;
-    this.catalog = catalog;
+    this.contents = contents;
     this.stepBytes = (long) CHUNKS_PER_STEP * settings.chunkBytes();
-    this.sweepNanos = settings.sweepNanos();
+    this.flushIntervalNanos = settings.flushIntervalNanos();
   }
 
   /** A round can take days, but a file that is short or missing shows without being read. */
   public void start() {
-    List<Stop> stops = allSegments();
-    if (!stops.isEmpty()) {
+    List<LogSegment> items = allSegments();
+    if (!items.isEmpty()) {
       worker.call(
-          () -> stops.stream().filter(stop -> files.isShort(stop.segment())).toList(),
+          () -> items.stream().filter(item -> files.isShort(item.segment())).toList(),
           found ->
-              found.forEach(at -> hurry(at.log(), at.segment(), at.segment().start(), () -> {})));
+              found.forEach(
+                  at -> checkUrgently(at.log(), at.segment(), at.segment().start(), () -> {})));
     }
     scheduleRound();
   }
 
   private void scheduleRound() {
-    loop.schedule(SWEEPS_BETWEEN_ROUNDS * sweepNanos, this::beginRound);
+    loop.schedule(INTERVALS_BETWEEN_ROUNDS * flushIntervalNanos, this::beginRound);
   }
 
-  private List<Stop> allSegments() {
-    List<Stop> stops = new ArrayList<>();
-    for (DiskLog log : catalog.logs.values()) {
-      log.state().segments().forEach(segment -> stops.add(new Stop(log, segment)));
+  private List<LogSegment> allSegments() {
+    List<LogSegment> items = new ArrayList<>();
+    for (DiskLog log : contents.logs.values()) {
+      log.state().segments().forEach(segment -> items.add(new LogSegment(log, segment)));
     }
-    return stops;
+    return items;
   }
 
   private void beginRound() {
-    List<Stop> stops = allSegments();
-    Collections.rotate(stops, (int) (rotation * stops.size()));
-    scrub(new ArrayDeque<>(stops));
+    List<LogSegment> items = allSegments();
+    Collections.rotate(items, (int) (rotation * items.size()));
+    scrub(new ArrayDeque<>(items));
   }
 
-  private void scrub(Queue<Stop> left) {
-    for (Stop stop = left.poll(); stop != null; stop = left.poll()) {
-      Segment segment = stop.log().state().latest(stop.segment());
+  private void scrub(Queue<LogSegment> left) {
+    for (LogSegment item = left.poll(); item != null; item = left.poll()) {
+      Segment segment = item.log().state().latest(item.segment());
       if (segment != null) {
         check(
-            stop.log(), segment, segment.start(), sweepNanos / STEPS_PER_SWEEP, () -> scrub(left));
+            item.log(),
+            segment,
+            segment.start(),
+            flushIntervalNanos / STEPS_PER_INTERVAL,
+            () -> scrub(left));
         return;
       }
     }
@@ -102,17 +107,17 @@ public final class Scrubber {
 
   void rebuildIndex(DiskLog log, Segment segment) {
     if (rebuilding.add(segment.serial())) {
-      hurry(log, segment, segment.start(), () -> rebuilding.remove(segment.serial()));
+      checkUrgently(log, segment, segment.start(), () -> rebuilding.remove(segment.serial()));
     }
   }
 
   void foundDamage(DiskLog log, Segment segment, Point at) {
     if (awaitingReminder.add(segment.serial())) {
       loop.schedule(
-          SWEEPS_BETWEEN_REMINDERS * sweepNanos,
+          INTERVALS_BETWEEN_REMINDERS * flushIntervalNanos,
           () -> {
             awaitingReminder.remove(segment.serial());
-            hurry(log, segment, at, () -> {});
+            checkUrgently(log, segment, at, () -> {});
           });
     }
     log.reportDamage(at.index());
@@ -137,12 +142,13 @@ public final class Scrubber {
     bySegment.forEach(
         (segment, copies) ->
             worker.call(
-                () -> files.repair(segment, copies), from -> hurry(log, segment, from, () -> {})));
+                () -> files.repair(segment, copies),
+                from -> checkUrgently(log, segment, from, () -> {})));
     worker.run(() -> {}, whenWritten);
   }
 
-  private void hurry(DiskLog log, Segment segment, Point from, Runnable then) {
-    check(log, segment, from, sweepNanos / HURRIED_STEPS_PER_SWEEP, then);
+  private void checkUrgently(DiskLog log, Segment segment, Point from, Runnable then) {
+    check(log, segment, from, flushIntervalNanos / URGENT_STEPS_PER_INTERVAL, then);
   }
 
   /** Checks up to the first damage, or the end that {@code segment} had when this began. */

@@ -20,7 +20,7 @@ public final class StoreContents {
   public int incarnation;
 
   /** The number of the seal that this start made. */
-  public final long firstSeal;
+  public final long firstFingerprint;
 
   /**
    * Segments from before this start never grow. Their files may hold more than the checkpoint knew
@@ -42,7 +42,7 @@ public final class StoreContents {
     this.notes = new TreeMap<>(checkpoint.notes());
     this.incarnation = checkpoint.incarnation();
 
-    this.firstSeal = start.sealNumber();
+    this.firstFingerprint = start.fingerprintNumber();
     this.firstNewSegmentSerial = start.firstNewSegmentSerial();
     this.nextSegmentSerial = checkpoint.nextSegmentSerial();
   }

@@ -124,13 +124,13 @@ public final class Tail {
   }
 
   /**
-   * Leaves the memory before {@code position}: entries up to {@code spilledIndex} are forgotten,
+   * Leaves the memory before {@code position}: entries up to {@code flushedIndex} are forgotten,
    * and the others moved to the heap. Returns the bytes now held there.
    */
-  public long vacate(long position, long spilledIndex, WalMemory.View view) {
+  public long evictBefore(long position, long flushedIndex, WalMemory.View view) {
     long lastAffected =
         firstIndex + BinarySearch.last(count, i -> position(firstIndex + i) < position);
-    dropThrough(Math.min(lastAffected, spilledIndex));
+    dropThrough(Math.min(lastAffected, flushedIndex));
     long heapBytes = 0;
     for (long index = firstIndex; index <= lastAffected; index++) {
       int slot = slot(index);

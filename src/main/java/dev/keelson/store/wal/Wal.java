@@ -33,12 +33,12 @@ public final class Wal {
   private record Waiter(long position, Runnable task) {}
 
   /** One write and sync. It counts only once all earlier ones have succeeded too. */
-  private static final class Turn {
+  private static final class PendingSync {
     final long queuedAtNanos;
     WalWriter.@Nullable Synced synced;
     long tookNanos;
 
-    Turn(long queuedAtNanos) {
+    PendingSync(long queuedAtNanos) {
       this.queuedAtNanos = queuedAtNanos;
     }
   }
@@ -52,13 +52,13 @@ public final class Wal {
   private final ByteBuffer header =
       ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
   private final Runnable publish = this::publish;
-  private final Deque<Turn> turns = new ArrayDeque<>();
+  private final Deque<PendingSync> pendingSyncs = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final List<LongConsumer> syncListeners = new ArrayList<>();
   private final List<Watcher> watchers = new ArrayList<>();
   private final List<Watcher> advanced = new ArrayList<>();
   private int nextThread;
-  private long nextTurnNanos;
+  private long nextSyncNanos;
   private long gapNanos;
   private boolean publishScheduled;
   private Place durable;
@@ -104,7 +104,7 @@ public final class Wal {
     return position;
   }
 
-  public void write(WalRecord.Rare record) {
+  public void write(WalRecord.Control record) {
     memory.append(WalRecord.encode(record));
     schedulePublish();
   }
@@ -129,9 +129,9 @@ public final class Wal {
 
   /** A turn is queued by the first write that the turn before it does not take. */
   public long oldestPendingWriteNanos() {
-    return turns.isEmpty() || durable.position() == end()
+    return pendingSyncs.isEmpty() || durable.position() == end()
         ? 0
-        : loop.nanos() - turns.getFirst().queuedAtNanos;
+        : loop.nanos() - pendingSyncs.getFirst().queuedAtNanos;
   }
 
   private void schedulePublish() {
@@ -144,41 +144,43 @@ public final class Wal {
   private void publish() {
     publishScheduled = false;
     if (writer.publish(memory.end())) {
-      Turn turn = new Turn(loop.nanos());
-      turns.add(turn);
-      if (loop.nanos() >= nextTurnNanos) {
-        submit(turn);
+      PendingSync sync = new PendingSync(loop.nanos());
+      pendingSyncs.add(sync);
+      if (loop.nanos() >= nextSyncNanos) {
+        submit(sync);
       } else {
-        loop.schedule(nextTurnNanos - loop.nanos(), () -> submit(turn));
+        loop.schedule(nextSyncNanos - loop.nanos(), () -> submit(sync));
       }
     }
   }
 
   /** Overlapping syncs help only if they are spread evenly. Left alone, they start in a bunch. */
-  private void submit(Turn turn) {
+  private void submit(PendingSync sync) {
     int thread = nextThread;
     nextThread = (thread + 1) % workers.size();
-    nextTurnNanos = loop.nanos() + gapNanos;
+    nextSyncNanos = loop.nanos() + gapNanos;
     workers
         .get(thread)
         .time(
-            () -> writer.takeTurn(thread),
+            () -> writer.writeAndSync(thread),
             (synced, tookNanos) -> {
-              turn.synced = synced;
-              turn.tookNanos = tookNanos / synced.syncs();
+              sync.synced = synced;
+              sync.tookNanos = tookNanos / synced.syncs();
               gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / workers.size()) - gapNanos) / 8;
               acceptInOrder();
             });
   }
 
   private void acceptInOrder() {
-    for (Turn first = turns.peek(); first != null && first.synced != null; first = turns.peek()) {
-      turns.remove();
-      onTurn(first.synced, first.tookNanos);
+    for (PendingSync first = pendingSyncs.peek();
+        first != null && first.synced != null;
+        first = pendingSyncs.peek()) {
+      pendingSyncs.remove();
+      onSynced(first.synced, first.tookNanos);
     }
   }
 
-  private void onTurn(WalWriter.Synced synced, long tookNanos) {
+  private void onSynced(WalWriter.Synced synced, long tookNanos) {
     long position = synced.next().position();
     if (position == durable.position()) {
       return;

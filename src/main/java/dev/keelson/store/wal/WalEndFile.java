@@ -37,7 +37,7 @@ public final class WalEndFile {
       }
       disk.delete(NAME);
     }
-    long stamp = disk.createSeal(NAME);
+    long stamp = disk.createStamped(NAME);
     try (Disk.File file = disk.openOrCreate(NAME)) {
       file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, recoveredEnd), 0);
     }

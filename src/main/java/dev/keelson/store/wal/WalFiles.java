@@ -33,7 +33,7 @@ public final class WalFiles {
 
   private final Disk disk;
   private final StoreSettings settings;
-  private final DiskWorkers.Worker upkeep;
+  private final DiskWorkers.Worker maintenance;
   private final Queue<Integer> spares = new ConcurrentLinkedQueue<>();
   private final Deque<Integer> inUse = new ArrayDeque<>();
   private int nextNumber;
@@ -43,7 +43,7 @@ public final class WalFiles {
   WalFiles(Disk disk, StoreSettings settings, DiskWorkers workers, int first) {
     this.disk = disk;
     this.settings = settings;
-    this.upkeep = workers.upkeep;
+    this.maintenance = workers.maintenance;
     this.nextNumber = first + 1;
     inUse.add(first);
   }
@@ -104,7 +104,7 @@ public final class WalFiles {
     inUse.addAll(numbers);
     if (!preparing && spares.size() < WANTED_SPARES) {
       preparing = true;
-      upkeep.call(
+      maintenance.call(
           () -> disk.freeBytes() < 2 * settings.walFileBytes() ? NO_ROOM : newNumber(),
           number -> {
             preparing = number != NO_ROOM;
@@ -117,7 +117,7 @@ public final class WalFiles {
 
   private void prepare(int number, long from) {
     if (from >= settings.walFileBytes()) {
-      upkeep.run(
+      maintenance.run(
           disk::syncFolder,
           () -> {
             spares.add(number);
@@ -127,10 +127,10 @@ public final class WalFiles {
     }
     long to =
         Math.min(settings.walFileBytes(), from + (long) CHUNKS_PER_SYNC * settings.chunkBytes());
-    upkeep.run(
+    maintenance.run(
         () -> {
           fill(disk, number, from, to, settings.chunkBytes());
-          disk.syncGently(name(number), from, Disk.UNPACED);
+          disk.syncPaced(name(number), from, Disk.UNPACED);
         },
         () -> prepare(number, to));
   }
@@ -142,7 +142,7 @@ public final class WalFiles {
       if (spares.size() < maxSpares()) {
         spares.add(freed);
       } else {
-        upkeep.run(() -> disk.delete(name(freed)), () -> {});
+        maintenance.run(() -> disk.delete(name(freed)), () -> {});
       }
     }
   }

@@ -68,7 +68,7 @@ public final class WalMemory {
   private final long maxChunks;
   private final Deque<ByteBuffer> free = new ArrayDeque<>();
   private volatile View view;
-  private int ordered;
+  private int allocating;
   private long start;
   private long end;
 
@@ -118,12 +118,12 @@ public final class WalMemory {
     chunks[old.chunks.length] = free.isEmpty() ? disk.allocate(chunkBytes) : free.pop();
     View grown = new View(old.shift, old.firstChunk, chunks);
     view = grown;
-    while (free.size() + ordered < Math.min(READY_CHUNKS, maxChunks - chunks.length)) {
-      ordered++;
+    while (free.size() + allocating < Math.min(READY_CHUNKS, maxChunks - chunks.length)) {
+      allocating++;
       worker.call(
           () -> disk.allocate(chunkBytes),
           chunk -> {
-            ordered--;
+            allocating--;
             free.push(chunk);
           });
     }

@@ -81,14 +81,14 @@ public final class WalReader {
       }
       WalFrame frame = WalFrame.parse(sectors.contents(first, 0), salt);
       if (frame == null) {
-        return makesNoSense();
+        return malformed();
       }
       ByteBuffer records = readRecords(file, frame.length());
       if (records == null) {
         return false;
       }
       if (!visitor.visit(place.position(), records)) {
-        return makesNoSense();
+        return malformed();
       }
       place = frame.placeOfNext(place, sectors.size(frame.length()));
       if (frame.nextFile() != WalFrame.SAME_FILE) {
@@ -121,14 +121,14 @@ public final class WalReader {
    */
   private boolean isSound(ByteBuffer frame, int index) {
     int at = index * sectors.sectorBytes;
-    WalSectors.State state = sectors.judge(frame, at, place.position(), index);
+    WalSectors.State state = sectors.classify(frame, at, place.position(), index);
     if (state == WalSectors.State.DAMAGED) {
       damagedAt(place.offset() + at);
     }
     return state == WalSectors.State.SOUND;
   }
 
-  private boolean makesNoSense() {
+  private boolean malformed() {
     damage = "the write-ahead log makes no sense at position " + place.position();
     return false;
   }

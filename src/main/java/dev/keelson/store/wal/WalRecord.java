@@ -39,25 +39,25 @@ public sealed interface WalRecord {
   }
 
   /** Any change but an append. */
-  sealed interface Rare extends WalRecord {}
+  sealed interface Control extends WalRecord {}
 
-  record Truncate(long log, long afterIndex) implements Rare {}
+  record Truncate(long log, long afterIndex) implements Control {}
 
-  record Create(long log, long generation) implements Rare {}
+  record Create(long log, long generation) implements Control {}
 
-  record Reset(long log, Base base, Snapshot snapshot) implements Rare {}
+  record Reset(long log, Base base, Snapshot snapshot) implements Control {}
 
-  record Delete(long log) implements Rare {}
+  record Delete(long log) implements Control {}
 
-  record Generation(long log, long generation) implements Rare {}
+  record Generation(long log, long generation) implements Control {}
 
-  record Note(String key, ByteBuffer value) implements Rare {}
+  record Note(String key, ByteBuffer value) implements Control {}
 
-  record Incarnation(int number) implements Rare {}
+  record Incarnation(int number) implements Control {}
 
-  record Probe() implements Rare {}
+  record Probe() implements Control {}
 
-  static ByteBuffer encode(Rare record) {
+  static ByteBuffer encode(Control record) {
     ByteBuffer bytes =
         switch (record) {
           case Truncate(long log, long index) ->

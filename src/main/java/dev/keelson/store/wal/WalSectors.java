@@ -74,7 +74,7 @@ final class WalSectors {
   }
 
   /** Judges the sector at {@code at}, as number {@code index} of the frame at {@code position}. */
-  State judge(ByteBuffer bytes, int at, long position, int index) {
+  State classify(ByteBuffer bytes, int at, long position, int index) {
     long first = bytes.getLong(at);
     long last = bytes.getLong(at + sectorBytes - MARK_BYTES);
     if (first == mark(position, index) && isWhole(bytes, at)) {

@@ -33,7 +33,7 @@ public final class WalWriter {
   private final long rollOffset;
   private final ByteBuffer buffer;
   private final List<Handle> handles = new ArrayList<>();
-  private volatile boolean turnQueued;
+  private volatile boolean syncQueued;
   private volatile long published;
   private volatile long confirmed;
   private Place place;
@@ -63,10 +63,10 @@ public final class WalWriter {
    */
   boolean publish(long position) {
     published = position;
-    if (turnQueued) {
+    if (syncQueued) {
       return false;
     }
-    turnQueued = true;
+    syncQueued = true;
     return true;
   }
 
@@ -76,7 +76,7 @@ public final class WalWriter {
   }
 
   /** Turns write one at a time, but their syncs may overlap. */
-  Synced takeTurn(int thread) throws IOException {
+  Synced writeAndSync(int thread) throws IOException {
     Handle handle = handles.get(thread);
     Synced synced = write(handle);
     handle.sync();
@@ -85,7 +85,7 @@ public final class WalWriter {
 
   private synchronized Synced write(Handle handle) throws IOException {
     // In this order, the loop either finds the flag clear or has its position read here.
-    turnQueued = false;
+    syncQueued = false;
     long end = published;
     WalMemory.View view = memory.view();
     List<Integer> entered = new ArrayList<>(0);

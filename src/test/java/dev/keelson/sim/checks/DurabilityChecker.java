@@ -44,7 +44,8 @@ public final class DurabilityChecker {
     copy.revertTo(node.disk().syncedOnly());
     try {
       var settings = node.simulation.setup.store.apply(node.id());
-      requireKept(store, DiskStore.open(elsewhere, copy, copy.lanes(elsewhere), settings, _ -> {}));
+      requireKept(
+          store, DiskStore.open(elsewhere, copy, copy.queues(elsewhere), settings, _ -> {}));
     } catch (IOException e) {
       throw DURABLE_SURVIVES_POWER_CUT.broken(node + " could not start again: " + e);
     }

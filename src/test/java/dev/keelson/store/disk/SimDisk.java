@@ -48,7 +48,7 @@ public final class SimDisk implements Disk {
   private static final long CALL_NANOS = Nanos.micros(10);
 
   private final RandomGenerator random;
-  private final SimDiskQueues lanes;
+  private final SimDiskQueues queues;
   private final SimFolder folder = new SimFolder();
   private final Map<String, SimFile> visible = folder.visible;
   private LongSupplier syncNanos = () -> Nanos.millis(2);
@@ -61,7 +61,7 @@ public final class SimDisk implements Disk {
   /** {@code world} gives time and randomness, and goes on when a node is paused or dead. */
   public SimDisk(Loop world) {
     this.random = world.random();
-    this.lanes = new SimDiskQueues(world);
+    this.queues = new SimDiskQueues(world);
   }
 
   /** Sizes so small that files roll, and checkpoints and retention happen, all the time. */
@@ -79,8 +79,8 @@ public final class SimDisk implements Disk {
   }
 
   /** Lanes for one process, whose completions run on {@code node}. */
-  public DiskQueue.Source lanes(Loop node) {
-    return _ -> lanes.open(node);
+  public DiskQueue.Factory queues(Loop node) {
+    return _ -> queues.open(node);
   }
 
   /** Sets how long syncs take from now on; at first, 2 ms. */
@@ -95,20 +95,20 @@ public final class SimDisk implements Disk {
 
   /** How long the jobs under way have left. They go on at the speed at which they began. */
   public long busyForNanos() {
-    return lanes.busyForNanos();
+    return queues.busyForNanos();
   }
 
   /** Stops all I/O, including what is under way. Only start-up is not held. */
   public void freeze() {
-    lanes.freeze();
+    queues.freeze();
   }
 
   public boolean isFrozen() {
-    return lanes.isFrozen();
+    return queues.isFrozen();
   }
 
   public void thaw() {
-    lanes.thaw();
+    queues.thaw();
   }
 
   /** The next sync of a file fails, and no later one saves the writes that it covered. */
@@ -132,8 +132,8 @@ public final class SimDisk implements Disk {
 
   /** Kills the process. What it wrote stays in the page cache, readable but not durable. */
   public void crash() {
-    lanes.kill();
-    folder.crash(lanes.nowNanos());
+    queues.kill();
+    folder.crash(queues.nowNanos());
   }
 
   /** As {@link #crash}, but the last write to each file may have been under way. */
@@ -168,10 +168,10 @@ public final class SimDisk implements Disk {
 
   /** Copies only what has been synced: the least that a power cut now could leave. */
   public Backup syncedOnly() {
-    folder.settle(lanes.nowNanos());
+    folder.settle(queues.nowNanos());
     Backup backup = new Backup();
     folder.durable.forEach(
-        (name, file) -> backup.files.put(name, file.syncedOnly(lanes.nowNanos())));
+        (name, file) -> backup.files.put(name, file.syncedOnly(queues.nowNanos())));
     return backup;
   }
 
@@ -187,7 +187,7 @@ public final class SimDisk implements Disk {
   }
 
   private void replaceFiles(Backup backup, UnaryOperator<SimFile> copy) {
-    lanes.kill();
+    queues.kill();
     Map<String, SimFile> copies = new TreeMap<>();
     backup.files.forEach((name, file) -> copies.put(name, copy.apply(file)));
     folder.become(copies);
@@ -245,7 +245,7 @@ public final class SimDisk implements Disk {
   public void remove(String name) {
     SimFile file = file(name);
     folder.durable.values().remove(file);
-    folder.change(lanes.nowNanos(), files -> files.remove(name, file));
+    folder.change(queues.nowNanos(), files -> files.remove(name, file));
   }
 
   private boolean damage(Kind kind, Consumer<String> how) {
@@ -269,12 +269,12 @@ public final class SimDisk implements Disk {
     if (callsUntilInterrupt >= 0 && callsUntilInterrupt-- == 0) {
       throw new Interrupted();
     }
-    return lanes.spend(CALL_NANOS);
+    return queues.spend(CALL_NANOS);
   }
 
   private void sync(List<SimFile> files) throws IOException {
     long startNanos = call();
-    long endNanos = lanes.spend(syncNanos.getAsLong());
+    long endNanos = queues.spend(syncNanos.getAsLong());
     if (failNextSync) {
       failNextSync = false;
       files.forEach(SimFile::failSync);
@@ -282,7 +282,7 @@ public final class SimDisk implements Disk {
     }
     for (SimFile file : files) {
       file.sync(startNanos, endNanos);
-      file.settle(lanes.nowNanos());
+      file.settle(queues.nowNanos());
     }
   }
 
@@ -332,9 +332,9 @@ public final class SimDisk implements Disk {
   @Override
   public void syncFolder() {
     long startNanos = call();
-    long endNanos = lanes.spend(syncNanos.getAsLong());
+    long endNanos = queues.spend(syncNanos.getAsLong());
     folder.sync(startNanos, endNanos);
-    folder.settle(lanes.nowNanos());
+    folder.settle(queues.nowNanos());
   }
 
   @Override
@@ -349,7 +349,7 @@ public final class SimDisk implements Disk {
   }
 
   @Override
-  public long createSeal(String name) throws IOException {
+  public long createStamped(String name) throws IOException {
     openOrCreate(name).close();
     return stamp(name);
   }

@@ -67,17 +67,17 @@ final class SimDiskQueues {
   }
 
   DiskQueue open(Loop node) {
-    return new SimLane(node);
+    return new SimDiskQueue(node);
   }
 
-  private final class SimLane implements DiskQueue {
+  private final class SimDiskQueue implements DiskQueue {
     private final Loop node;
     private final int owner = process;
     private final Queue<Job> jobs = new ArrayDeque<>();
     private final Queue<Runnable> finished = new ArrayDeque<>();
     private boolean busy;
 
-    SimLane(Loop node) {
+    SimDiskQueue(Loop node) {
       this.node = node;
     }
 

@@ -12,7 +12,7 @@ class CheckpointTest {
   @Test
   void failedSyncOfASegmentIsNotFollowedByACheckpointThatTrustsIt() {
     for (long seed = 0; seed < 10; seed++) {
-      StoreRig rig = committedButNotSpilled(seed);
+      StoreRig rig = committedButNotFlushed(seed);
       rig.disk.failNextSync();
       rig.runMillis(1_000);
       assertThat(rig.failures).hasSize(1);
@@ -24,7 +24,7 @@ class CheckpointTest {
   @Test
   void powerCutAtAnyMomentOfACheckpointLosesNothing() {
     for (long micros = 0; micros < 15_000; micros += 50) {
-      StoreRig rig = committedButNotSpilled(micros);
+      StoreRig rig = committedButNotFlushed(micros);
       rig.store.close(() -> {});
       rig.scheduler.runFor(Nanos.micros(micros));
 
@@ -32,7 +32,7 @@ class CheckpointTest {
     }
   }
 
-  private static StoreRig committedButNotSpilled(long seed) {
+  private static StoreRig committedButNotFlushed(long seed) {
     StoreRig rig = new StoreRig(seed);
     StoredLog log = rig.newLog(1);
     entries(1, 25).forEach(log::append);

@@ -74,7 +74,7 @@ class CopiedFolderTest {
   }
 
   @Test
-  void onlyTheLastCheckpointsSealIsKept() {
+  void onlyTheLastCheckpointsFingerprintIsKept() {
     rig.cutPowerAndStart();
     writeSomeCheckpoints();
     rig.close();

@@ -80,18 +80,18 @@ class RealFilesTest {
   }
 
   @Test
-  void gentleSyncKeepsToItsPaceAndSkipsAFileThatIsGone() throws IOException {
+  void pacedSyncKeepsToItsPaceAndSkipsAFileThatIsGone() throws IOException {
     int bytes = (1 << 20) + 100;
     Files.write(folder.resolve("grown"), new byte[bytes]);
     try (FileDisk disk = FileDisk.lock(folder)) {
       long beganNanos = System.nanoTime();
-      long sentBytes = disk.syncGently("grown", 100, 10 << 20);
+      long sentBytes = disk.syncPaced("grown", 100, 10 << 20);
 
       // Only lower bounds: on a slow machine it gives up trickling, and syncs the rest.
       assertThat(sentBytes).isBetween(256L << 10, (long) bytes);
       assertThat(System.nanoTime() - beganNanos)
           .isGreaterThan(Nanos.seconds(sentBytes - (512 << 10)) / (10 << 20));
-      assertThat(disk.syncGently("deleted", 7, 10 << 20)).isEqualTo(7);
+      assertThat(disk.syncPaced("deleted", 7, 10 << 20)).isEqualTo(7);
     }
   }
 
@@ -163,31 +163,31 @@ class RealFilesTest {
   }
 
   @Test
-  void sealThatIsWrittenOverInPlaceIsBroken() throws Exception {
+  void fingerprintThatIsWrittenOverInPlaceIsBroken() throws Exception {
     Path data = folder.resolve("data");
     Path backup = Files.createDirectory(folder.resolve("backup"));
     try (FileDisk disk = FileDisk.lock(data)) {
-      FolderFingerprint seal = FolderFingerprint.create(disk, 1);
+      FolderFingerprint fingerprint = FolderFingerprint.create(disk, 1);
       copyFiles(data, backup);
       awaitLaterFileTimeThan(data.resolve(FolderFingerprint.name(1)));
 
       copyFiles(backup, data);
 
-      assertThat(seal.isBroken(disk)).isTrue();
+      assertThat(fingerprint.isBroken(disk)).isTrue();
     }
   }
 
   @Test
-  void newModeDoesNotBreakASeal() throws Exception {
+  void newModeDoesNotBreakAFingerprint() throws Exception {
     assumeTrue(Set.of("ext4", "xfs", "btrfs").contains(Files.getFileStore(folder).type()));
     try (FileDisk disk = FileDisk.lock(folder)) {
-      FolderFingerprint seal = FolderFingerprint.create(disk, 1);
+      FolderFingerprint fingerprint = FolderFingerprint.create(disk, 1);
       Path file = folder.resolve(FolderFingerprint.name(1));
       awaitLaterFileTimeThan(file);
 
       Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
 
-      assertThat(seal.isBroken(disk)).isFalse();
+      assertThat(fingerprint.isBroken(disk)).isFalse();
     }
   }
 

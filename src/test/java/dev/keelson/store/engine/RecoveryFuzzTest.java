@@ -52,13 +52,13 @@ public class RecoveryFuzzTest {
     StoreRig rig = new StoreRig(1);
     rig.disk.revertTo(USED);
     ByteBuffer edits = ByteBuffer.wrap(input);
-    boolean reseal = edits.hasRemaining() && (edits.get() & 3) != 0;
+    boolean fixChecksums = edits.hasRemaining() && (edits.get() & 3) != 0;
     List<String> names = rig.disk.list();
     while (edits.remaining() >= EDIT_BYTES) {
       edit(rig.disk, names.get(Byte.toUnsignedInt(edits.get()) % names.size()), edits);
     }
-    if (reseal) {
-      reseal(rig.disk);
+    if (fixChecksums) {
+      fixChecksums(rig.disk);
     }
 
     long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
@@ -86,7 +86,7 @@ public class RecoveryFuzzTest {
     }
   }
 
-  private static void reseal(SimDisk disk) throws IOException {
+  private static void fixChecksums(SimDisk disk) throws IOException {
     for (String name : disk.list()) {
       try (Disk.File file = disk.open(name)) {
         ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
@@ -96,14 +96,14 @@ public class RecoveryFuzzTest {
           bytes.putInt(
               end, Checksum.of(bytes, CHECKPOINT_HEADER_BYTES, end - CHECKPOINT_HEADER_BYTES));
         } else if (disk.files(Kind.WAL).contains(name)) {
-          resealSectors(bytes);
+          fixSectorChecksums(bytes);
         }
         file.write(bytes.flip(), 0);
       }
     }
   }
 
-  private static void resealSectors(ByteBuffer bytes) {
+  private static void fixSectorChecksums(ByteBuffer bytes) {
     int checkedBytes = SimFile.SECTOR_BYTES - Integer.BYTES - Long.BYTES;
     for (int at = 0; at + SimFile.SECTOR_BYTES <= bytes.limit(); at += SimFile.SECTOR_BYTES) {
       bytes.putInt(at + checkedBytes, Checksum.of(bytes, at, checkedBytes));

@@ -104,7 +104,7 @@ class StoreTest {
   }
 
   @Test
-  void streamThatCannotCommitPinsNeitherMemoryNorTheWriteAheadLog() {
+  void partitionThatCannotCommitPinsNeitherMemoryNorTheWriteAheadLog() {
     StoredLog stuck = rig.newLog(1);
     entries(1, 10).forEach(stuck::append);
     rig.save(rig.newLog(2), 5_000);

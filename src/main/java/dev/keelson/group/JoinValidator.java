@@ -12,16 +12,16 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Decides who may join a group, and under what member ID. */
-final class Admission {
+final class JoinValidator {
   private static final int MAX_PROTOCOLS = 32;
 
   /** From this version a new member can be told its ID first, and asked to come back with it. */
   private static final int TWO_STEP_VERSION = 4;
 
-  private Admission() {}
+  private JoinValidator() {}
 
   static void join(
-      Group group,
+      ClassicGroup group,
       GroupRecordTable table,
       Envelope envelope,
       JoinGroupRequestData request,
@@ -36,7 +36,7 @@ final class Admission {
     // An ID says in which generation it was offered, so offers need not be stored or expired. One
     // that has ever been given partitions is of an earlier generation, and cannot get back in.
     String offerSuffix = "-g" + group.summary().generation();
-    GroupMember known = group.roster.inSlot(Membership.slot(memberId, instance));
+    GroupMember known = group.members.inSlot(Membership.slot(memberId, instance));
     Membership applicant =
         new Membership(
             memberId,
@@ -45,15 +45,15 @@ final class Admission {
             request.sessionTimeoutMs(),
             envelope.version() == 0 ? request.sessionTimeoutMs() : request.rebalanceTimeoutMs(),
             protocolsOf(request),
-            known == null ? Group.NO_BYTES : known.fact.assignment());
+            known == null ? ClassicGroup.NO_BYTES : known.membership.assignment());
     boolean recognised =
         known == null
             ? instance == null && memberId.endsWith(offerSuffix)
-            : known.fact.memberId().equals(memberId);
+            : known.membership.memberId().equals(memberId);
     Errors error =
         nameless || recognised
-            ? objection(group, table, applicant, request.protocolType())
-            : group.roster.whyNotFound(instance);
+            ? validate(group, table, applicant, request.protocolType())
+            : group.members.whyNotFound(instance);
     if (error != Errors.NONE) {
       reply.refuse(error);
     } else if (nameless && instance == null && envelope.version() >= TWO_STEP_VERSION) {
@@ -72,8 +72,8 @@ final class Admission {
         .toList();
   }
 
-  private static Errors objection(
-      Group group, GroupRecordTable table, Membership applicant, String type) {
+  private static Errors validate(
+      ClassicGroup group, GroupRecordTable table, Membership applicant, String type) {
     if (applicant.sessionMillis() < GroupLimits.MIN_SESSION_MILLIS
         || applicant.sessionMillis() > GroupLimits.MAX_SESSION_MILLIS) {
       return Errors.INVALID_SESSION_TIMEOUT;
@@ -83,13 +83,13 @@ final class Admission {
     }
     if (type.isEmpty()
         || !(group.isEmpty() || type.equals(group.summary().protocolType()))
-        || !group.roster.sharesProtocolWith(applicant)) {
+        || !group.members.sharesProtocolWith(applicant)) {
       return Errors.INCONSISTENT_GROUP_PROTOCOL;
     }
     boolean hasSlot =
-        group.roster.inSlot(applicant.slot()) != null
-            || group.roster.all().size() < GroupLimits.MEMBERS_PER_GROUP;
-    return hasSlot && table.hasRoom(group.id, group.roster.growthBytes(applicant))
+        group.members.inSlot(applicant.slot()) != null
+            || group.members.all().size() < GroupLimits.MEMBERS_PER_GROUP;
+    return hasSlot && table.hasRoom(group.id, group.members.growthBytes(applicant))
         ? Errors.NONE
         : Errors.GROUP_MAX_SIZE_REACHED;
   }

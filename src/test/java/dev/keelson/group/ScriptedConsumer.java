@@ -1,7 +1,7 @@
 package dev.keelson.group;
 
-import static dev.keelson.group.Depot.GROUP;
-import static dev.keelson.group.Depot.TOPIC;
+import static dev.keelson.group.GroupCluster.GROUP;
+import static dev.keelson.group.GroupCluster.TOPIC;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.sim.SimNode;
@@ -31,11 +31,11 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** A consumer that sends what a story tells it to, to one node, and retries nothing. */
-final class Reader {
+final class ScriptedConsumer {
   /** What {@link #fetch} gives for an error. */
   static final long REFUSED = -2;
 
-  private final Depot depot;
+  private final GroupCluster depot;
   SimNode via;
   @Nullable String instance;
   String protocol = "range";
@@ -45,7 +45,7 @@ final class Reader {
   String assignment = "";
   private List<JoinGroupResponseMember> led = List.of();
 
-  Reader(Depot depot, SimNode via) {
+  ScriptedConsumer(GroupCluster depot, SimNode via) {
     this.depot = depot;
     this.via = via;
   }
@@ -132,7 +132,7 @@ final class Reader {
         .topics()
         .add(new OffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(position)));
     return depot
-        .call(via, request, 7, Reader::failedCommit)
+        .call(via, request, 7, ScriptedConsumer::failedCommit)
         .thenApply(r -> Errors.forCode(r.topics().getFirst().partitions().getFirst().errorCode()));
   }
 

@@ -12,9 +12,9 @@ import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
-class OffsetsTest {
-  private final Depot depot = new Depot();
-  private final Reader reader = depot.reader();
+class CommittedOffsetsTest {
+  private final GroupCluster depot = new GroupCluster();
+  private final ScriptedConsumer reader = depot.reader();
 
   @Test
   void unsavedCommitIsNeitherAcknowledgedNorTold() {
@@ -52,7 +52,7 @@ class OffsetsTest {
   void offsetsOfADeletedTopicNeverApplyToItsNamesake() {
     depot.await(reader.commit(7));
 
-    var topic = requireNonNull(depot.cluster.metadata().topic(Depot.TOPIC));
+    var topic = requireNonNull(depot.cluster.metadata().topic(GroupCluster.TOPIC));
     depot.cluster.submit(reader.via, new DeleteTopics(List.of(topic.id())));
     assertThat(depot.await(reader.commit(8))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
     depot.createTopic();

@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** A loop on which days can pass without their heartbeats being simulated. */
-record HastyLoop(Loop loop, LongSupplier skippedNanos) implements Loop {
+record TimeSkippingLoop(Loop loop, LongSupplier skippedNanos) implements Loop {
   @Override
   public long nanos() {
     return loop.nanos() + skippedNanos.getAsLong();

@@ -38,88 +38,89 @@ import org.apache.kafka.common.protocol.Errors;
  * saved at once: its {@link CoordinatorRuntime} holds the answers back. Each request names one
  * group.
  */
-final class Coordinator {
+final class GroupCoordinator {
   private static final long REBALANCE_TICK_NANOS = Nanos.millis(50);
   private static final long STABLE_TICK_NANOS = Nanos.millis(500);
-  private static final long CHECK_PATIENCE_NANOS = Nanos.seconds(2);
+  private static final long METADATA_CHECK_TIMEOUT_NANOS = Nanos.seconds(2);
 
   private final Loop loop;
   private final Cluster cluster;
   private final LeaderHandle leadership;
   private final GroupStateLog state;
   private final GroupRecordTable table;
-  private final Offsets offsets;
+  private final OffsetManager offsets;
 
   /** The groups that are not empty, and have been touched in this leadership. */
-  private final Map<String, Group> awake = new HashMap<>();
+  private final Map<String, ClassicGroup> activeGroups = new HashMap<>();
 
-  Coordinator(Loop loop, Cluster cluster, LeaderHandle leadership, GroupStateLog state) {
+  GroupCoordinator(Loop loop, Cluster cluster, LeaderHandle leadership, GroupStateLog state) {
     this.loop = loop;
     this.cluster = cluster;
     this.leadership = leadership;
     this.state = state;
     this.table = state.table();
-    this.offsets = new Offsets(cluster, state);
+    this.offsets = new OffsetManager(cluster, state);
   }
 
-  void startSweeping() {
-    new GroupExpiry(loop, cluster, leadership, state, id -> with(id, _ -> {})).start();
+  void startExpiry() {
+    new GroupExpiry(loop, cluster, leadership, state, id -> withGroup(id, _ -> {})).start();
   }
 
   void handle(Envelope envelope, GroupReply<ApiMessage> reply) {
     switch (envelope.request()) {
       case JoinGroupRequestData join ->
-          with(join.groupId(), group -> Admission.join(group, table, envelope, join, reply));
-      case SyncGroupRequestData sync -> with(sync.groupId(), group -> group.sync(sync, reply));
+          withGroup(
+              join.groupId(), group -> JoinValidator.join(group, table, envelope, join, reply));
+      case SyncGroupRequestData sync -> withGroup(sync.groupId(), group -> group.sync(sync, reply));
       case HeartbeatRequestData beat ->
-          with(beat.groupId(), group -> reply.answer(heartbeat(group, beat)));
+          withGroup(beat.groupId(), group -> reply.answer(heartbeat(group, beat)));
       case LeaveGroupRequestData leave ->
-          with(leave.groupId(), group -> reply.answer(leave(group, leave)));
+          withGroup(leave.groupId(), group -> reply.answer(leave(group, leave)));
       case OffsetCommitRequestData commit ->
-          with(commit.groupId(), group -> commit(group, commit, envelope, reply));
+          withGroup(commit.groupId(), group -> commit(group, commit, envelope, reply));
       case OffsetFetchRequestData fetch ->
-          fetchOffsets(fetch, reply, loop.nanos() + CHECK_PATIENCE_NANOS);
+          fetchOffsets(fetch, reply, loop.nanos() + METADATA_CHECK_TIMEOUT_NANOS);
       case OffsetDeleteRequestData delete ->
-          with(delete.groupId(), group -> deleteOffsets(group, delete, reply));
+          withGroup(delete.groupId(), group -> deleteOffsets(group, delete, reply));
       case DescribeGroupsRequestData describe ->
-          with(describe.groups().getFirst(), group -> reply.answer(describe(group)));
+          withGroup(describe.groups().getFirst(), group -> reply.answer(describe(group)));
       case DeleteGroupsRequestData delete ->
-          with(delete.groupsNames().getFirst(), group -> delete(group, reply));
+          withGroup(delete.groupsNames().getFirst(), group -> delete(group, reply));
       case ListGroupsRequestData _ -> reply.answer(list());
       default -> reply.refuse(Errors.INVALID_REQUEST);
     }
   }
 
-  private void with(String id, Consumer<Group> action) {
-    Group group = awake.get(id);
+  private void withGroup(String id, Consumer<ClassicGroup> action) {
+    ClassicGroup group = activeGroups.get(id);
     if (group == null) {
-      group = new Group(id, loop, state);
+      group = new ClassicGroup(id, loop, state);
     }
     action.accept(group);
     if (group.isEmpty()) {
-      awake.remove(id);
-    } else if (awake.put(id, group) == null) {
+      activeGroups.remove(id);
+    } else if (activeGroups.put(id, group) == null) {
       tickLater(group);
     }
   }
 
-  private void tickLater(Group group) {
+  private void tickLater(ClassicGroup group) {
     loop.schedule(
         group.summary().phase() == Phase.STABLE ? STABLE_TICK_NANOS : REBALANCE_TICK_NANOS,
         () -> {
-          if (!leadership.isOver() && group.equals(awake.get(group.id))) {
-            with(group.id, Group::tick);
+          if (!leadership.isOver() && group.equals(activeGroups.get(group.id))) {
+            withGroup(group.id, ClassicGroup::tick);
             tickLater(group);
           }
         });
   }
 
-  private static HeartbeatResponseData heartbeat(Group group, HeartbeatRequestData beat) {
+  private static HeartbeatResponseData heartbeat(ClassicGroup group, HeartbeatRequestData beat) {
     Errors error = group.heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId());
     return new HeartbeatResponseData().setErrorCode(error.code());
   }
 
-  private static LeaveGroupResponseData leave(Group group, LeaveGroupRequestData request) {
+  private static LeaveGroupResponseData leave(ClassicGroup group, LeaveGroupRequestData request) {
     var response = new LeaveGroupResponseData();
     if (request.members().isEmpty()) {
       // Before version 3 a request names one member, and not in a list.
@@ -141,7 +142,7 @@ final class Coordinator {
   }
 
   private void commit(
-      Group group,
+      ClassicGroup group,
       OffsetCommitRequestData request,
       Envelope envelope,
       GroupReply<ApiMessage> reply) {
@@ -173,24 +174,24 @@ final class Coordinator {
   }
 
   private void deleteOffsets(
-      Group group, OffsetDeleteRequestData request, GroupReply<ApiMessage> reply) {
+      ClassicGroup group, OffsetDeleteRequestData request, GroupReply<ApiMessage> reply) {
     if (!exists(group)) {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     } else if (!group.isEmpty() && !group.summary().protocolType().equals("consumer")) {
       reply.refuse(Errors.NON_EMPTY_GROUP);
     } else {
-      reply.answer(offsets.delete(request, group.roster.subscribedTopics()));
+      reply.answer(offsets.delete(request, group.members.subscribedTopics()));
     }
   }
 
-  private DescribeGroupsResponseData describe(Group group) {
+  private DescribeGroupsResponseData describe(ClassicGroup group) {
     var response = new DescribeGroupsResponseData();
     var described = group.describe();
     response.groups().add(exists(group) ? described : described.setGroupState("Dead"));
     return response;
   }
 
-  private void delete(Group group, GroupReply<ApiMessage> reply) {
+  private void delete(ClassicGroup group, GroupReply<ApiMessage> reply) {
     if (!exists(group)) {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     } else if (!group.isEmpty()) {
@@ -220,7 +221,7 @@ final class Coordinator {
     return response;
   }
 
-  private boolean exists(Group group) {
+  private boolean exists(ClassicGroup group) {
     return table.summaries().containsKey(group.id);
   }
 }

@@ -32,12 +32,12 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Commits, fetches and deletes the offsets in one ledger. */
-final class Offsets {
+final class OffsetManager {
   private final Cluster cluster;
   private final GroupStateLog state;
   private final GroupRecordTable table;
 
-  Offsets(Cluster cluster, GroupStateLog state) {
+  OffsetManager(Cluster cluster, GroupStateLog state) {
     this.cluster = cluster;
     this.state = state;
     this.table = state.table();

@@ -32,25 +32,25 @@ import org.jspecify.annotations.Nullable;
  * <p>A successor may load any prefix of the facts written here, so their order matters: the phase
  * is JOINING before the roster changes, and STABLE only after every assignment.
  */
-final class Group {
+final class ClassicGroup {
   static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
   /** Lets consumers that start together share the first rebalance. */
-  private static final long GATHER_NANOS = Nanos.millis(300);
+  private static final long INITIAL_REBALANCE_DELAY_NANOS = Nanos.millis(300);
 
   final String id;
-  final GroupMembers roster;
+  final GroupMembers members;
   private final Loop loop;
   private final GroupStateLog state;
   private Summary summary;
   private long phaseBeganNanos;
-  private long gatherUntilNanos;
+  private long initialDelayEndNanos;
 
-  Group(String id, Loop loop, GroupStateLog state) {
+  ClassicGroup(String id, Loop loop, GroupStateLog state) {
     this.id = id;
     this.loop = loop;
     this.state = state;
-    this.roster = new GroupMembers(id, loop, state);
+    this.members = new GroupMembers(id, loop, state);
     this.summary =
         state.table().summaries().getOrDefault(id, Summary.ofNewGroup(state.nowMillis()));
     this.phaseBeganNanos = loop.nanos();
@@ -65,24 +65,24 @@ final class Group {
     return summary.phase() == Phase.EMPTY;
   }
 
-  /** Takes in a member that {@link Admission} has passed, new or not. */
+  /** Takes in a member that {@link JoinValidator} has passed, new or not. */
   void join(
       Membership applicant, String protocolType, GroupReply<? super JoinGroupResponseData> reply) {
-    GroupMember known = roster.inSlot(applicant.slot());
-    boolean restarted = known != null && !known.fact.memberId().equals(applicant.memberId());
-    boolean undisturbed = known != null && fitsGeneration(known.fact, applicant, restarted);
+    GroupMember known = members.inSlot(applicant.slot());
+    boolean restarted = known != null && !known.membership.memberId().equals(applicant.memberId());
+    boolean undisturbed = known != null && fitsGeneration(known.membership, applicant, restarted);
     if (known != null) {
       known.interrupt(
           restarted ? Errors.FENCED_INSTANCE_ID : Errors.REBALANCE_IN_PROGRESS, loop.nanos());
     }
     if (isEmpty()) {
       summary = summary.withProtocolType(protocolType);
-      gatherUntilNanos = loop.nanos() + GATHER_NANOS;
+      initialDelayEndNanos = loop.nanos() + INITIAL_REBALANCE_DELAY_NANOS;
     }
     if (!undisturbed) {
       beginRebalance();
     }
-    GroupMember member = roster.put(applicant);
+    GroupMember member = members.put(applicant);
     member.joining = reply;
     if (undisturbed) {
       member.answerJoin(joinResponse(member), loop.nanos());
@@ -112,7 +112,7 @@ final class Group {
 
   void sync(SyncGroupRequestData request, GroupReply<? super SyncGroupResponseData> reply) {
     Errors error = heartbeat(request.memberId(), request.groupInstanceId(), request.generationId());
-    GroupMember member = roster.find(request.memberId(), request.groupInstanceId());
+    GroupMember member = members.find(request.memberId(), request.groupInstanceId());
     if (member == null || error != Errors.NONE) {
       reply.refuse(error);
     } else if (differs(request.protocolType(), summary.protocolType())
@@ -123,7 +123,7 @@ final class Group {
       member.syncing = reply;
       if (summary.phase() == Phase.STABLE) {
         member.answerSync(syncResponse(member), loop.nanos());
-      } else if (leads(member.fact)) {
+      } else if (leads(member.membership)) {
         assign(member, request);
       }
     }
@@ -133,22 +133,25 @@ final class Group {
     Map<String, ByteBuffer> shares = new HashMap<>();
     request.assignments().forEach(a -> shares.put(a.memberId(), ByteBuffer.wrap(a.assignment())));
     List<Membership> assigned =
-        roster.all().stream()
-            .map(m -> m.fact.withAssignment(shares.getOrDefault(m.fact.memberId(), NO_BYTES)))
+        members.all().stream()
+            .map(
+                m ->
+                    m.membership.withAssignment(
+                        shares.getOrDefault(m.membership.memberId(), NO_BYTES)))
             .toList();
     if (shares.values().stream().anyMatch(share -> share.remaining() > GroupLimits.MEMBER_BYTES)
-        || !state.table().hasRoom(id, assigned.stream().mapToLong(roster::growthBytes).sum())) {
+        || !state.table().hasRoom(id, assigned.stream().mapToLong(members::growthBytes).sum())) {
       leader.interrupt(Errors.GROUP_MAX_SIZE_REACHED, loop.nanos());
       beginRebalance();
       return;
     }
-    assigned.forEach(roster::put);
+    assigned.forEach(members::put);
     enter(summary.entering(Phase.STABLE, state.nowMillis()));
-    roster.all().forEach(member -> member.answerSync(syncResponse(member), loop.nanos()));
+    members.all().forEach(member -> member.answerSync(syncResponse(member), loop.nanos()));
   }
 
   Errors heartbeat(String memberId, @Nullable String instance, int generation) {
-    Errors error = recognise(memberId, instance, generation);
+    Errors error = validateMember(memberId, instance, generation);
     return error == Errors.NONE && summary.phase() == Phase.JOINING
         ? Errors.REBALANCE_IN_PROGRESS
         : error;
@@ -159,16 +162,16 @@ final class Group {
     if (generation < 0 && isEmpty()) {
       return Errors.NONE;
     }
-    Errors error = recognise(memberId, instance, generation);
+    Errors error = validateMember(memberId, instance, generation);
     return error == Errors.NONE && summary.phase() == Phase.SYNCING
         ? Errors.REBALANCE_IN_PROGRESS
         : error;
   }
 
-  private Errors recognise(String memberId, @Nullable String instance, int generation) {
-    GroupMember member = roster.find(memberId, instance);
+  private Errors validateMember(String memberId, @Nullable String instance, int generation) {
+    GroupMember member = members.find(memberId, instance);
     if (member == null) {
-      return roster.whyNotFound(instance);
+      return members.whyNotFound(instance);
     }
     if (generation != summary.generation()) {
       return Errors.ILLEGAL_GENERATION;
@@ -181,10 +184,10 @@ final class Group {
   Errors leave(String memberId, @Nullable String instance) {
     GroupMember member =
         memberId.isEmpty()
-            ? roster.inSlot(Membership.slot(memberId, instance))
-            : roster.find(memberId, instance);
+            ? members.inSlot(Membership.slot(memberId, instance))
+            : members.find(memberId, instance);
     if (member == null) {
-      return roster.whyNotFound(instance);
+      return members.whyNotFound(instance);
     }
     evict(other -> other == member);
     advance();
@@ -201,43 +204,46 @@ final class Group {
   }
 
   private void evict(Predicate<GroupMember> unwanted) {
-    for (GroupMember member : roster.all().stream().filter(unwanted).toList()) {
+    for (GroupMember member : members.all().stream().filter(unwanted).toList()) {
       beginRebalance();
-      roster.remove(member);
+      members.remove(member);
     }
   }
 
   private void beginRebalance() {
     if (summary.phase() != Phase.JOINING) {
       enter(summary.entering(Phase.JOINING, state.nowMillis()));
-      roster.all().forEach(member -> member.interrupt(Errors.REBALANCE_IN_PROGRESS, loop.nanos()));
+      members.all().forEach(member -> member.interrupt(Errors.REBALANCE_IN_PROGRESS, loop.nanos()));
     }
   }
 
   /** Starts the next generation, if every member has joined or had its time. */
   private void advance() {
     if (summary.phase() != Phase.JOINING
-        || (!roster.isEmpty() && loop.nanos() < gatherUntilNanos)
-        || !(roster.all().stream().allMatch(GroupMember::isWaiting) || isOverdue())) {
+        || (!members.isEmpty() && loop.nanos() < initialDelayEndNanos)
+        || !(members.all().stream().allMatch(GroupMember::isWaiting) || isOverdue())) {
       return;
     }
     // A static member that is late keeps its place for as long as its session.
-    evict(member -> !member.isWaiting() && member.fact.instance() == null);
-    GroupMember leader = roster.inSlot(summary.leaderSlot());
+    evict(member -> !member.isWaiting() && member.membership.instance() == null);
+    GroupMember leader = members.inSlot(summary.leaderSlot());
     if (leader == null || !leader.isWaiting()) {
-      leader = roster.all().stream().filter(GroupMember::isWaiting).findFirst().orElse(null);
+      leader = members.all().stream().filter(GroupMember::isWaiting).findFirst().orElse(null);
     }
     if (leader != null) {
-      enterNextGeneration(Phase.SYNCING, roster.favouriteProtocol(), leader.fact.slot());
-      roster.all().forEach(member -> member.answerJoin(joinResponse(member), loop.nanos()));
-    } else if (roster.isEmpty()) {
+      enterNextGeneration(Phase.SYNCING, members.selectProtocol(), leader.membership.slot());
+      members.all().forEach(member -> member.answerJoin(joinResponse(member), loop.nanos()));
+    } else if (members.isEmpty()) {
       enterNextGeneration(Phase.EMPTY, "", "");
     }
   }
 
   private boolean isOverdue() {
     long allowedMillis =
-        roster.all().stream().mapToLong(member -> member.fact.rebalanceMillis()).max().orElse(0);
+        members.all().stream()
+            .mapToLong(member -> member.membership.rebalanceMillis())
+            .max()
+            .orElse(0);
     return loop.nanos() - phaseBeganNanos > Nanos.millis(allowedMillis);
   }
 
@@ -258,31 +264,32 @@ final class Group {
   }
 
   private JoinGroupResponseData joinResponse(GroupMember member) {
-    GroupMember leader = roster.inSlot(summary.leaderSlot());
+    GroupMember leader = members.inSlot(summary.leaderSlot());
     // A static leader that returns to a stable group is not asked to assign again.
     boolean assigns = member == leader && summary.phase() == Phase.SYNCING;
-    List<JoinGroupResponseMember> members = new ArrayList<>();
-    for (GroupMember other : assigns ? roster.all() : List.<GroupMember>of()) {
-      members.add(
+    List<JoinGroupResponseMember> subscriptions = new ArrayList<>();
+    for (GroupMember other : assigns ? members.all() : List.<GroupMember>of()) {
+      subscriptions.add(
           new JoinGroupResponseMember()
-              .setMemberId(other.fact.memberId())
-              .setGroupInstanceId(other.fact.instance())
+              .setMemberId(other.membership.memberId())
+              .setGroupInstanceId(other.membership.instance())
               .setMetadata(subscriptionOf(other)));
     }
     return new JoinGroupResponseData()
         .setGenerationId(summary.generation())
         .setProtocolType(summary.protocolType())
         .setProtocolName(summary.protocol())
-        .setLeader(leader == null || (member == leader && !assigns) ? "" : leader.fact.memberId())
-        .setMemberId(member.fact.memberId())
-        .setMembers(members);
+        .setLeader(
+            leader == null || (member == leader && !assigns) ? "" : leader.membership.memberId())
+        .setMemberId(member.membership.memberId())
+        .setMembers(subscriptions);
   }
 
   private SyncGroupResponseData syncResponse(GroupMember member) {
     return new SyncGroupResponseData()
         .setProtocolType(summary.protocolType())
         .setProtocolName(summary.protocol())
-        .setAssignment(Utils.toArray(member.fact.assignment()));
+        .setAssignment(Utils.toArray(member.membership.assignment()));
   }
 
   DescribedGroup describe() {
@@ -293,16 +300,16 @@ final class Group {
             .setGroupState(summary.phase().kafkaName)
             .setProtocolType(summary.protocolType())
             .setProtocolData(stable ? summary.protocol() : "");
-    for (GroupMember member : roster.all()) {
+    for (GroupMember member : members.all()) {
       var entry =
           new DescribedGroupMember()
-              .setMemberId(member.fact.memberId())
-              .setGroupInstanceId(member.fact.instance())
-              .setClientId(member.fact.caller().clientId())
-              .setClientHost(member.fact.caller().host());
+              .setMemberId(member.membership.memberId())
+              .setGroupInstanceId(member.membership.instance())
+              .setClientId(member.membership.caller().clientId())
+              .setClientHost(member.membership.caller().host());
       if (stable) {
         entry.setMemberMetadata(subscriptionOf(member));
-        entry.setMemberAssignment(Utils.toArray(member.fact.assignment()));
+        entry.setMemberAssignment(Utils.toArray(member.membership.assignment()));
       }
       described.members().add(entry);
     }
@@ -310,7 +317,7 @@ final class Group {
   }
 
   private byte[] subscriptionOf(GroupMember member) {
-    ByteBuffer metadata = member.fact.metadataFor(summary.protocol());
+    ByteBuffer metadata = member.membership.metadataFor(summary.protocol());
     return Utils.toArray(metadata == null ? NO_BYTES : metadata);
   }
 

@@ -20,7 +20,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Three simulated nodes, the topic "scans", and the stream of the group "dispatch". */
-final class Depot {
+final class GroupCluster {
   static final String GROUP = "dispatch";
   static final String TOPIC = "scans";
   static final int PARTITIONS = 4;
@@ -33,20 +33,20 @@ final class Depot {
   private final Map<Integer, Groups> groupsByNode = new HashMap<>();
   private long skippedNanos;
 
-  Depot() {
+  GroupCluster() {
     this(1);
   }
 
-  Depot(long seed) {
+  GroupCluster(long seed) {
     this(Simulation.setup(3).seed(seed).start());
   }
 
-  Depot(Simulation cluster) {
+  GroupCluster(Simulation cluster) {
     this.cluster = cluster;
     cluster.onEachProcess(
         node -> {
           var core = node.core();
-          var loop = new HastyLoop(node.loop(), () -> skippedNanos);
+          var loop = new TimeSkippingLoop(node.loop(), () -> skippedNanos);
           groupsByNode.put(
               node.id(),
               new Groups(
@@ -90,19 +90,19 @@ final class Depot {
   }
 
   /** A consumer that is connected to the present coordinator. */
-  Reader reader() {
-    return new Reader(this, coordinator());
+  ScriptedConsumer reader() {
+    return new ScriptedConsumer(this, coordinator());
   }
 
   /** Has the readers join together, and sync. */
-  void form(Reader... readers) {
-    List.of(readers).stream().map(Reader::join).toList().forEach(this::await);
-    List.of(readers).stream().map(Reader::sync).toList().forEach(this::await);
+  void form(ScriptedConsumer... readers) {
+    List.of(readers).stream().map(ScriptedConsumer::join).toList().forEach(this::await);
+    List.of(readers).stream().map(ScriptedConsumer::sync).toList().forEach(this::await);
   }
 
   DescribedGroup describe() {
     var request = new DescribeGroupsRequestData().setGroups(List.of(GROUP));
-    return await(call(coordinator(), request, 5, Depot::undescribed)).groups().getFirst();
+    return await(call(coordinator(), request, 5, GroupCluster::undescribed)).groups().getFirst();
   }
 
   /** Never completes if the node's process ends first. */

@@ -1,20 +1,17 @@
-package dev.keelson.group;
+package dev.keelson.group.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.group.state.GroupLimits;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Summary;
-import dev.keelson.group.state.GroupRecordKey;
-import dev.keelson.group.state.GroupRecordTable;
 import org.junit.jupiter.api.Test;
 
-class TableTest {
-  private static final long STREAM_BYTES = GroupLimits.MOST_PARTITION_BYTES;
-  private static final long GROUP_BYTES = GroupLimits.groupBytes(STREAM_BYTES);
+class GroupRecordTableTest {
+  private static final long PARTITION_BYTES = GroupLimits.MAX_PARTITION_BYTES;
+  private static final long GROUP_BYTES = GroupLimits.groupBytes(PARTITION_BYTES);
   private static final Offset OFFSET = new Offset(1, 7, 1, "x".repeat(1000), 0, 1);
 
-  private final GroupRecordTable table = new GroupRecordTable(STREAM_BYTES);
+  private final GroupRecordTable table = new GroupRecordTable(PARTITION_BYTES);
 
   @Test
   void fullGroupCanStillMoveItsOffsetsAndLeavesRoomForOthers() {
@@ -30,7 +27,7 @@ class TableTest {
     for (int group = 0; group < 8; group++) {
       fill("group" + group);
     }
-    assertThat(table.weightBytes()).isLessThanOrEqualTo(STREAM_BYTES);
+    assertThat(table.weightBytes()).isLessThanOrEqualTo(PARTITION_BYTES);
     assertThat(fits(GroupRecordKey.offset("latecomer", "scans", 0))).isFalse();
 
     table.offsetKeys("group1").forEach(key -> table.apply(key, null));
