@@ -1,9 +1,9 @@
 package dev.keelson.bench;
 
-import dev.keelson.bench.load.Job;
-import dev.keelson.bench.load.Target;
+import dev.keelson.bench.job.Job;
+import dev.keelson.bench.job.Target;
+import dev.keelson.bench.load.LoadProcess;
 import dev.keelson.bench.load.Tick;
-import dev.keelson.bench.load.Worker;
 import dev.keelson.bench.result.Result;
 import java.io.IOException;
 import java.time.Instant;
@@ -16,7 +16,7 @@ public final class Generator implements AutoCloseable {
   /** Many systems allow a process 16,384 or 20,000 open files, and consumers need some too. */
   private static final int PRODUCERS_PER_PROCESS = 15_000;
 
-  private final List<Worker> workers = new ArrayList<>();
+  private final List<LoadProcess> workers = new ArrayList<>();
   private final int seconds;
 
   /** Returns once every producer is connected and has its ID. */
@@ -29,9 +29,9 @@ public final class Generator implements AutoCloseable {
     var parts = Target.split(job.targets(), processes).stream().filter(p -> !p.isEmpty()).toList();
     try {
       for (List<Target> part : parts) {
-        workers.add(new Worker(job.part(part, Math.ceilDiv(job.threads(), parts.size()))));
+        workers.add(new LoadProcess(job.part(part, Math.ceilDiv(job.threads(), parts.size()))));
       }
-      for (Worker worker : workers) {
+      for (LoadProcess worker : workers) {
         worker.awaitConnected();
       }
     } catch (IOException e) {
@@ -43,16 +43,16 @@ public final class Generator implements AutoCloseable {
   /** Begins the warm-up at {@code start}, and returns when the last answer has been checked. */
   public Result run(Instant start, Consumer<Tick> progress) throws IOException {
     workers.forEach(worker -> worker.startAt(start.toEpochMilli()));
-    List<Worker> others = workers.subList(1, workers.size());
+    List<LoadProcess> others = workers.subList(1, workers.size());
     for (int second = 0; second < seconds; second++) {
       Tick tick = workers.getFirst().awaitTick();
-      for (Worker other : others) {
+      for (LoadProcess other : others) {
         tick = tick.plus(other.awaitTick());
       }
       progress.accept(tick);
     }
     Result result = workers.getFirst().awaitResult();
-    for (Worker other : others) {
+    for (LoadProcess other : others) {
       result = result.plus(other.awaitResult());
     }
     return result;
@@ -60,6 +60,6 @@ public final class Generator implements AutoCloseable {
 
   @Override
   public void close() {
-    workers.forEach(Worker::close);
+    workers.forEach(LoadProcess::close);
   }
 }

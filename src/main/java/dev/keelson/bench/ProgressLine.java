@@ -14,27 +14,30 @@ public final class ProgressLine {
   private ProgressLine() {}
 
   public static String line(Tick tick, List<Watch> watches) {
-    Slice all = tick.sofar().sum(_ -> true);
+    Slice all = tick.soFar().sum(_ -> true);
     var line = new StringBuilder();
     line.append("%5d s %9s acked".formatted(tick.second(), count(all.acks().count())));
-    line.append("  p50 %8s  p99 %8s".formatted(sofar(all, 0.5), sofar(all, 0.99)));
+    line.append("  p50 %8s  p99 %8s".formatted(quantileSoFar(all, 0.5), quantileSoFar(all, 0.99)));
     for (int i = 0; i < watches.size(); i++) {
-      Slice exposed = tick.sofar().sum(ResultReport.exposedTo(i));
-      line.append("  on node %d %8s".formatted(watches.get(i).node(), sofar(exposed, 0.99)));
+      Slice exposed = tick.soFar().sum(ResultReport.exposedTo(i));
+      line.append(
+          "  on node %d %8s".formatted(watches.get(i).node(), quantileSoFar(exposed, 0.99)));
     }
-    line.append("  late %7s".formatted(duration(tick.sofar().lateness().quantileMillis(0.99))));
+    line.append("  late %7s".formatted(duration(tick.soFar().lateness().quantileMillis(0.99))));
     line.append("  waiting %s".formatted(count(tick.waiting())));
     if (all.leaderChanges() > 0) {
       line.append("  moves ").append(all.leaderChanges());
     }
-    if (!tick.sofar().errors().isEmpty()) {
-      line.append("  ").append(tick.sofar().errors());
+    if (!tick.soFar().errors().isEmpty()) {
+      line.append("  ").append(tick.soFar().errors());
     }
     return line.toString();
   }
 
-  /** A quantile of a tick, in which a message without an answer may yet get one. */
-  public static String sofar(Slice slice, double quantile) {
+  /**
+   * A latency quantile of the second just ended, whose unanswered messages may still be answered.
+   */
+  public static String quantileSoFar(Slice slice, double quantile) {
     double millis = slice.ackMillis(quantile);
     return Double.isInfinite(millis) ? ">" + duration(Tick.DELAY_MILLIS) : duration(millis);
   }

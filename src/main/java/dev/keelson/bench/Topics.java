@@ -2,9 +2,9 @@ package dev.keelson.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keelson.bench.load.Broker;
-import dev.keelson.bench.load.KnownLeader;
-import dev.keelson.bench.load.Target;
+import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.KnownLeader;
+import dev.keelson.bench.job.Target;
 import dev.keelson.bench.result.Workload;
 import dev.keelson.security.ClientAccess;
 import java.io.IOException;
@@ -54,7 +54,7 @@ public final class Topics implements AutoCloseable {
     }
   }
 
-  /** Creates the streams that do not exist, and returns how long it was until all were led. */
+  /** Creates the streams that do not exist, and returns how long it was until all had leaders. */
   public Duration create(int replicas, Map<String, String> settings)
       throws IOException, InterruptedException {
     brokers();

@@ -7,14 +7,14 @@ import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 
-/** Runs the command line from a copy of the class path that is held in memory. */
+/** Runs the {@code server} command from a copy of the class path that is held in memory. */
 public final class InMemoryMain {
   /**
    * Initializing these ahead spares the loop the time that each would take. And compiled code that
    * meets a class which was not initialized when it was compiled is thrown away.
    */
   private static final Pattern RUN_ON_THE_LOOP =
-      Pattern.compile("^dev/keelson/(?!bench|boot|cli|demo|local)");
+      Pattern.compile("^dev/keelson/(?!bench|boot|cli|command|demo|local)");
 
   private InMemoryMain() {}
 
@@ -32,7 +32,7 @@ public final class InMemoryMain {
         .daemon()
         .start(() -> loader.initialize(RUN_ON_THE_LOOP.asPredicate(), callSites));
     loader
-        .loadClass("dev.keelson.cli.Keelson")
+        .loadClass("dev.keelson.command.ServerMain")
         .getMethod("main", String[].class)
         .invoke(null, (Object) args);
   }

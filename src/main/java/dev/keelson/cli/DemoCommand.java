@@ -1,8 +1,8 @@
 package dev.keelson.cli;
 
-import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.demo.Demo;
-import dev.keelson.demo.Script;
+import dev.keelson.demo.DemoScript;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +35,7 @@ final class DemoCommand implements Callable<Integer> {
     if (rate <= 0) {
       throw new CommandFailure("the demo needs a load. Give a --rate above zero.");
     }
-    Script script = brief ? Script.brief(rate) : Script.full(rate);
+    DemoScript script = brief ? DemoScript.brief(rate) : DemoScript.full(rate);
     Demo.Outcome outcome = new Demo(script, System.out, Ansi.AUTO.enabled()).play(dataParent);
     if (plot != null) {
       Files.writeString(plot, outcome.svg());
@@ -43,7 +43,10 @@ final class DemoCommand implements Callable<Integer> {
     return outcome.passed() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  /** Memory, if there is room: three nodes on one disk would wait for each other's fsyncs. */
+  /**
+   * Puts the nodes' data in memory if there is room, because three nodes on one disk would wait for
+   * each other's fsyncs.
+   */
   private static Path defaultParent() {
     Path memory = Path.of("/dev/shm");
     return memory.toFile().getUsableSpace() > 2L << 30

@@ -1,7 +1,7 @@
 package dev.keelson.cli;
 
 import dev.keelson.cli.common.ApiOptions;
-import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import dev.keelson.status.Words;

@@ -1,25 +1,13 @@
 package dev.keelson.cli;
 
 import dev.keelson.cli.bench.BenchCommand;
-import dev.keelson.cli.common.CommandFailure;
-import dev.keelson.cli.common.SettingSources;
-import dev.keelson.peer.Address;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
+import dev.keelson.command.RootCommand;
+import dev.keelson.command.ServerCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Model.OptionSpec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.UnmatchedArgumentException;
 
-/** The root of the command line. It exits with 0 for success, 1 for failure and 2 for misuse. */
+/** The whole command line. A node starts from {@code ServerMain} instead, without the tools. */
 @Command(
     name = "keelson",
     description = "A durable message streaming service in which a slow disk is a non-event.",
@@ -47,76 +35,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,
     })
-public final class Keelson {
-  private static final String NO_COMMAND = "Missing required subcommand";
-
-  @Option(
-      names = "--config",
-      paramLabel = "FILE",
-      scope = ScopeType.INHERIT,
-      description = "A file of settings, one name=value a line.")
-  @Nullable Path config;
-
+public final class Keelson extends RootCommand {
   public static void main(String[] args) {
     System.exit(commandLine().execute(args));
   }
 
-  /** The whole command line, for running it within a process. */
+  /** The parser, for running commands within a process. */
   public static CommandLine commandLine() {
-    return withHelp(new CommandLine(new Keelson()))
-        .registerConverter(Address.class, Keelson::address)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExpandAtFiles(false)
-        .setUsageHelpWidth(100)
-        .setDefaultValueProvider(new SettingSources(System.getenv()))
-        .setParameterExceptionHandler((misuse, _) -> explainMisuse(misuse))
-        .setExecutionExceptionHandler((failure, command, _) -> explainFailure(failure, command));
-  }
-
-  private static CommandLine withHelp(CommandLine command) {
-    if (command.getCommandSpec().findOption("--help") == null) {
-      var help = OptionSpec.builder("-h", "--help").usageHelp(true).description("Show this help.");
-      command.getCommandSpec().addOption(help.build());
-    }
-    command.getSubcommands().values().forEach(Keelson::withHelp);
-    return command;
-  }
-
-  private static Address address(String text) {
-    try {
-      return Address.parse(text);
-    } catch (IllegalArgumentException e) {
-      throw new CommandLine.TypeConversionException(e.getMessage());
-    }
-  }
-
-  private static int explainMisuse(ParameterException misuse) {
-    CommandLine command = misuse.getCommandLine();
-    if (NO_COMMAND.equals(misuse.getMessage())) {
-      command.usage(command.getErr());
-    } else {
-      String name = command.getCommandSpec().qualifiedName();
-      String advice =
-          misuse instanceof UnmatchedArgumentException unknown
-                  && !unknown.getSuggestions().isEmpty()
-              ? "Did you mean '" + unknown.getSuggestions().getFirst() + "'?"
-              : "See '" + name + " --help'.";
-      command.getErr().printf("keelson: %s. %s%n", misuse.getMessage(), advice);
-    }
-    return ExitCode.USAGE;
-  }
-
-  /**
-   * A failure that the user can act on is one line. Anything else is a bug, and keeps its trace.
-   */
-  private static int explainFailure(Exception failure, CommandLine command) throws Exception {
-    Exception cause = failure instanceof UncheckedIOException e ? e.getCause() : failure;
-    if (!(cause instanceof CommandFailure || cause instanceof IOException)) {
-      throw failure;
-    }
-    // The message of a FileSystemException may be no more than a path.
-    Object message = cause instanceof FileSystemException ? cause : cause.getMessage();
-    command.getErr().println("keelson: " + message);
-    return ExitCode.SOFTWARE;
+    return new Keelson().parser();
   }
 }

@@ -3,9 +3,9 @@ package dev.keelson.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.cli.common.ApiOptions;
-import dev.keelson.cli.common.CommandFailure;
 import dev.keelson.cli.common.TextTable;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.status.ClusterStatus;
 import dev.keelson.status.ClusterStatus.NodeView;
@@ -93,7 +93,7 @@ final class NodeCommand {
     report(api, node, "removed", "is removed, and can be switched off.");
   }
 
-  /** Null once there is nothing. */
+  /** What is still to happen before the command is done, or null if nothing is. */
   private static @Nullable String leftToMove(ApiOptions api, ApiClient client, int id)
       throws Exception {
     var status = ApiClient.as(ClusterStatus.class, api.persist(() -> client.get("/v1/status")));

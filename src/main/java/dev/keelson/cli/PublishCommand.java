@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.keelson.cli.common.ApiOptions;
-import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.client.ApiException;
 import dev.keelson.partition.Partitions;
@@ -122,7 +122,7 @@ final class PublishCommand implements Callable<Integer> {
     }
   }
 
-  /** False if the stream takes fewer at once. */
+  /** Returns false if the batch is too large for the stream, and must be split. */
   private boolean send(ApiClient client, List<Map<String, byte[]>> some) throws Exception {
     String path =
         ApiClient.streamPath(stream)

@@ -1,6 +1,6 @@
 package dev.keelson.cli;
 
-import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.security.Keyring;
 import dev.keelson.security.StoredAccounts;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.keelson.cli;
 
 import dev.keelson.cli.common.AccessOptions;
-import dev.keelson.cli.common.CommandFailure;
 import dev.keelson.cli.common.Output;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.security.ClientAccess;
 import java.time.Duration;
 import java.util.Collection;
@@ -71,7 +71,7 @@ final class UserAdmin extends Output implements AutoCloseable {
     alter(mechanisms.stream().map(m -> new UserScramCredentialDeletion(user, m)).toList());
   }
 
-  /** Of one user, or of all if it is null. */
+  /** The access rules of one user, or of all users if the name is null. */
   Collection<AclBinding> rules(@Nullable String user) {
     String principal = user == null ? null : Grants.principal(user);
     var entry =
@@ -84,7 +84,7 @@ final class UserAdmin extends Output implements AutoCloseable {
     await(admin().createAcls(rules).all());
   }
 
-  /** Returns those that there were. */
+  /** Returns the rules that were removed. */
   Collection<AclBinding> revoke(Collection<AclBinding> rules) {
     return await(admin().deleteAcls(rules.stream().map(AclBinding::toFilter).toList()).all());
   }

@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cli.common.AccessOptions;
-import dev.keelson.cli.common.CommandFailure;
 import dev.keelson.cli.common.Output;
 import dev.keelson.cli.common.TextTable;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.security.Keyring;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     name = "user",
     description = "Manage who may sign in to a secured cluster, and what they may do.")
 final class UserCommand {
-  /** A password to set: from a file, or else made up and printed. */
+  /** A password to set: from a file, or else generated and printed. */
   static final class NewPassword {
     @Option(
         names = "--new-password-file",
@@ -36,7 +36,7 @@ final class UserCommand {
       return file == null ? Keyring.newPassword() : AccessOptions.readPassword(file);
     }
 
-    /** One that was made up is printed alone, for a script to take. */
+    /** A generated password is printed on its own, so that a script can capture it. */
     void report(Output output, String user, String password) {
       if (file == null) {
         output.print(about(user).put("password", password), password);

@@ -7,10 +7,10 @@ import dev.keelson.bench.Fault;
 import dev.keelson.bench.Generator;
 import dev.keelson.bench.Testbed;
 import dev.keelson.bench.Topics;
-import dev.keelson.bench.load.Clients;
-import dev.keelson.bench.load.Clients.Readers;
-import dev.keelson.bench.load.Job;
-import dev.keelson.bench.load.Target;
+import dev.keelson.bench.job.ClientSettings;
+import dev.keelson.bench.job.ClientSettings.Consumers;
+import dev.keelson.bench.job.Job;
+import dev.keelson.bench.job.Target;
 import dev.keelson.bench.load.Tick;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.ResultReport;
@@ -41,18 +41,18 @@ public final class Demo {
   /** Whether the check passed, and the run as an SVG picture. */
   public record Outcome(boolean passed, String svg) {}
 
-  private final Script script;
+  private final DemoScript script;
   private final Workload workload;
-  private final Screen screen;
+  private final DemoScreen screen;
 
-  /** For each second, what the nodes said of themselves, in the order of their ids. */
-  private final List<CompletableFuture<List<NodeStatus>>> glances;
+  /** For each second, every node's status, in the order of their ids. */
+  private final List<CompletableFuture<List<NodeStatus>>> statuses;
 
-  public Demo(Script script, PrintStream out, boolean colour) {
+  public Demo(DemoScript script, PrintStream out, boolean colour) {
     this.script = script;
     this.workload = script.workload();
-    this.screen = new Screen(script, out, colour);
-    this.glances =
+    this.screen = new DemoScreen(script, out, colour);
+    this.statuses =
         Stream.generate(CompletableFuture<List<NodeStatus>>::new)
             .limit(workload.totalSeconds())
             .toList();
@@ -61,14 +61,14 @@ public final class Demo {
   public Outcome play(Path dataParent) throws IOException, InterruptedException {
     screen.starting();
     try (LocalCluster cluster =
-        Testbed.nodes(Script.NODES, FSYNC_MILLIS).under(dataParent).start()) {
+        Testbed.nodes(DemoScript.NODES, FSYNC_MILLIS).under(dataParent).start()) {
       Job job = prepare(cluster);
       int victim = job.watches().getFirst().node();
       screen.loading(cluster.node(1).httpUri("/"));
       Result result;
       try (var generator = new Generator(job)) {
         Instant start = Instant.now();
-        var watcher = Thread.startVirtualThread(() -> watch(cluster, start));
+        var watcher = Thread.startVirtualThread(() -> pollStatuses(cluster, start));
         try {
           result =
               new Testbed(cluster, faults(victim), _ -> {})
@@ -79,24 +79,24 @@ public final class Demo {
       }
       var report = new ResultReport(result);
       screen.verdict(report);
-      var measured = IntStream.range(0, workload.seconds()).mapToObj(this::glanceAt).toList();
-      return new Outcome(report.passed(), new Poster(script, victim, measured, result).svg());
+      var measured = IntStream.range(0, workload.seconds()).mapToObj(this::statusesAt).toList();
+      return new Outcome(report.passed(), new DemoChart(script, victim, measured, result).svg());
     }
   }
 
   private Job prepare(LocalCluster cluster) throws IOException, InterruptedException {
     try (var topics = new Topics(cluster.bootstrapServers(), null, "demo", workload.streams())) {
-      topics.create(Script.NODES, Map.of());
+      topics.create(DemoScript.NODES, Map.of());
       List<Target> targets = topics.targets(workload, 0, 1);
       Map<Integer, Double> ratesByLeader =
           targets.stream()
-              .collect(groupingBy(t -> t.route().broker().id(), summingDouble(Target::rate)));
+              .collect(groupingBy(t -> t.leader().broker().id(), summingDouble(Target::rate)));
       int busiest =
           Collections.max(ratesByLeader.entrySet(), Map.Entry.comparingByValue()).getKey();
       return new Job(
           Job.Protocol.KAFKA,
           workload,
-          new Clients(30_000, 45, List.of(), null, new Readers(1, null, null, true)),
+          new ClientSettings(30_000, 45, List.of(), null, new Consumers(1, null, null, true)),
           Fault.watches(faults(busiest)),
           topics.brokers(),
           targets,
@@ -107,36 +107,38 @@ public final class Demo {
 
   private List<Fault> faults(int victim) {
     return List.of(
-        new Fault(script.slowAt(), Fault.Verb.SLOW, List.of(victim, Script.SLOW_FSYNC_MILLIS)),
+        new Fault(script.slowAt(), Fault.Verb.SLOW, List.of(victim, DemoScript.SLOW_FSYNC_MILLIS)),
         new Fault(script.healAt(), Fault.Verb.HEAL, List.of(victim)));
   }
 
-  /** Takes a glance as each second ends, which is a moment before its tick. */
-  private void watch(LocalCluster cluster, Instant start) {
+  /**
+   * Asks every node for its status as each second ends, shortly before that second's tick arrives.
+   */
+  private void pollStatuses(LocalCluster cluster, Instant start) {
     var nodes = cluster.nodes().stream().map(node -> new ApiClient(node.httpUri("/"))).toList();
     try {
-      for (int i = 0; i < glances.size(); i++) {
+      for (int i = 0; i < statuses.size(); i++) {
         Thread.sleep(Duration.between(Instant.now(), start.plusSeconds(i + 1)));
-        var glance = new ArrayList<NodeStatus>();
+        var ofSecond = new ArrayList<NodeStatus>();
         for (ApiClient node : nodes) {
-          glance.add(node.nodeStatus());
+          ofSecond.add(node.nodeStatus());
         }
-        glances.get(i).complete(glance);
+        statuses.get(i).complete(ofSecond);
       }
     } catch (IOException | InterruptedException e) {
-      glances.forEach(glance -> glance.completeExceptionally(e));
+      statuses.forEach(ofSecond -> ofSecond.completeExceptionally(e));
     }
   }
 
   private void show(Tick tick, int victim) {
     if (tick.second() >= 0) {
-      screen.second(tick, glanceAt(tick.second()).get(victim - 1));
+      screen.second(tick, statusesAt(tick.second()).get(victim - 1));
     }
   }
 
-  private List<NodeStatus> glanceAt(int second) {
+  private List<NodeStatus> statusesAt(int second) {
     try {
-      return glances.get(workload.warmupSeconds() + second).join();
+      return statuses.get(workload.warmupSeconds() + second).join();
     } catch (CompletionException e) {
       throw new UncheckedIOException(
           new IOException("a node stopped answering: " + e.getCause(), e));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}. It keeps its id, ports, folder and log across restarts. */
 public final class LocalNode {
-  /** Only a hang takes this long. */
+  /** A time limit that only a node which hangs would reach. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -80,7 +80,7 @@ public final class LocalNode {
     return data;
   }
 
-  /** Everything that the node has printed, in all its lives. */
+  /** Everything that the node has printed, across restarts. */
   public String log() {
     return logFrom(0);
   }
@@ -128,7 +128,10 @@ public final class LocalNode {
     }
   }
 
-  /** Sends SIGTERM, on which the node hands off its streams, and returns its exit status. */
+  /**
+   * Sends SIGTERM, on which the node hands off the partitions that it leads, and returns its exit
+   * status.
+   */
   public int stop() {
     started().destroy();
     return Reaper.awaitExit(started());

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's three ports on the loopback address.
  *
- * @param claim a fourth, held open so that other clusters keep off these while the node is down
+ * @param claim a fourth port, held open so that other clusters do not take these three while the
+ *     node is down
  */
 record Ports(Address kafka, Address peer, Address http, ServerSocket claim) {
   private static final String HOST = "127.0.0.1";

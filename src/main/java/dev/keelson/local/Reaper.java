@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Cleans up after this process however it ends, kill -9 included. A shell is told of each change to
- * the set of live nodes, and kills the last set when its input closes. That gets paused nodes too.
+ * the set of live nodes, and kills the last set when its input closes. SIGKILL ends paused nodes
+ * too.
  */
 final class Reaper {
   private static final String SCRIPT =
@@ -52,7 +53,10 @@ final class Reaper {
     awaitExit(shell);
   }
 
-  /** Not by {@code onExit}, which needs the common pool: on two cores that is a single thread. */
+  /**
+   * Does not use {@code onExit}, which runs on the common pool: on two cores that is a single
+   * thread.
+   */
   static int awaitExit(Process process) {
     boolean interrupted = false;
     while (process.isAlive()) {

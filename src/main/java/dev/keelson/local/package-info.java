@@ -1,6 +1,6 @@
 /**
- * Clusters of real node processes on this machine, for trying things out and for tests. Its calls
- * block.
+ * Clusters of real node processes on this machine, for trying things out and for tests. It owns the
+ * processes, their ports and their folders. Its calls block the caller's thread.
  */
 @NullMarked
 package dev.keelson.local;

@@ -3,10 +3,10 @@ package dev.keelson.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.bench.load.Clients;
-import dev.keelson.bench.load.Clients.Readers;
+import dev.keelson.bench.job.ClientSettings;
+import dev.keelson.bench.job.ClientSettings.Consumers;
+import dev.keelson.bench.job.Job;
 import dev.keelson.bench.load.EchoServer;
-import dev.keelson.bench.load.Job;
 import dev.keelson.bench.result.Findings.Violation;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.ResultReport;
@@ -91,7 +91,8 @@ class BenchIT {
   }
 
   private static Job shard(Topics topics, int index) throws IOException, InterruptedException {
-    var clients = new Clients(30_000, 60, List.of(), null, new Readers(1, null, null, false));
+    var clients =
+        new ClientSettings(30_000, 60, List.of(), null, new Consumers(1, null, null, false));
     var targets = topics.targets(SMALL, index, 2);
     return new Job(Job.Protocol.KAFKA, SMALL, clients, List.of(), topics.brokers(), targets, 1, 1);
   }

@@ -27,7 +27,7 @@ final class Arrivals {
   }
 
   long dueNanos() {
-    return (long) (dueSeconds * Tally.SECOND_NANOS);
+    return (long) (dueSeconds * Measurements.SECOND_NANOS);
   }
 
   /** Returns whose the message at {@link #dueNanos} is, and moves on to the next. */

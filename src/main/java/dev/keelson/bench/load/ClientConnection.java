@@ -1,5 +1,7 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.audit.AckedOffsets;
+import dev.keelson.bench.job.Broker;
 import dev.keelson.security.ClientAccess;
 import dev.keelson.security.ScramClient;
 import io.netty.buffer.ByteBuf;
@@ -25,38 +27,41 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
 /** A connection that speaks the Kafka protocol: pipelined calls, answered in order or timed out. */
 final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
-  /** Hears what becomes of a connection, never during a call that it makes itself. */
-  interface Owner {
+  /**
+   * Told what becomes of a connection. It is never called from within its own call to the
+   * connection.
+   */
+  interface Listener {
     void opened();
 
-    /** The connection is gone, with every call on it. Not said after {@link #close}. */
+    /** The connection is gone, with every call on it. Not called after {@link #close}. */
     void lost(String cause);
   }
 
   private record Call(
       ApiKeys api, short version, int id, long sentNanoTime, Consumer<ApiMessage> then) {}
 
-  private final ClientLoop lane;
+  private final ClientLoop loop;
   private final Broker broker;
-  private final Owner owner;
+  private final Listener listener;
   private final long timeoutNanos;
   private final Channel channel;
-  private final ArrayDeque<Call> calls = new ArrayDeque<>(LoadProducer.MAX_IN_FLIGHT);
+  private final ArrayDeque<Call> calls = new ArrayDeque<>(AckedOffsets.MAX_IN_FLIGHT);
   private final byte[] versions = new byte[ApiKeys.SASL_AUTHENTICATE.id + 1];
   private int nextId;
   private boolean open;
   private boolean closed;
-  private boolean dismissed;
+  private boolean closedByCaller;
   private boolean timerSet;
 
-  ClientConnection(ClientLoop lane, Broker broker, int timeoutMillis, Owner owner) {
-    this.lane = lane;
+  ClientConnection(ClientLoop loop, Broker broker, int timeoutMillis, Listener listener) {
+    this.loop = loop;
     this.broker = broker;
-    this.owner = owner;
+    this.listener = listener;
     this.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    ChannelFuture connecting = lane.connect(broker, this);
+    ChannelFuture connecting = loop.connect(broker, this);
     this.channel = connecting.channel();
-    connecting.addListener(_ -> lane.after(0, () -> connected(connecting)));
+    connecting.addListener(_ -> loop.after(0, () -> connected(connecting)));
   }
 
   Broker broker() {
@@ -103,7 +108,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   void close() {
-    dismissed = true;
+    closedByCaller = true;
     hangUp();
   }
 
@@ -128,7 +133,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     agree(theirs, ApiKeys.FETCH, 16);
     agree(theirs, ApiKeys.METADATA, 12);
     agree(theirs, ApiKeys.INIT_PRODUCER_ID, 4);
-    ScramClient scram = lane.sockets().scram();
+    ScramClient scram = loop.sockets().scram();
     if (scram == null) {
       becomeOpen();
     } else {
@@ -157,7 +162,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void becomeOpen() {
     open = true;
-    owner.opened();
+    listener.opened();
   }
 
   private void agree(ApiVersionsResponseData theirs, ApiKeys api, int ourNewest) {
@@ -171,7 +176,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     if (oldest != null) {
       long leftNanos = oldest.sentNanoTime() + timeoutNanos - System.nanoTime();
       if (leftNanos > 0) {
-        lane.after(leftNanos, this::checkTimeout);
+        loop.after(leftNanos, this::checkTimeout);
       } else {
         fail("timeout");
       }
@@ -213,11 +218,11 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private void fail(String cause) {
     if (!closed) {
       hangUp();
-      lane.after(
+      loop.after(
           0,
           () -> {
-            if (!dismissed) {
-              owner.lost(cause);
+            if (!closedByCaller) {
+              listener.lost(cause);
             }
           });
     }

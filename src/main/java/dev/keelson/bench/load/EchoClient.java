@@ -1,5 +1,7 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.audit.Payloads;
+import dev.keelson.bench.job.Target;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,34 +12,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Times bare round trips to an {@link EchoServer}. What it cannot send counts as unanswered. */
 final class EchoClient extends SimpleChannelInboundHandler<ByteBuf> implements Sender {
-  private final ClientLoop lane;
+  private final ClientLoop loop;
   private final Target target;
   private @Nullable Channel channel;
 
-  EchoClient(ClientLoop lane, Target target) {
-    this.lane = lane;
+  EchoClient(ClientLoop loop, Target target) {
+    this.loop = loop;
     this.target = target;
   }
 
   @Override
   public void start(Runnable ready) {
-    ChannelFuture connecting = lane.connect(target.route().broker(), this);
+    ChannelFuture connecting = loop.connect(target.leader().broker(), this);
     channel = connecting.channel();
     connecting.addListener(
         _ -> {
           if (connecting.isSuccess()) {
             ready.run();
           } else {
-            lane.tally().error("echo", "cannot connect");
+            loop.measurements().error("echo", "cannot connect");
           }
         });
   }
 
   @Override
   public void offer(long dueNanos) {
-    lane.tally().offered(0, dueNanos);
+    loop.measurements().offered(0, dueNanos);
     if (channel != null && channel.isWritable()) {
-      ByteBuffer message = lane.payloads().message(target.index(), 0, 0, dueNanos);
+      ByteBuffer message = loop.payloads().message(target.index(), 0, 0, dueNanos);
       ByteBuf frame = channel.alloc().directBuffer(Integer.BYTES + message.remaining());
       frame.writeInt(message.remaining()).writeBytes(message);
       channel.writeAndFlush(frame, channel.voidPromise());
@@ -46,12 +48,12 @@ final class EchoClient extends SimpleChannelInboundHandler<ByteBuf> implements S
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    lane.tally().acknowledged(0, Payloads.dueNanos(frame.nioBuffer()));
+    loop.measurements().acknowledged(0, Payloads.dueNanos(frame.nioBuffer()));
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    lane.tally().error("echo", "disconnected");
+    loop.measurements().error("echo", "disconnected");
     stop();
   }
 

@@ -1,5 +1,7 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.KnownLeader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,36 +18,38 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Long-polls one node for the streams that it leads, in an incremental fetch session. */
-final class Fetcher implements ClientConnection.Owner {
+final class Fetcher implements ClientConnection.Listener {
   private static final int MAX_WAIT_MILLIS = 500;
   private static final int MAX_STREAM_BYTES = 1 << 20;
-  // Smaller than a stock client's, so that checking one answer does not make the lane late.
+  // Smaller than the Java client's, so that checking one answer does not make the loop late.
   private static final int MAX_BYTES = 1 << 20;
   private static final int STALLED_MAX_BYTES = 50 << 20;
 
-  private final ClientLoop lane;
-  private final Reader reader;
+  private final ClientLoop loop;
+  private final LeaderLookup leaders;
+  private final LoadConsumer consumer;
   private final ClientConnection connection;
-  private final Map<String, Cursor> byName = new LinkedHashMap<>();
-  private final Map<Uuid, Cursor> byId = new HashMap<>();
-  private final List<Cursor> advanced = new ArrayList<>();
+  private final Map<String, ConsumerPosition> byName = new LinkedHashMap<>();
+  private final Map<Uuid, ConsumerPosition> byId = new HashMap<>();
+  private final List<ConsumerPosition> advanced = new ArrayList<>();
   private int sessionId;
   private int sessionEpoch;
   private boolean streamsChanged;
   private boolean fetching;
 
-  Fetcher(ClientLoop lane, Reader reader, Broker broker) {
-    this.lane = lane;
-    this.reader = reader;
-    int timeoutMillis = lane.job().clients().requestTimeoutMillis() + MAX_WAIT_MILLIS;
-    this.connection = new ClientConnection(lane, broker, timeoutMillis, this);
+  Fetcher(ClientLoop loop, LeaderLookup leaders, LoadConsumer consumer, Broker broker) {
+    this.loop = loop;
+    this.leaders = leaders;
+    this.consumer = consumer;
+    int timeoutMillis = loop.job().clients().requestTimeoutMillis() + MAX_WAIT_MILLIS;
+    this.connection = new ClientConnection(loop, broker, timeoutMillis, this);
   }
 
-  void add(Cursor cursor) {
-    byName.put(cursor.target().topic(), cursor);
-    byId.put(cursor.topicId(), cursor);
+  void add(ConsumerPosition position) {
+    byName.put(position.target().topic(), position);
+    byId.put(position.topicId(), position);
     streamsChanged = true;
-    lane.after(0, this::fetch);
+    loop.after(0, this::fetch);
   }
 
   @Override
@@ -58,7 +62,7 @@ final class Fetcher implements ClientConnection.Owner {
       return;
     }
     boolean full = streamsChanged || sessionId == 0;
-    boolean stalled = reader.habit() == Reader.Habit.STALLED;
+    boolean stalled = consumer.mode() == LoadConsumer.Mode.STALLED;
     sessionEpoch = full ? 0 : sessionEpoch + 1;
     var request =
         new FetchRequestData()
@@ -67,7 +71,7 @@ final class Fetcher implements ClientConnection.Owner {
             .setMaxBytes(stalled ? STALLED_MAX_BYTES : MAX_BYTES)
             .setSessionId(sessionId)
             .setSessionEpoch(sessionEpoch)
-            .setTopics(positions(full ? byName.values() : advanced));
+            .setTopics(fetchTopics(full ? byName.values() : advanced));
     streamsChanged = false;
     fetching = true;
     advanced.clear();
@@ -77,18 +81,18 @@ final class Fetcher implements ClientConnection.Owner {
     }
   }
 
-  private static List<FetchTopic> positions(Collection<Cursor> cursors) {
-    var topics = new ArrayList<FetchTopic>(cursors.size());
-    for (Cursor cursor : cursors) {
+  private static List<FetchTopic> fetchTopics(Collection<ConsumerPosition> positions) {
+    var topics = new ArrayList<FetchTopic>(positions.size());
+    for (ConsumerPosition position : positions) {
       var partition =
           new FetchPartition()
-              .setCurrentLeaderEpoch(cursor.route().epoch())
-              .setFetchOffset(cursor.offset())
+              .setCurrentLeaderEpoch(position.leader().epoch())
+              .setFetchOffset(position.offset())
               .setPartitionMaxBytes(MAX_STREAM_BYTES);
       topics.add(
           new FetchTopic()
-              .setTopic(cursor.target().topic())
-              .setTopicId(cursor.topicId())
+              .setTopic(position.target().topic())
+              .setTopicId(position.topicId())
               .setPartitions(List.of(partition)));
     }
     return topics;
@@ -98,60 +102,58 @@ final class Fetcher implements ClientConnection.Owner {
     fetching = false;
     sessionId = answer.sessionId();
     if (answer.errorCode() != Errors.NONE.code()) {
-      lane.tally().error("fetch", Errors.forCode(answer.errorCode()).name());
+      loop.measurements().error("fetch", Errors.forCode(answer.errorCode()).name());
       sessionId = 0;
-      lane.after(lane.backOffNanos(0), this::fetch);
+      loop.after(loop.backOffNanos(0), this::fetch);
       return;
     }
-    answer
-        .nodeEndpoints()
-        .forEach(n -> lane.directory().learn(new Broker(n.nodeId(), n.host(), n.port())));
+    answer.nodeEndpoints().forEach(n -> leaders.learn(new Broker(n.nodeId(), n.host(), n.port())));
     for (var topic : answer.responses()) {
-      Cursor cursor =
+      ConsumerPosition position =
           topic.topic().isEmpty() ? byId.get(topic.topicId()) : byName.get(topic.topic());
-      if (cursor != null) {
-        topic.partitions().forEach(partition -> take(cursor, partition));
+      if (position != null) {
+        topic.partitions().forEach(partition -> take(position, partition));
       }
     }
     fetch();
   }
 
-  private void take(Cursor cursor, PartitionData partition) {
+  private void take(ConsumerPosition position, PartitionData partition) {
     if (partition.errorCode() != Errors.NONE.code()) {
-      refused(cursor, partition);
+      refused(position, partition);
     } else if (partition.records() instanceof MemoryRecords records && records.sizeInBytes() > 0) {
-      cursor.read(records, partition.highWatermark());
-      advanced.add(cursor);
+      position.read(records, partition.highWatermark());
+      advanced.add(position);
       if (sessionId == 0) {
-        // To the back of the queue, as a session would put it, so that it starves no other.
-        byName.remove(cursor.target().topic());
-        byName.put(cursor.target().topic(), cursor);
+        // Moves the stream to the end of the next request, as a fetch session would, so that it
+        // starves no other stream.
+        byName.remove(position.target().topic());
+        byName.put(position.target().topic(), position);
       }
     }
   }
 
-  private void refused(Cursor cursor, PartitionData partition) {
-    lane.tally().error("fetch", Errors.forCode(partition.errorCode()).name());
-    byName.remove(cursor.target().topic());
-    byId.remove(cursor.topicId());
+  private void refused(ConsumerPosition position, PartitionData partition) {
+    loop.measurements().error("fetch", Errors.forCode(partition.errorCode()).name());
+    byName.remove(position.target().topic());
+    byId.remove(position.topicId());
     streamsChanged = true;
     var leader = partition.currentLeader();
-    KnownLeader hint =
-        lane.directory().hinted(cursor.route(), leader.leaderId(), leader.leaderEpoch());
+    KnownLeader hint = leaders.hinted(position.leader(), leader.leaderId(), leader.leaderEpoch());
     if (hint == null) {
-      reader.relocate(cursor);
+      consumer.relocate(position);
     } else {
-      cursor.reroute(hint);
-      reader.place(cursor);
+      position.updateLeader(hint);
+      consumer.place(position);
     }
   }
 
   @Override
   public void lost(String cause) {
     if (!byName.isEmpty()) {
-      lane.tally().error("fetch", cause);
+      loop.measurements().error("fetch", cause);
     }
-    reader.forget(connection.broker());
-    byName.values().forEach(reader::relocate);
+    consumer.forget(connection.broker());
+    byName.values().forEach(consumer::relocate);
   }
 }

@@ -4,7 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.keelson.bench.load.Reader.Habit;
+import dev.keelson.bench.audit.AckedOffsets;
+import dev.keelson.bench.audit.Payloads;
+import dev.keelson.bench.job.Job;
+import dev.keelson.bench.job.Target;
+import dev.keelson.bench.load.LoadConsumer.Mode;
 import dev.keelson.bench.result.Findings;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Result.StreamSeen;
@@ -27,19 +31,49 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a job through its phases: connect, offer, wait for the answers, wait for the reads, audit.
- * Producers are dealt over the timed lanes, so even a single stream can use every thread. Consumers
- * that are far behind have lanes of their own, or their work would be measured as the nodes' delay.
+ * Takes a job through its phases, on the main thread: connect, offer the load, wait for the
+ * answers, wait for the reads, audit.
+ *
+ * <p>Producers and live consumers are spread over the timed threads, so even a single stream can
+ * use all of those. Consumers that are far behind run on threads of their own, or their work would
+ * be measured as the nodes' latency.
  */
 final class Load {
+  /** The clients of one event loop. Once they have started, only that loop may touch them. */
+  private record ClientThread(
+      ClientLoop loop,
+      LeaderLookup leaders,
+      SendSchedule schedule,
+      List<Target> readTargets,
+      List<LoadConsumer> consumers) {
+    ClientThread(ClientLoop loop, List<Target> readTargets) {
+      this(
+          loop,
+          new LeaderLookup(loop, loop.job().brokers()),
+          new SendSchedule(loop),
+          readTargets,
+          new ArrayList<>());
+    }
+
+    Measurements measurements() {
+      return loop.measurements();
+    }
+
+    /** The positions of the consumers that take their answers. */
+    Stream<ConsumerPosition> positions() {
+      return consumers.stream()
+          .filter(consumer -> consumer.mode() != Mode.STALLED)
+          .flatMap(consumer -> consumer.positions().stream());
+    }
+  }
+
   private static final int POLL_MILLIS = 50;
 
   private final Job job;
   private final Workload workload;
-  private final List<ClientLoop> lanes = new ArrayList<>();
-  private final List<ClientLoop> timedLanes;
-  private final Map<ClientLoop, List<Target>> readTargets = new HashMap<>();
-  private final Map<ClientLoop, List<Reader>> readers = new HashMap<>();
+  private final List<ClientThread> threads = new ArrayList<>();
+  private final List<ClientThread> timedThreads;
+
   private final Map<Integer, List<LoadProducer>> producersByStream = new HashMap<>();
 
   Load(Job job) throws IOException {
@@ -50,47 +84,46 @@ final class Load {
     EventLoopGroup loops = Sockets.eventLoops(2 * job.threads());
     List<List<Target>> parts = Target.split(job.targets(), job.threads());
     for (int i = 0; i < 2 * job.threads(); i++) {
-      var lane = new ClientLoop(job, loops.next(), sockets, random.split());
-      lanes.add(lane);
-      readTargets.put(lane, parts.get(i % parts.size()));
+      var loop = new ClientLoop(job, loops.next(), sockets, random.split());
+      threads.add(new ClientThread(loop, parts.get(i % parts.size())));
     }
-    timedLanes = lanes.subList(0, job.threads());
-    int dealt = 0;
+    timedThreads = threads.subList(0, job.threads());
+    int placed = 0;
     for (Target target : job.targets()) {
       var producers = new ArrayList<LoadProducer>();
       producersByStream.put(target.index(), producers);
       for (int number = 0; number < target.producers(); number++) {
-        ClientLoop lane = timedLanes.get(dealt++ % timedLanes.size());
+        ClientThread thread = timedThreads.get(placed++ % timedThreads.size());
         Sender sender =
             switch (job.protocol()) {
               case KAFKA -> {
-                producers.add(new LoadProducer(lane, target, number));
+                producers.add(new LoadProducer(thread.loop(), thread.leaders(), target, number));
                 yield producers.getLast();
               }
-              case ECHO -> new EchoClient(lane, target);
+              case ECHO -> new EchoClient(thread.loop(), target);
             };
-        lane.add(sender, target.rate() / target.producers());
+        thread.schedule().add(sender, target.rate() / target.producers());
       }
     }
   }
 
   void connect() throws IOException, InterruptedException {
-    onEachLane(ClientLoop::connectSenders);
-    long missing = awaitZero(() -> sum(ClientLoop::sendersNotReady));
+    onEachThread(thread -> thread.schedule().connectSenders());
+    long missing = awaitZero(() -> sum(thread -> thread.schedule().sendersNotReady()));
     if (missing > 0) {
       throw new IOException(
           "%d of %d producers could not connect: %s. Check the addresses, and the limits on open files."
-              .formatted(missing, job.producers(), tick(0).sofar().errors()));
+              .formatted(missing, job.producers(), tick(0).soFar().errors()));
     }
-    for (int i = 0; i < job.clients().readers().live(); i++) {
-      startReaders(Habit.LIVE);
+    for (int i = 0; i < job.clients().consumers().live(); i++) {
+      startConsumers(Mode.LIVE);
     }
   }
 
   Result run(long startEpochMillis, Consumer<Tick> progress) throws InterruptedException {
     var untilStart = Duration.between(Instant.now(), Instant.ofEpochMilli(startEpochMillis));
     long origin = System.nanoTime() + untilStart.toNanos();
-    onEachLane(lane -> lane.startAt(origin));
+    onEachThread(thread -> thread.schedule().startAt(origin));
     Duration cpuAfterWarmup = cpuTime();
     for (int i = 0; i < workload.totalSeconds(); i++) {
       sleepUntil(origin + SECONDS.toNanos(i));
@@ -98,8 +131,8 @@ final class Load {
       if (second == 0) {
         cpuAfterWarmup = cpuTime();
       }
-      startReadersIf(second, job.clients().readers().replayAtSecond(), Habit.REPLAYING);
-      startReadersIf(second, job.clients().readers().stallAtSecond(), Habit.STALLED);
+      startConsumersIf(second, job.clients().consumers().replayAtSecond(), Mode.REPLAYING);
+      startConsumersIf(second, job.clients().consumers().stallAtSecond(), Mode.STALLED);
       sleepUntil(origin + SECONDS.toNanos(i) + MILLISECONDS.toNanos(Tick.DELAY_MILLIS));
       if (i > 0) {
         progress.accept(tick(i - 1));
@@ -111,43 +144,45 @@ final class Load {
     sleepUntil(end + MILLISECONDS.toNanos(Tick.DELAY_MILLIS));
     progress.accept(tick(workload.totalSeconds() - 1));
 
-    while (sum(lane -> lane.isOffering() ? 1 : 0) > 0) {
+    while (sum(thread -> thread.schedule().isOffering() ? 1 : 0) > 0) {
       Thread.sleep(POLL_MILLIS);
     }
-    awaitZero(() -> sum(lane -> lane.tally().waiting()));
-    onEachLane(ClientLoop::stopSenders);
+    awaitZero(() -> sum(thread -> thread.measurements().waiting()));
+    onEachThread(thread -> thread.schedule().stopSenders());
     audit();
     return result(startEpochMillis, cpuSeconds);
   }
 
   private void audit() throws InterruptedException {
-    var receipts = new HashMap<Integer, List<AckedOffsets>>();
+    var acked = new HashMap<Integer, List<AckedOffsets>>();
     producersByStream.forEach(
         (index, producers) ->
-            receipts.put(index, producers.stream().map(LoadProducer::receipts).toList()));
-    if (job.clients().readers().reread()) {
-      startReaders(Habit.REPLAYING);
+            acked.put(index, producers.stream().map(LoadProducer::acked).toList()));
+    if (job.clients().consumers().reread()) {
+      startConsumers(Mode.REPLAYING);
     }
-    ToLongFunction<Cursor> unread =
-        cursor -> cursor.unread(receipts.getOrDefault(cursor.target().index(), List.of()));
-    awaitZero(() -> sum(lane -> cursors(lane).mapToLong(unread).sum()));
-    onEachLane(
-        lane ->
-            cursors(lane)
-                .forEach(c -> c.settle(receipts.getOrDefault(c.target().index(), List.of()))));
+    ToLongFunction<ConsumerPosition> unread =
+        position -> position.unread(acked.getOrDefault(position.target().index(), List.of()));
+    awaitZero(() -> sum(thread -> thread.positions().mapToLong(unread).sum()));
+    onEachThread(
+        thread ->
+            thread
+                .positions()
+                .forEach(c -> c.finishAudit(acked.getOrDefault(c.target().index(), List.of()))));
   }
 
   private Result result(long startEpochMillis, double cpuSeconds) {
     var timeline = Stream.generate(Second::new).limit(workload.totalSeconds()).toList();
     var findings = new Findings();
     var changes = new HashMap<Integer, Integer>();
-    onEachLane(
-        lane -> {
+    onEachThread(
+        thread -> {
           for (int i = 0; i < timeline.size(); i++) {
-            timeline.get(i).add(lane.tally().timeline().get(i));
+            timeline.get(i).add(thread.measurements().timeline().get(i));
           }
-          findings.add(lane.tally().findings());
-          cursors(lane)
+          findings.add(thread.measurements().findings());
+          thread
+              .positions()
               .forEach(c -> changes.merge(c.target().index(), c.leaderChanges(), Math::max));
         });
     var streams =
@@ -161,36 +196,32 @@ final class Load {
 
   private Tick tick(int index) {
     var second = new Second();
-    onEachLane(lane -> second.add(lane.tally().timeline().get(index)));
-    return new Tick(index - workload.warmupSeconds(), second, sum(lane -> lane.tally().waiting()));
+    onEachThread(thread -> second.add(thread.measurements().timeline().get(index)));
+    return new Tick(
+        index - workload.warmupSeconds(), second, sum(thread -> thread.measurements().waiting()));
   }
 
-  private void startReadersIf(int second, @Nullable Integer atSecond, Habit habit) {
+  private void startConsumersIf(int second, @Nullable Integer atSecond, Mode mode) {
     if (atSecond != null && atSecond == second) {
-      startReaders(habit);
+      startConsumers(mode);
     }
   }
 
-  private void startReaders(Habit habit) {
-    onEachLane(
-        lane -> {
-          if (timedLanes.contains(lane) != (habit == Habit.LIVE)) {
-            return;
-          }
-          var reader = new Reader(lane, readTargets.getOrDefault(lane, List.of()), habit);
-          List<Reader> others = readers.computeIfAbsent(lane, _ -> new ArrayList<>());
-          if (others.isEmpty()) {
-            reader.cursors().forEach(Cursor::countLeaderChanges);
-          }
-          others.add(reader);
-          reader.start();
-        });
-  }
-
-  private Stream<Cursor> cursors(ClientLoop lane) {
-    return readers.getOrDefault(lane, List.of()).stream()
-        .filter(reader -> reader.habit() != Habit.STALLED)
-        .flatMap(reader -> reader.cursors().stream());
+  private void startConsumers(Mode mode) {
+    var chosen = mode == Mode.LIVE ? timedThreads : threads.subList(job.threads(), threads.size());
+    for (ClientThread thread : chosen) {
+      runOn(
+          thread,
+          () -> {
+            var consumer =
+                new LoadConsumer(thread.loop(), thread.leaders(), thread.readTargets(), mode);
+            if (thread.consumers().isEmpty()) {
+              consumer.positions().forEach(ConsumerPosition::countLeaderChanges);
+            }
+            thread.consumers().add(consumer);
+            consumer.start();
+          });
+    }
   }
 
   /** Waits while work remains and keeps shrinking, and returns how much was left. */
@@ -210,16 +241,22 @@ final class Load {
     }
   }
 
-  private long sum(ToLongFunction<ClientLoop> figure) {
-    return lanes.stream().mapToLong(lane -> on(lane, () -> figure.applyAsLong(lane))).sum();
+  private long sum(ToLongFunction<ClientThread> figure) {
+    return threads.stream()
+        .mapToLong(thread -> callOn(thread, () -> figure.applyAsLong(thread)))
+        .sum();
   }
 
-  private void onEachLane(Consumer<ClientLoop> action) {
-    lanes.forEach(lane -> lane.loop().submit(() -> action.accept(lane)).syncUninterruptibly());
+  private void onEachThread(Consumer<ClientThread> action) {
+    threads.forEach(thread -> runOn(thread, () -> action.accept(thread)));
   }
 
-  private static long on(ClientLoop lane, Callable<Long> question) {
-    return lane.loop().submit(question).syncUninterruptibly().getNow();
+  private static void runOn(ClientThread thread, Runnable action) {
+    thread.loop().eventLoop().submit(action).syncUninterruptibly();
+  }
+
+  private static long callOn(ClientThread thread, Callable<Long> question) {
+    return thread.loop().eventLoop().submit(question).syncUninterruptibly().getNow();
   }
 
   private static void sleepUntil(long nanoTime) throws InterruptedException {

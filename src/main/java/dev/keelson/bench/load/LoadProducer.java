@@ -1,5 +1,12 @@
 package dev.keelson.bench.load;
 
+import static dev.keelson.bench.audit.AckedOffsets.MAX_IN_FLIGHT;
+import static dev.keelson.bench.audit.AckedOffsets.OFFSET_UNKNOWN;
+
+import dev.keelson.bench.audit.AckedOffsets;
+import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.KnownLeader;
+import dev.keelson.bench.job.Target;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayQueue;
@@ -17,20 +24,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * One device: an idempotent producer that sends one message a request to one stream.
  *
- * <p>It meets trouble as the Java client does. It learns of a new leader only by its own errors or
- * a rare refresh, follows a hint at once, and otherwise backs off; then it repeats what is
- * unanswered, one at a time and under the same sequence numbers. Unlike that client it never
- * batches a backlog, and never gives a message up.
+ * <p>It handles errors as Kafka's Java client does. It learns of a new leader only from its own
+ * errors or a rare metadata refresh. It follows a leader hint at once, and otherwise backs off.
+ * Then it retries the unanswered messages, one at a time and under the same sequence numbers.
+ * Unlike that client it never batches a backlog, and never gives a message up.
  */
-final class LoadProducer implements Sender, ClientConnection.Owner {
-  static final int MAX_IN_FLIGHT = 5;
-  static final long OFFSET_UNKNOWN = Long.MIN_VALUE;
-
+public final class LoadProducer implements Sender, ClientConnection.Listener {
   private static final long UNANSWERED = Long.MIN_VALUE + 1;
   private static final int MAX_BACKLOG = 1 << 16;
   private static final long METADATA_AGE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-  private final ClientLoop lane;
+  private final ClientLoop loop;
+  private final LeaderLookup leaders;
   private final Target target;
   private final int number;
   private final int exposure;
@@ -38,45 +43,46 @@ final class LoadProducer implements Sender, ClientConnection.Owner {
   private final long[] dueNanos = new long[MAX_IN_FLIGHT];
   private final long[] offsets = new long[MAX_IN_FLIGHT];
 
-  private KnownLeader route;
+  private KnownLeader leader;
   private @Nullable ClientConnection connection;
   private @Nullable Runnable ready;
   private long producerId = -1;
   private short producerEpoch;
-  private AckedOffsets receipts = AckedOffsets.NONE;
+  private AckedOffsets acked = AckedOffsets.NONE;
   private int nextSequence;
   private int inFlight;
   private int failures;
-  private boolean repeating;
+  private boolean retrying;
   private boolean backingOff;
   private boolean stopped;
 
   /**
    * @param number which of the stream's producers this is
    */
-  LoadProducer(ClientLoop lane, Target target, int number) {
-    this.lane = lane;
+  LoadProducer(ClientLoop loop, LeaderLookup leaders, Target target, int number) {
+    this.loop = loop;
+    this.leaders = leaders;
     this.target = target;
     this.number = number;
-    this.exposure = lane.job().exposure(target);
-    this.route = target.route();
+    this.exposure = loop.job().exposure(target);
+    this.leader = target.leader();
   }
 
-  AckedOffsets receipts() {
-    return receipts;
+  AckedOffsets acked() {
+    return acked;
   }
 
   @Override
   public void start(Runnable ready) {
     this.ready = ready;
-    lane.after(METADATA_AGE_NANOS + lane.random().nextLong(METADATA_AGE_NANOS), this::refresh);
+    loop.after(METADATA_AGE_NANOS + loop.random().nextLong(METADATA_AGE_NANOS), this::refresh);
     advance();
   }
 
   /** A message that finds the backlog full is never sent, and so counts as unanswered. */
   @Override
   public void offer(long due) {
-    lane.tally().offered(exposure, due);
+    loop.measurements().offered(exposure, due);
     if (backlog.size() < MAX_BACKLOG) {
       backlog.addLong(due);
     }
@@ -95,13 +101,13 @@ final class LoadProducer implements Sender, ClientConnection.Owner {
     if (stopped || backingOff) {
       return;
     }
-    if (connection == null || !connection.broker().equals(route.broker())) {
+    if (connection == null || !connection.broker().equals(leader.broker())) {
       if (inFlight == 0) {
         reconnect();
       }
     } else if (connection.isOpen()) {
       if (producerId < 0) {
-        identify(connection);
+        initProducerId(connection);
       } else {
         sendWhatFits(connection);
       }
@@ -112,22 +118,22 @@ final class LoadProducer implements Sender, ClientConnection.Owner {
     if (connection != null) {
       connection.close();
     }
-    connection = new ClientConnection(lane, route.broker(), timeoutMillis(), this);
+    connection = new ClientConnection(loop, leader.broker(), timeoutMillis(), this);
   }
 
-  private void identify(ClientConnection via) {
+  private void initProducerId(ClientConnection via) {
     if (inFlight == 0) {
       inFlight++;
       via.call(
           new InitProducerIdRequestData().setTransactionalId(null),
-          answer -> identified((InitProducerIdResponseData) answer));
+          answer -> onProducerId((InitProducerIdResponseData) answer));
     }
   }
 
-  private void identified(InitProducerIdResponseData answer) {
+  private void onProducerId(InitProducerIdResponseData answer) {
     inFlight--;
     if (answer.errorCode() != Errors.NONE.code()) {
-      lane.tally().error("init", Errors.forCode(answer.errorCode()).name());
+      loop.measurements().error("init", Errors.forCode(answer.errorCode()).name());
       backOff();
       return;
     }
@@ -140,18 +146,19 @@ final class LoadProducer implements Sender, ClientConnection.Owner {
   }
 
   private void sendWhatFits(ClientConnection via) {
-    if (repeating && inFlight > 0) {
+    if (retrying && inFlight > 0) {
       return;
     }
-    if (repeating && receipts.count() < nextSequence) {
-      lane.tally().retry();
-      send(via, receipts.count());
+    if (retrying && acked.count() < nextSequence) {
+      loop.measurements().retry();
+      send(via, acked.count());
       return;
     }
-    repeating = false;
-    // A broker may take any sequence number from a stranger, so the first message goes alone.
-    int window = receipts.count() == 0 ? 1 : MAX_IN_FLIGHT;
-    while (nextSequence - receipts.count() < window && !backlog.isEmpty()) {
+    retrying = false;
+    // A broker may accept any sequence number from a producer that it does not know yet, so the
+    // first message goes alone: a later one must not overtake it.
+    int window = acked.count() == 0 ? 1 : MAX_IN_FLIGHT;
+    while (nextSequence - acked.count() < window && !backlog.isEmpty()) {
       dueNanos[nextSequence % MAX_IN_FLIGHT] = backlog.pollLong();
       offsets[nextSequence % MAX_IN_FLIGHT] = UNANSWERED;
       send(via, nextSequence++);
@@ -162,11 +169,11 @@ final class LoadProducer implements Sender, ClientConnection.Owner {
     long due = dueNanos[sequence % MAX_IN_FLIGHT];
     var batch =
         MemoryRecords.builder(
-            lane.scratch(), Compression.NONE, 0, producerId, producerEpoch, sequence, false);
+            loop.scratch(), Compression.NONE, 0, producerId, producerEpoch, sequence, false);
     batch.append(
         System.currentTimeMillis(),
         null,
-        lane.payloads().message(target.index(), number, sequence, due));
+        loop.payloads().message(target.index(), number, sequence, due));
     var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(timeoutMillis());
     request
         .topicData()
@@ -185,34 +192,33 @@ final class LoadProducer implements Sender, ClientConnection.Owner {
     if (error == Errors.NONE) {
       saved(sequence, partition.baseOffset());
     } else if (error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
-      lane.tally().error("produce", error.name());
+      loop.measurements().error("produce", error.name());
       saved(sequence, OFFSET_UNKNOWN);
     } else {
       answer
           .nodeEndpoints()
-          .forEach(n -> lane.directory().learn(new Broker(n.nodeId(), n.host(), n.port())));
+          .forEach(n -> leaders.learn(new Broker(n.nodeId(), n.host(), n.port())));
       var hint = partition.currentLeader();
-      refused(error, lane.directory().hinted(route, hint.leaderId(), hint.leaderEpoch()));
+      refused(error, leaders.hinted(leader, hint.leaderId(), hint.leaderEpoch()));
     }
     advance();
   }
 
   private void saved(int sequence, long offset) {
-    lane.tally().acknowledged(exposure, dueNanos[sequence % MAX_IN_FLIGHT]);
+    loop.measurements().acknowledged(exposure, dueNanos[sequence % MAX_IN_FLIGHT]);
     offsets[sequence % MAX_IN_FLIGHT] = offset;
-    while (receipts.count() < nextSequence
-        && offsets[receipts.count() % MAX_IN_FLIGHT] != UNANSWERED) {
-      receipts = receipts.and(offsets[receipts.count() % MAX_IN_FLIGHT]);
+    while (acked.count() < nextSequence && offsets[acked.count() % MAX_IN_FLIGHT] != UNANSWERED) {
+      acked = acked.and(offsets[acked.count() % MAX_IN_FLIGHT]);
     }
     failures = 0;
   }
 
   private void refused(Errors error, @Nullable KnownLeader hint) {
-    lane.tally().error("produce", error.name());
-    repeating = true;
+    loop.measurements().error("produce", error.name());
+    retrying = true;
     if (hint != null) {
-      route = hint;
-    } else if (connection != null && connection.broker().equals(route.broker())) {
+      leader = hint;
+    } else if (connection != null && connection.broker().equals(leader.broker())) {
       backOff();
     }
   }
@@ -225,20 +231,20 @@ final class LoadProducer implements Sender, ClientConnection.Owner {
   @Override
   public void lost(String cause) {
     // The device notices nothing of a connection that closes between two of its messages.
-    boolean noticed = inFlight > 0 || !backlog.isEmpty() || repeating || producerId < 0;
-    lane.tally().error(noticed ? "produce" : "idle", cause);
+    boolean noticed = inFlight > 0 || !backlog.isEmpty() || retrying || producerId < 0;
+    loop.measurements().error(noticed ? "produce" : "idle", cause);
     connection = null;
     inFlight = 0;
-    repeating = receipts.count() < nextSequence;
+    retrying = acked.count() < nextSequence;
     backOff();
   }
 
   private void backOff() {
     if (!backingOff) {
       backingOff = true;
-      lane.directory().lookUp(target, this, this::reroute);
-      lane.after(
-          lane.backOffNanos(failures++),
+      leaders.lookUp(target, this, this::updateLeader);
+      loop.after(
+          loop.backOffNanos(failures++),
           () -> {
             backingOff = false;
             advance();
@@ -247,18 +253,18 @@ final class LoadProducer implements Sender, ClientConnection.Owner {
   }
 
   private void refresh() {
-    lane.directory().lookUp(target, this, this::reroute);
-    lane.after(METADATA_AGE_NANOS, this::refresh);
+    leaders.lookUp(target, this, this::updateLeader);
+    loop.after(METADATA_AGE_NANOS, this::refresh);
   }
 
-  private void reroute(KnownLeader found) {
-    if (found.epoch() >= route.epoch()) {
-      route = found;
+  private void updateLeader(KnownLeader found) {
+    if (found.epoch() >= leader.epoch()) {
+      leader = found;
       advance();
     }
   }
 
   private int timeoutMillis() {
-    return lane.job().clients().requestTimeoutMillis();
+    return loop.job().clients().requestTimeoutMillis();
   }
 }

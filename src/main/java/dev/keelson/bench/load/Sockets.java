@@ -1,5 +1,7 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.ClientSettings;
 import dev.keelson.security.ClientAccess;
 import dev.keelson.security.ScramClient;
 import io.netty.bootstrap.Bootstrap;
@@ -39,7 +41,7 @@ final class Sockets {
   private final @Nullable SslContext tls;
   private final @Nullable ScramClient scram;
 
-  Sockets(Clients clients) throws SSLException {
+  Sockets(ClientSettings clients) throws SSLException {
     sources = clients.sourceAddresses().stream().map(a -> new InetSocketAddress(a, 0)).toList();
     ClientAccess access = clients.access();
     tls = access == null ? null : tls(access.authorityFile());

@@ -76,7 +76,10 @@ public final class Plots {
         false);
   }
 
-  /** A point for each result, joined to the others of its name: the worse of all and affected. */
+  /**
+   * A point for each result, on one line with the other results of its name. The point is the worse
+   * figure of all streams and of the streams that a fault affected.
+   */
   public static Chart byRate(String title, List<Series> series) {
     var pointsByName = new LinkedHashMap<String, List<Point>>();
     for (Series one : series) {

@@ -1,4 +1,7 @@
-/** Draws results as SVG files that need nothing outside themselves. */
+/**
+ * Draws results as SVG files that need nothing outside themselves. Keeps no state, and runs on the
+ * caller's thread.
+ */
 @NullMarked
 package dev.keelson.bench.plot;
 

@@ -9,7 +9,7 @@ import java.util.Map;
 public final class Findings {
   private static final int MAX_EXAMPLES = 10;
 
-  /** A way to break a promise. */
+  /** A way in which a delivery guarantee can be broken. */
   public enum Violation {
     /** Acknowledged, but never read. */
     LOST,

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 
-/** The form in which jobs and results travel between processes and rest in files. */
+/** The JSON mapper for jobs and results, both between processes and in files. */
 public final class ResultJson {
   public static final ObjectMapper MAPPER =
       JsonMapper.builder().visibility(PropertyAccessor.FIELD, Visibility.ANY).build();

@@ -29,7 +29,7 @@ public final class ResultReport {
     this.unanswered = Result.total(result.timeline()).sum(_ -> true).unanswered();
   }
 
-  /** Whether every message, of the warm-up too, was answered and no promise was broken. */
+  /** Whether every message, of the warm-up too, was answered and the audit found no violation. */
   public boolean passed() {
     return unanswered == 0 && result.findings().violationCount() == 0;
   }

@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
 /** The messages that were due in one second, and the trouble that clients met during it. */
 public final class Second {
   private final Map<Integer, Slice> byExposure = new TreeMap<>();
-  private final Waits lateness = new Waits();
+  private final LatencyHistogram lateness = new LatencyHistogram();
   private final Map<String, Long> errors = new TreeMap<>();
   private long retries;
 
@@ -27,8 +27,8 @@ public final class Second {
     return sum;
   }
 
-  /** How long after they were due the generator got round to its messages. */
-  public Waits lateness() {
+  /** The generator's own lag: how long after they were due it offered its messages. */
+  public LatencyHistogram lateness() {
     return lateness;
   }
 

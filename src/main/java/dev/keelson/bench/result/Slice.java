@@ -4,8 +4,8 @@ package dev.keelson.bench.result;
 public final class Slice {
   private long offered;
   private long leaderChanges;
-  private final Waits acks = new Waits();
-  private final Waits deliveries = new Waits();
+  private final LatencyHistogram acks = new LatencyHistogram();
+  private final LatencyHistogram deliveries = new LatencyHistogram();
 
   public void countOffer() {
     offered++;
@@ -31,12 +31,12 @@ public final class Slice {
   }
 
   /** From when a message was due until it was acknowledged. */
-  public Waits acks() {
+  public LatencyHistogram acks() {
     return acks;
   }
 
   /** From when a message was due until a live consumer had it. */
-  public Waits deliveries() {
+  public LatencyHistogram deliveries() {
     return deliveries;
   }
 

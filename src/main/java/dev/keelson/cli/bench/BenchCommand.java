@@ -4,14 +4,14 @@ import dev.keelson.bench.Fault;
 import dev.keelson.bench.Generator;
 import dev.keelson.bench.Testbed;
 import dev.keelson.bench.Topics;
-import dev.keelson.bench.load.Clients.Readers;
-import dev.keelson.bench.load.Job;
+import dev.keelson.bench.job.ClientSettings.Consumers;
+import dev.keelson.bench.job.Job;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Watch;
 import dev.keelson.bench.result.Workload;
 import dev.keelson.bench.result.Workload.Bursts;
 import dev.keelson.bench.result.Workload.Sizes;
-import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
 import java.io.IOException;
@@ -177,7 +177,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Job prepare(Workload workload, List<Watch> watches)
       throws IOException, InterruptedException {
-    var readers = new Readers(consumers, replayAtSecond, stallAtSecond, reread);
+    var readers = new Consumers(consumers, replayAtSecond, stallAtSecond, reread);
     try (Topics topics = streams.open()) {
       if (create) {
         run.say(streams.create(topics));

@@ -1,16 +1,16 @@
 package dev.keelson.cli.bench;
 
 import dev.keelson.bench.Generator;
-import dev.keelson.bench.load.Broker;
-import dev.keelson.bench.load.Clients.Readers;
+import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.ClientSettings.Consumers;
+import dev.keelson.bench.job.Job;
+import dev.keelson.bench.job.KnownLeader;
+import dev.keelson.bench.job.Target;
 import dev.keelson.bench.load.EchoServer;
-import dev.keelson.bench.load.Job;
-import dev.keelson.bench.load.KnownLeader;
-import dev.keelson.bench.load.Target;
 import dev.keelson.bench.result.Workload;
 import dev.keelson.bench.result.Workload.Bursts;
 import dev.keelson.bench.result.Workload.Sizes;
-import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.peer.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -64,7 +64,8 @@ final class BenchEchoCommand implements Callable<Integer> {
   }
 
   /**
-   * Each connection stands as a stream with one producer, so that shards and reports work alike.
+   * Each connection is treated as a stream with one producer, so that shards and reports work as in
+   * any other benchmark.
    */
   private Job job() {
     var sizes = new Sizes(run.meanBytes, 0, run.meanBytes);
@@ -88,7 +89,7 @@ final class BenchEchoCommand implements Callable<Integer> {
     return new Job(
         Job.Protocol.ECHO,
         workload,
-        run.clients(0, null, Readers.NONE),
+        run.clients(0, null, Consumers.NONE),
         List.of(),
         List.of(),
         Target.split(targets, run.shardCount()).get(run.shardIndex()),

@@ -2,7 +2,7 @@ package dev.keelson.cli.bench;
 
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Watch;
-import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.command.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -10,7 +10,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** What becomes of a benchmark's result. */
+/** The options that say how a benchmark's result is printed and saved. */
 final class BenchOutput {
   @Spec(Spec.Target.MIXEE)
   @SuppressWarnings("NullAway.Init")

@@ -1,13 +1,13 @@
 package dev.keelson.cli.bench;
 
 import dev.keelson.bench.ProgressLine;
-import dev.keelson.bench.load.Clients;
-import dev.keelson.bench.load.Clients.Readers;
-import dev.keelson.bench.load.Job;
+import dev.keelson.bench.job.ClientSettings;
+import dev.keelson.bench.job.ClientSettings.Consumers;
+import dev.keelson.bench.job.Job;
 import dev.keelson.bench.load.Tick;
 import dev.keelson.bench.result.Numbers;
 import dev.keelson.bench.result.Workload;
-import dev.keelson.cli.common.CommandFailure;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.security.ClientAccess;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -109,8 +109,10 @@ final class BenchRun {
         : Math.min(needed, Runtime.getRuntime().availableProcessors());
   }
 
-  Clients clients(int requestTimeoutMillis, @Nullable ClientAccess access, Readers readers) {
-    return new Clients(requestTimeoutMillis, patienceSeconds, sourceAddresses, access, readers);
+  ClientSettings clients(
+      int requestTimeoutMillis, @Nullable ClientAccess access, Consumers readers) {
+    return new ClientSettings(
+        requestTimeoutMillis, patienceSeconds, sourceAddresses, access, readers);
   }
 
   /** When to begin, now that the job's producers are connected. */

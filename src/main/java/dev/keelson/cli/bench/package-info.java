@@ -1,4 +1,7 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * The {@code keelson bench} commands, which turn options into a job for {@code dev.keelson.bench}
+ * and print its result. Runs on the main thread.
+ */
 @NullMarked
 package dev.keelson.cli.bench;
 

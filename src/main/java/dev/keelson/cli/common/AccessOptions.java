@@ -1,5 +1,6 @@
 package dev.keelson.cli.common;
 
+import dev.keelson.command.CommandFailure;
 import dev.keelson.security.ClientAccess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /**
- * How a command signs in to a secured cluster. No option takes a password: anyone can list those.
+ * How a command signs in to a secured cluster. No option takes a password, since any user of the
+ * machine can list a process's arguments.
  */
 public final class AccessOptions {
   @Option(names = "--user", paramLabel = "NAME", description = "Use TLS, and sign in as this user.")

@@ -86,7 +86,7 @@ public final class ApiOptions extends Output {
         return uri;
       }
     } catch (IllegalArgumentException e) {
-      // The advice below fits this too.
+      // The message thrown below also covers this failure.
     }
     throw misuse("--server is '" + server + "', which is neither HOST:PORT nor an http(s) address");
   }

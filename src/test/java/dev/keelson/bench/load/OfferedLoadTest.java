@@ -3,6 +3,10 @@ package dev.keelson.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.keelson.bench.audit.Payloads;
+import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.KnownLeader;
+import dev.keelson.bench.job.Target;
 import dev.keelson.bench.result.Workload;
 import dev.keelson.bench.result.Workload.Bursts;
 import dev.keelson.bench.result.Workload.Sizes;
@@ -28,7 +32,7 @@ class OfferedLoadTest {
     var bySecond = new int[6];
     var bySender = new double[2];
     while (arrivals.hasNext()) {
-      bySecond[(int) (arrivals.dueNanos() / Tally.SECOND_NANOS)]++;
+      bySecond[(int) (arrivals.dueNanos() / Measurements.SECOND_NANOS)]++;
       bySender[arrivals.take()]++;
     }
 

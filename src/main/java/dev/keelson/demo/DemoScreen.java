@@ -15,7 +15,7 @@ import java.io.PrintStream;
 import java.net.URI;
 
 /** The demo in 80 columns: a line a second, only ever appended, so it reads as well in a log. */
-final class Screen {
+final class DemoScreen {
   private static final int BAR_WIDTH = 12;
   private static final double GOAL_MILLIS = 20;
   private static final String BOLD = "1";
@@ -25,13 +25,13 @@ final class Screen {
   private static final String ORANGE = "38;5;208";
   private static final String BLUE = "38;5;33";
 
-  private final Script script;
+  private final DemoScript script;
   private final PrintStream out;
   private final boolean colour;
   private final String full;
   private final String empty;
 
-  Screen(Script script, PrintStream out, boolean colour) {
+  DemoScreen(DemoScript script, PrintStream out, boolean colour) {
     this.script = script;
     this.out = out;
     this.colour = colour;
@@ -42,7 +42,7 @@ final class Screen {
 
   void starting() {
     out.printf("%n  %s%n%n", paint(BOLD, "Keelson: a slow disk is a non-event"));
-    out.printf("  Starting %d nodes, with 2 ms added to each fsync.%n", Script.NODES);
+    out.printf("  Starting %d nodes, with 2 ms added to each fsync.%n", DemoScript.NODES);
   }
 
   void loading(URI console) {
@@ -67,17 +67,17 @@ final class Screen {
       act(GREEN, "The disk is well. It catches up, and leads again once it has stayed well.");
     }
     double fsyncMillis = status.disk().latencyMillis();
-    Slice all = tick.sofar().sum(_ -> true);
+    Slice all = tick.soFar().sum(_ -> true);
     double p99Millis = all.ackMillis(0.99);
     int leads = status.leads();
     out.printf(
         "  %s   %s %8s    %s %8s    %s %3d%n",
         paint(FAINT, "%2d s".formatted(tick.second())),
-        bar(fsyncMillis / Script.SLOW_FSYNC_MILLIS, fsyncMillis > 100 ? ORANGE : GREEN),
+        bar(fsyncMillis / DemoScript.SLOW_FSYNC_MILLIS, fsyncMillis > 100 ? ORANGE : GREEN),
         duration(fsyncMillis),
         bar(p99Millis / GOAL_MILLIS, p99Millis > GOAL_MILLIS ? RED : GREEN),
-        ProgressLine.sofar(all, 0.99),
-        bar((double) leads * Script.NODES / script.workload().streams(), BLUE),
+        ProgressLine.quantileSoFar(all, 0.99),
+        bar((double) leads * DemoScript.NODES / script.workload().streams(), BLUE),
         leads);
   }
 

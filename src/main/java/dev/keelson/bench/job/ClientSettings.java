@@ -1,4 +1,4 @@
-package dev.keelson.bench.load;
+package dev.keelson.bench.job;
 
 import dev.keelson.security.ClientAccess;
 import java.util.List;
@@ -11,22 +11,22 @@ import org.jspecify.annotations.Nullable;
  * @param sourceAddresses local addresses to connect from, at random; empty to let the system choose
  * @param access turns on TLS and signing in
  */
-public record Clients(
+public record ClientSettings(
     int requestTimeoutMillis,
     int patienceSeconds,
     List<String> sourceAddresses,
     @Nullable ClientAccess access,
-    Readers readers) {
+    Consumers consumers) {
 
   /**
-   * Who reads. Each of them reads every stream from where the run began.
+   * Which consumers run. Each of them reads every stream from where the run began.
    *
    * @param replayAtSecond when one more consumer starts, far behind
    * @param stallAtSecond when one more consumer asks for data and never takes it from its socket
    * @param reread whether one more consumer reads everything after the run
    */
-  public record Readers(
+  public record Consumers(
       int live, @Nullable Integer replayAtSecond, @Nullable Integer stallAtSecond, boolean reread) {
-    public static final Readers NONE = new Readers(0, null, null, false);
+    public static final Consumers NONE = new Consumers(0, null, null, false);
   }
 }

@@ -1,5 +1,10 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.audit.AckedOffsets;
+import dev.keelson.bench.audit.Audit;
+import dev.keelson.bench.audit.Payloads;
+import dev.keelson.bench.job.KnownLeader;
+import dev.keelson.bench.job.Target;
 import dev.keelson.bench.result.Findings.Violation;
 import dev.keelson.bench.result.Slice;
 import java.nio.ByteBuffer;
@@ -7,31 +12,36 @@ import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
-/** One consumer's place in one stream. All that it reads is audited, and if it is live, timed. */
-final class Cursor {
-  private final Tally tally;
+/**
+ * One consumer's position in one stream. Every message read is audited, and also timed if the
+ * consumer is live.
+ */
+final class ConsumerPosition {
+  private final Measurements measurements;
   private final Target target;
   private final Uuid topicId;
   private final int exposure;
   private final boolean live;
   private final Audit audit;
-  private KnownLeader route;
+  private KnownLeader leader;
   private long highWatermark = -1;
   private int batchEpoch = -1;
   private int leaderChanges;
   private boolean countsLeaderChanges;
 
-  Cursor(ClientLoop lane, Target target, boolean live) {
-    this.tally = lane.tally();
+  ConsumerPosition(ClientLoop loop, Target target, boolean live) {
+    this.measurements = loop.measurements();
     this.target = target;
     this.topicId = Uuid.fromString(target.topicId());
-    this.exposure = lane.job().exposure(target);
+    this.exposure = loop.job().exposure(target);
     this.live = live;
-    this.audit = new Audit(target, lane.payloads(), tally.findings());
-    this.route = target.route();
+    this.audit = new Audit(target, loop.payloads(), measurements.findings());
+    this.leader = target.leader();
   }
 
-  /** Only one of a stream's consumers may, or each change would be counted several times. */
+  /**
+   * Call this for only one of a stream's consumers, or each change would be counted several times.
+   */
   void countLeaderChanges() {
     countsLeaderChanges = true;
   }
@@ -46,7 +56,7 @@ final class Cursor {
       }
       if (!batch.isValid()) {
         String where = "%s: the batch at offset %d".formatted(target.topic(), offset());
-        tally.findings().report(Violation.CORRUPT, 1, where + " fails its checksum");
+        measurements.findings().report(Violation.CORRUPT, 1, where + " fails its checksum");
       }
       for (var record : batch) {
         ByteBuffer message = record.value();
@@ -58,23 +68,26 @@ final class Cursor {
   }
 
   private void delivered(long dueNanos, int epoch) {
-    Slice slice = tally.slice(exposure, dueNanos);
-    slice.deliveries().record(tally.nowNanos() - dueNanos);
+    Slice slice = measurements.slice(exposure, dueNanos);
+    slice.deliveries().record(measurements.nowNanos() - dueNanos);
     if (countsLeaderChanges && batchEpoch >= 0 && epoch > batchEpoch) {
       slice.countLeaderChanges(epoch - batchEpoch);
-      leaderChanges += tally.isMeasured(dueNanos) ? epoch - batchEpoch : 0;
+      leaderChanges += measurements.isMeasured(dueNanos) ? epoch - batchEpoch : 0;
     }
     batchEpoch = Math.max(batchEpoch, epoch);
   }
 
-  /** How many messages are known to exist, by receipts or by the node's word, and are unread. */
-  long unread(List<AckedOffsets> receipts) {
-    long end = receipts.stream().mapToLong(AckedOffsets::highestOffset).max().orElse(-1) + 1;
+  /**
+   * How many messages are known to exist, from acknowledgments or the high watermark, and are
+   * unread.
+   */
+  long unread(List<AckedOffsets> acked) {
+    long end = acked.stream().mapToLong(AckedOffsets::highestOffset).max().orElse(-1) + 1;
     return Math.max(0, Math.max(end, highWatermark) - offset());
   }
 
-  void settle(List<AckedOffsets> receipts) {
-    audit.settle(receipts);
+  void finishAudit(List<AckedOffsets> acked) {
+    audit.finish(acked);
   }
 
   long offset() {
@@ -89,13 +102,13 @@ final class Cursor {
     return topicId;
   }
 
-  KnownLeader route() {
-    return route;
+  KnownLeader leader() {
+    return leader;
   }
 
-  void reroute(KnownLeader found) {
-    if (found.epoch() >= route.epoch()) {
-      route = found;
+  void updateLeader(KnownLeader found) {
+    if (found.epoch() >= leader.epoch()) {
+      leader = found;
     }
   }
 

@@ -1,5 +1,6 @@
-package dev.keelson.bench.load;
+package dev.keelson.bench.audit;
 
+import dev.keelson.bench.job.Target;
 import dev.keelson.bench.result.Findings;
 import dev.keelson.bench.result.Findings.Violation;
 import java.nio.ByteBuffer;
@@ -7,15 +8,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds what one consumer reads from one stream against what its producers were told.
+ * Compares what one consumer reads from one stream with the acknowledgments that the stream's
+ * producers got.
  *
  * <p>Memory does not grow with the run, or with the consumer's lag. Bytes and order are checked as
  * they are read. Offsets are folded into a digest for each producer, which at the end must equal
- * that of its {@link AckedOffsets}. A consumer can be ahead of the receipts only by the messages in
- * flight, so the last few digests are enough to compare at the same count.
+ * that of its {@link AckedOffsets}. A consumer can be ahead of the acknowledgments only by the
+ * messages in flight, so the last few digests are enough to compare at the same count.
  */
-final class Audit {
-  private static final int DIGESTS_KEPT = LoadProducer.MAX_IN_FLIGHT + 1;
+public final class Audit {
+  private static final int DIGESTS_KEPT = AckedOffsets.MAX_IN_FLIGHT + 1;
 
   private final Target target;
   private final Payloads payloads;
@@ -24,7 +26,7 @@ final class Audit {
   private final long[] digests;
   private long nextOffset;
 
-  Audit(Target target, Payloads payloads, Findings findings) {
+  public Audit(Target target, Payloads payloads, Findings findings) {
     this.target = target;
     this.payloads = payloads;
     this.findings = findings;
@@ -33,12 +35,12 @@ final class Audit {
     this.nextOffset = target.startOffset();
   }
 
-  long nextOffset() {
+  public long nextOffset() {
     return nextOffset;
   }
 
   /** Checks the next message, and says whether its bytes can be trusted. */
-  boolean read(long offset, @Nullable ByteBuffer message) {
+  public boolean read(long offset, @Nullable ByteBuffer message) {
     if (offset != nextOffset) {
       report(Violation.GAP, 1, "offset %d came where %d was due".formatted(offset, nextOffset));
     }
@@ -69,18 +71,17 @@ final class Audit {
   }
 
   /** Ends the audit, once the producers have stopped and the consumer has read all that it can. */
-  void settle(List<AckedOffsets> byProducer) {
+  public void finish(List<AckedOffsets> byProducer) {
     for (int producer = 0; producer < byProducer.size(); producer++) {
-      AckedOffsets receipts = byProducer.get(producer);
+      AckedOffsets acked = byProducer.get(producer);
       int read = nextSequences[producer];
-      if (read < receipts.count()) {
+      if (read < acked.count()) {
         report(
             Violation.LOST,
-            receipts.count() - read,
+            acked.count() - read,
             "producer %d had %d messages acknowledged, but only %d could be read"
-                .formatted(producer, receipts.count(), read));
-      } else if (receipts.offsetsKnown()
-          && digests[slot(producer, receipts.count())] != receipts.digest()) {
+                .formatted(producer, acked.count(), read));
+      } else if (acked.offsetsKnown() && digests[slot(producer, acked.count())] != acked.digest()) {
         report(
             Violation.MOVED,
             1,

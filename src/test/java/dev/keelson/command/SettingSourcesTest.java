@@ -1,9 +1,8 @@
-package dev.keelson.cli;
+package dev.keelson.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keelson.cli.common.SettingSources;
 import dev.keelson.node.NodeSettings;
 import dev.keelson.peer.Address;
 import java.io.IOException;
@@ -38,6 +37,11 @@ class SettingSourcesTest {
   }
 
   @Test
+  void aNodeAcceptsAFileThatAlsoHasSettingsOfOtherCommands() throws IOException {
+    assertThat(server(LEAST + "user=admin\n", Map.of(), "--id=1").id()).isEqualTo(1);
+  }
+
+  @Test
   void everyPortStaysOnLoopbackUnlessSecuredOrDeclaredInsecure() throws IOException {
     for (String port : new String[] {"listen", "peer-listen", "http-listen"}) {
       String open = LEAST + port + "=0.0.0.0:5000\nadvertise=n1\n";
@@ -59,7 +63,7 @@ class SettingSourcesTest {
       throws IOException {
     Path config = Files.writeString(folder.resolve("keelson.conf"), file);
     var parsed =
-        Keelson.commandLine()
+        ServerMain.commandLine()
             .setDefaultValueProvider(new SettingSources(environment))
             .parseArgs("server", "--config", config.toString(), flag);
     return ((ServerCommand) parsed.subcommand().commandSpec().userObject()).settings();

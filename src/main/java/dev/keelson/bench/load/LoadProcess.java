@@ -2,6 +2,7 @@ package dev.keelson.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.bench.job.Job;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.ResultJson;
 import java.io.BufferedReader;
@@ -15,16 +16,17 @@ import java.nio.file.Path;
  * A process that generates load. Being its own process gives it its own limit on open files, and a
  * collector that does not pause it.
  *
- * <p>Both ends of the conversation are here, in lines of JSON on its standard streams: it is told a
- * job, says when it has connected, is told when to start, and gives a tick each second and then the
- * result. It exits when its input closes, so it never outlives its parent.
+ * <p>This class holds both sides: an instance is the parent's handle, and {@link #main} is the
+ * child. They exchange lines of JSON over the child's standard streams. The child is sent a job,
+ * says when it has connected, is told when to start, and reports a {@link Tick} each second and
+ * then the result. It exits when its input closes, so it never outlives its parent.
  */
-public final class Worker implements AutoCloseable {
+public final class LoadProcess implements AutoCloseable {
   private final Process process;
   private final BufferedReader answers;
   private final PrintStream orders;
 
-  public Worker(Job job) throws IOException {
+  public LoadProcess(Job job) throws IOException {
     process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -39,7 +41,7 @@ public final class Worker implements AutoCloseable {
                 "-Dio.netty.leakDetection.level=disabled",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Worker.class.getName())
+                LoadProcess.class.getName())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     answers = process.inputReader(UTF_8);
@@ -93,13 +95,6 @@ public final class Worker implements AutoCloseable {
               Runtime.getRuntime().halt(1);
             });
     say(out, load.run(startEpochMillis, tick -> say(out, tick)));
-  }
-
-  /** A generator that has lost one of its tasks must not go on to report figures. */
-  static void abort(Throwable bug) {
-    System.err.println("keelson: the load generator failed. Please report this.");
-    bug.printStackTrace(System.err);
-    Runtime.getRuntime().halt(1);
   }
 
   private static void say(PrintStream to, Object value) {

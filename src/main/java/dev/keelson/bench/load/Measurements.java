@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** One lane's clock and measurements. Times count from the start of the warm-up. */
-final class Tally {
+/** One loop's clock and measurements. Times count from the start of the warm-up. */
+final class Measurements {
   static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final List<Second> timeline;
@@ -18,7 +18,7 @@ final class Tally {
   private long originNanoTime = System.nanoTime() + TimeUnit.DAYS.toNanos(1);
   private long waiting;
 
-  Tally(Workload workload) {
+  Measurements(Workload workload) {
     timeline = Stream.generate(Second::new).limit(workload.totalSeconds()).toList();
     warmupNanos = workload.warmupSeconds() * SECOND_NANOS;
   }

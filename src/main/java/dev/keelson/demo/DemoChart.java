@@ -17,7 +17,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** The demo as one picture: the cause, what clients saw of it, and what the cluster did. */
-record Poster(Script script, int victim, List<List<NodeStatus>> glances, Result result) {
+record DemoChart(DemoScript script, int victim, List<List<NodeStatus>> statuses, Result result) {
   String svg() {
     List<Line> fsyncs = lines(node -> node.disk().latencyMillis());
     List<Line> leads = lines(NodeStatus::leads);
@@ -27,7 +27,7 @@ record Poster(Script script, int victim, List<List<NodeStatus>> glances, Result 
             .formatted(Numbers.duration(new ResultReport(result).affected().p99Ms()));
     return new Chart(
             title,
-            Script.NODES + " nodes, " + Plots.describeWithRate(result.workload()),
+            DemoScript.NODES + " nodes, " + Plots.describeWithRate(result.workload()),
             "seconds",
             Axis.linear(result.workload().seconds(), 12),
             List.of(
@@ -56,7 +56,7 @@ record Poster(Script script, int victim, List<List<NodeStatus>> glances, Result 
   private List<Line> lines(ToDoubleFunction<NodeStatus> figure) {
     var lines = new ArrayList<Line>();
     lines.add(new Line("node " + victim, Chart.ORANGE, points(figure, victim)));
-    for (int node = 1; node <= Script.NODES; node++) {
+    for (int node = 1; node <= DemoScript.NODES; node++) {
       if (node != victim) {
         lines.add(
             new Line(lines.size() == 1 ? "the others" : "", Chart.GREY, points(figure, node)));
@@ -66,10 +66,10 @@ record Poster(Script script, int victim, List<List<NodeStatus>> glances, Result 
   }
 
   private List<Point> points(ToDoubleFunction<NodeStatus> figure, int node) {
-    return IntStream.range(0, glances.size())
+    return IntStream.range(0, statuses.size())
         .mapToObj(
             second ->
-                new Point(second + 0.5, figure.applyAsDouble(glances.get(second).get(node - 1))))
+                new Point(second + 0.5, figure.applyAsDouble(statuses.get(second).get(node - 1))))
         .toList();
   }
 }

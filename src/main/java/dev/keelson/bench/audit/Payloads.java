@@ -1,4 +1,4 @@
-package dev.keelson.bench.load;
+package dev.keelson.bench.audit;
 
 import dev.keelson.bench.result.Workload.Sizes;
 import java.nio.ByteBuffer;
@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
  * and the noise that fills it follow from those. So it can be sent again, or checked to the last
  * byte, without having been kept, and no two messages compress or deduplicate.
  */
-final class Payloads {
+public final class Payloads {
   private static final int HEADER_BYTES = 16;
   private static final int MIN_BYTES = HEADER_BYTES + Long.BYTES;
   private static final int SAMPLED_SIZES = 1 << 14;
@@ -19,7 +19,7 @@ final class Payloads {
   private final int[] sizes = new int[SAMPLED_SIZES];
   private final ByteBuffer scratch;
 
-  Payloads(long seed, Sizes distribution) {
+  public Payloads(long seed, Sizes distribution) {
     this.seed = seed;
     int maxBytes = Math.max(MIN_BYTES, distribution.maxBytes());
     double sigma = distribution.sigma();
@@ -32,12 +32,12 @@ final class Payloads {
     scratch = ByteBuffer.allocate(maxBytes + Long.BYTES);
   }
 
-  int maxBytes() {
+  public int maxBytes() {
     return scratch.capacity();
   }
 
   /** The message, in a buffer that the next call reuses. */
-  ByteBuffer message(int stream, int producer, int sequence, long dueNanos) {
+  public ByteBuffer message(int stream, int producer, int sequence, long dueNanos) {
     long state = mix(mix(mix(seed + stream) + ((long) producer << 32) + sequence) + dueNanos);
     int size = sizes[(int) (state & (SAMPLED_SIZES - 1))];
     scratch.clear().putInt(producer).putInt(sequence).putLong(dueNanos);
@@ -61,12 +61,12 @@ final class Payloads {
     return message.getInt(message.position() + 4);
   }
 
-  static long dueNanos(ByteBuffer message) {
+  public static long dueNanos(ByteBuffer message) {
     return message.getLong(message.position() + 8);
   }
 
   /** The finalizer of SplitMix64: each bit of the input flips about half of the output. */
-  static long mix(long value) {
+  public static long mix(long value) {
     long z = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
     z = (z ^ (z >>> 27)) * 0x94d049bb133111ebL;
     return z ^ (z >>> 31);

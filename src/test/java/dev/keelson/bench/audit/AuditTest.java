@@ -1,4 +1,4 @@
-package dev.keelson.bench.load;
+package dev.keelson.bench.audit;
 
 import static dev.keelson.bench.result.Findings.Violation.CORRUPT;
 import static dev.keelson.bench.result.Findings.Violation.DUPLICATED;
@@ -8,6 +8,9 @@ import static dev.keelson.bench.result.Findings.Violation.MOVED;
 import static dev.keelson.bench.result.Findings.Violation.OUT_OF_ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.KnownLeader;
+import dev.keelson.bench.job.Target;
 import dev.keelson.bench.result.Findings;
 import dev.keelson.bench.result.Findings.Violation;
 import dev.keelson.bench.result.Workload.Sizes;
@@ -41,7 +44,7 @@ class AuditTest {
           payloads,
           findings);
   private final List<byte[]> log = new ArrayList<>();
-  private final List<AckedOffsets> receipts = Arrays.asList(AckedOffsets.NONE, AckedOffsets.NONE);
+  private final List<AckedOffsets> acked = Arrays.asList(AckedOffsets.NONE, AckedOffsets.NONE);
 
   AuditTest() {
     for (int i = 0; i < MESSAGES; i++) {
@@ -58,7 +61,7 @@ class AuditTest {
 
   @Test
   void messagesSavedButNotYetAcknowledgedAreNoFault() {
-    for (int i = 0; i < LoadProducer.MAX_IN_FLIGHT; i++) {
+    for (int i = 0; i < AckedOffsets.MAX_IN_FLIGHT; i++) {
       log.add(message(STREAM, 0, MESSAGES / 2 + i));
     }
     assertThat(readAll()).isEmpty();
@@ -139,14 +142,14 @@ class AuditTest {
   }
 
   private void acknowledge(int producer, long offset) {
-    receipts.set(producer, receipts.get(producer).and(offset));
+    acked.set(producer, acked.get(producer).and(offset));
   }
 
   private Map<Violation, Long> readAll() {
     for (int i = 0; i < log.size(); i++) {
       audit.read(START + i, ByteBuffer.wrap(log.get(i)));
     }
-    audit.settle(receipts);
+    audit.finish(acked);
     return findings.violations();
   }
 }

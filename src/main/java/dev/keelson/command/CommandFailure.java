@@ -1,4 +1,4 @@
-package dev.keelson.cli.common;
+package dev.keelson.command;
 
 /** Ends a command with status 1 and one line, which says what happened and what to do. */
 public final class CommandFailure extends RuntimeException {

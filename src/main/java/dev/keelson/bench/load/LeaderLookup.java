@@ -1,5 +1,8 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.KnownLeader;
+import dev.keelson.bench.job.Target;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,21 +15,21 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up leaders for a lane's clients. However many ask, there is one metadata request at a time,
+ * Looks up leaders for a loop's clients. However many ask, there is one metadata request at a time,
  * for just the streams asked about, and a pause after it.
  */
-final class Directory implements ClientConnection.Owner {
+final class LeaderLookup implements ClientConnection.Listener {
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int TIMEOUT_MILLIS = 1000;
 
-  private final ClientLoop lane;
+  private final ClientLoop loop;
   private final Map<Integer, Broker> brokers = new HashMap<>();
   private final Map<String, Map<Object, Consumer<KnownLeader>>> waiting = new HashMap<>();
   private @Nullable ClientConnection connection;
   private boolean busy;
 
-  Directory(ClientLoop lane, List<Broker> known) {
-    this.lane = lane;
+  LeaderLookup(ClientLoop loop, List<Broker> known) {
+    this.loop = loop;
     known.forEach(this::learn);
   }
 
@@ -34,13 +37,16 @@ final class Directory implements ClientConnection.Owner {
     brokers.put(broker.id(), broker);
   }
 
-  /** The route that a refusal points to, if it is news: a stock client follows no other hint. */
+  /**
+   * The leader that an error response names, or null unless its epoch is newer. Kafka's Java client
+   * ignores other hints too.
+   */
   @Nullable KnownLeader hinted(KnownLeader current, int leaderId, int epoch) {
     Broker broker = brokers.get(leaderId);
     return broker != null && epoch > current.epoch() ? new KnownLeader(broker, epoch) : null;
   }
 
-  /** Calls back once some node names a leader. A client's new question replaces its last. */
+  /** Calls back once some node names a leader. A client's new lookup replaces its earlier one. */
   void lookUp(Target target, Object client, Consumer<KnownLeader> then) {
     waiting.computeIfAbsent(target.topic(), _ -> new HashMap<>()).put(client, then);
     if (!busy) {
@@ -53,8 +59,8 @@ final class Directory implements ClientConnection.Owner {
     if (busy) {
       // Another node each time, so that one that is cut off cannot keep giving a stale answer.
       var candidates = new ArrayList<>(brokers.values());
-      Broker broker = candidates.get(lane.random().nextInt(candidates.size()));
-      connection = new ClientConnection(lane, broker, TIMEOUT_MILLIS, this);
+      Broker broker = candidates.get(loop.random().nextInt(candidates.size()));
+      connection = new ClientConnection(loop, broker, TIMEOUT_MILLIS, this);
     }
   }
 
@@ -76,10 +82,10 @@ final class Directory implements ClientConnection.Owner {
       for (var partition : topic.partitions()) {
         Broker leader = brokers.get(partition.leaderId());
         if (leader != null && partition.partitionIndex() == 0) {
-          var route = new KnownLeader(leader, partition.leaderEpoch());
+          var known = new KnownLeader(leader, partition.leaderEpoch());
           var clients = waiting.remove(topic.name());
           if (clients != null) {
-            clients.values().forEach(client -> client.accept(route));
+            clients.values().forEach(client -> client.accept(known));
           }
         }
       }
@@ -88,7 +94,7 @@ final class Directory implements ClientConnection.Owner {
 
   @Override
   public void lost(String cause) {
-    lane.tally().error("metadata", cause);
+    loop.measurements().error("metadata", cause);
     pause();
   }
 
@@ -96,6 +102,6 @@ final class Directory implements ClientConnection.Owner {
     if (connection != null) {
       connection.close();
     }
-    lane.after(PAUSE_NANOS, this::ask);
+    loop.after(PAUSE_NANOS, this::ask);
   }
 }

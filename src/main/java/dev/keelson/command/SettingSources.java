@@ -1,4 +1,4 @@
-package dev.keelson.cli.common;
+package dev.keelson.command;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.IDefaultValueProvider;
@@ -17,6 +18,25 @@ import picocli.CommandLine.ParameterException;
 /** Supplies the options that have no flag: from the environment, or else from the settings file. */
 public final class SettingSources implements IDefaultValueProvider {
   private static final String CONFIG = "--config";
+
+  /**
+   * The options that only commands other than {@code server} have. One file may serve every
+   * command, so a node must tell these from a misspelt setting, although it does not carry those
+   * commands. {@code KeelsonTest} keeps the list exact.
+   */
+  public static final Set<String> TOOL_SETTINGS =
+      Set.of(
+          """
+          admin bootstrap brief burst by-rate ca confirm connections consumers create delay
+          dir follow from fsync group json last local logs manage max-message-size monitor
+          new-password-file no-wait nodes out partition partitions password-file patience
+          percent plot prefix producer-id producers rate read replay-at replicas
+          request-timeout reread restored retention retention-size seconds seed serve server
+          sha-512 shard size size-max size-sigma skew source stall-at start-at streams threads
+          title to topic-setting under user version warmup watch window write
+          """
+              .strip()
+              .split("\\s+"));
 
   private final Map<String, String> environment;
   private @Nullable Properties file;
@@ -63,7 +83,7 @@ public final class SettingSources implements IDefaultValueProvider {
       throw new ParameterException(command.commandLine(), "cannot read the settings in " + path, e);
     }
     for (String name : settings.stringPropertyNames()) {
-      if (!hasOption(command.root().commandLine(), "--" + name)) {
+      if (!TOOL_SETTINGS.contains(name) && !hasOption(command.root().commandLine(), "--" + name)) {
         throw new ParameterException(
             command.commandLine(), path + " sets '" + name + "', which no command has");
       }

@@ -11,7 +11,7 @@ import java.util.Arrays;
  * <p>A fleet's results hold tens of thousands of these. HdrHistogram offers buckets of 6%, too
  * coarse to compare two runs, or of under 1%, which takes four times as many.
  */
-public final class Waits {
+public final class LatencyHistogram {
   private static final double FLOOR_NANOS = 100_000;
   private static final double BUCKETS_PER_LOG = 32 / Math.log(2);
 
@@ -28,7 +28,7 @@ public final class Waits {
     maxMicros = Math.max(maxMicros, nanos / 1000);
   }
 
-  public void add(Waits other) {
+  public void add(LatencyHistogram other) {
     if (other.counts.length > counts.length) {
       counts = Arrays.copyOf(counts, other.counts.length);
     }
@@ -83,8 +83,8 @@ public final class Waits {
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  static Waits unpack(long[] packed) {
-    var waits = new Waits();
+  static LatencyHistogram unpack(long[] packed) {
+    var waits = new LatencyHistogram();
     waits.maxMicros = packed[0];
     waits.counts =
         Arrays.stream(packed, 1, packed.length)

@@ -1,4 +1,4 @@
-package dev.keelson.bench.load;
+package dev.keelson.bench.job;
 
 import dev.keelson.bench.result.Watch;
 import dev.keelson.bench.result.Workload;
@@ -8,7 +8,7 @@ import java.util.List;
 public record Job(
     Protocol protocol,
     Workload workload,
-    Clients clients,
+    ClientSettings clients,
     List<Watch> watches,
     List<Broker> brokers,
     List<Target> targets,
@@ -30,7 +30,7 @@ public record Job(
     return new Job(protocol, workload, clients, watches, brokers, someTargets, seed, someThreads);
   }
 
-  int exposure(Target target) {
+  public int exposure(Target target) {
     return Watch.exposure(watches, target.replicas());
   }
 }

@@ -1,6 +1,5 @@
-package dev.keelson.cli;
+package dev.keelson.command;
 
-import dev.keelson.cli.common.CommandFailure;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.NodeSettings;
@@ -25,7 +24,7 @@ import picocli.CommandLine.Option;
     description = "Run one node, until SIGTERM.",
     sortOptions = false,
     abbreviateSynopsis = true)
-final class ServerCommand implements Callable<Integer> {
+public final class ServerCommand implements Callable<Integer> {
   private static final Pattern SIZE = Pattern.compile("(\\d{1,7})([mMgG])(i?B)?");
   private static final long NO_ROOM_BYTES = 1 << 20;
   private static final Set<String> EVERY_ADDRESS = Set.of("0.0.0.0", "::", "[::]");

@@ -1,4 +1,4 @@
-package dev.keelson.bench.load;
+package dev.keelson.bench.job;
 
 /** Where a node listens for clients. */
 public record Broker(int id, String host, int port) {}

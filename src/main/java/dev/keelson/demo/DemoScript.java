@@ -4,8 +4,8 @@ import dev.keelson.bench.result.Workload;
 import dev.keelson.bench.result.Workload.Bursts;
 import dev.keelson.bench.result.Workload.Sizes;
 
-/** The demo's load, and how long each of its acts lasts. */
-public record Script(
+/** The demo's load, and how long each of its phases lasts. */
+public record DemoScript(
     double rate, int warmupSeconds, int healthySeconds, int slowSeconds, int healedSeconds) {
   static final int NODES = 3;
   static final int SLOW_FSYNC_MILLIS = 2000;
@@ -14,12 +14,12 @@ public record Script(
   private static final int PRODUCERS = 200;
 
   /** Long enough for leadership to return. */
-  public static Script full(double rate) {
-    return new Script(rate, 10, 10, 15, 25);
+  public static DemoScript full(double rate) {
+    return new DemoScript(rate, 10, 10, 15, 25);
   }
 
-  public static Script brief(double rate) {
-    return new Script(rate, 3, 2, 6, 2);
+  public static DemoScript brief(double rate) {
+    return new DemoScript(rate, 3, 2, 6, 2);
   }
 
   int slowAt() {

@@ -1,4 +1,4 @@
-package dev.keelson.bench.load;
+package dev.keelson.bench.job;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,18 +15,19 @@ public record Target(
     String topic,
     String topicId,
     List<Integer> replicas,
-    KnownLeader route,
+    KnownLeader leader,
     long startOffset,
     double rate,
     int producers) {
 
   public Target startingAt(long offset) {
-    return new Target(index, topic, topicId, replicas, route, offset, rate, producers);
+    return new Target(index, topic, topicId, replicas, leader, offset, rate, producers);
   }
 
   /**
    * Cuts streams into parts of about equal rate. Streams with the same first replica stay together,
-   * so that one fetch serves many; it is not by leader, on which two machines might disagree.
+   * so that one fetch serves many; they are not grouped by leader, because two machines that each
+   * run a shard might see different leaders.
    */
   public static List<List<Target>> split(List<Target> targets, int count) {
     var parts = new ArrayList<List<Target>>();

@@ -1,0 +1,68 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.Target;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A consumer of several streams. It has a {@link Fetcher} for each broker, and gives its position
+ * in each stream to the fetcher of that stream's leader.
+ */
+final class LoadConsumer {
+  /** How a consumer behaves. */
+  enum Mode {
+    /** Keeps up, and has its delivery latency measured. */
+    LIVE,
+    /** Starts late and reads as fast as it can. */
+    REPLAYING,
+    /** Asks once, and never takes the answer. */
+    STALLED
+  }
+
+  private final ClientLoop loop;
+  private final LeaderLookup leaders;
+  private final Mode mode;
+  private final List<ConsumerPosition> positions;
+  private final Map<Broker, Fetcher> fetchers = new HashMap<>();
+
+  LoadConsumer(ClientLoop loop, LeaderLookup leaders, List<Target> targets, Mode mode) {
+    this.loop = loop;
+    this.leaders = leaders;
+    this.mode = mode;
+    this.positions =
+        targets.stream().map(t -> new ConsumerPosition(loop, t, mode == Mode.LIVE)).toList();
+  }
+
+  void start() {
+    positions.forEach(this::place);
+  }
+
+  List<ConsumerPosition> positions() {
+    return positions;
+  }
+
+  Mode mode() {
+    return mode;
+  }
+
+  void place(ConsumerPosition position) {
+    fetchers
+        .computeIfAbsent(
+            position.leader().broker(), broker -> new Fetcher(loop, leaders, this, broker))
+        .add(position);
+  }
+
+  /**
+   * After a failed fetch: looks up the stream's leader, backs off, and fetches from that leader.
+   */
+  void relocate(ConsumerPosition position) {
+    leaders.lookUp(position.target(), position, position::updateLeader);
+    loop.after(loop.backOffNanos(0), () -> place(position));
+  }
+
+  void forget(Broker broker) {
+    fetchers.remove(broker);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.keelson.command;
+
+import dev.keelson.peer.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The root of a command line: what every command inherits. A subclass lists the commands. The exit
+ * status is 0 for success, 1 for failure and 2 for misuse.
+ */
+public abstract class RootCommand {
+  private static final String NO_COMMAND = "Missing required subcommand";
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      scope = ScopeType.INHERIT,
+      description = "A file of settings, one name=value a line.")
+  @Nullable Path config;
+
+  /** The parser for this root and its commands. */
+  protected final CommandLine parser() {
+    return withHelp(new CommandLine(this))
+        .registerConverter(Address.class, RootCommand::address)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setDefaultValueProvider(new SettingSources(System.getenv()))
+        .setParameterExceptionHandler((misuse, _) -> explainMisuse(misuse))
+        .setExecutionExceptionHandler((failure, command, _) -> explainFailure(failure, command));
+  }
+
+  private static CommandLine withHelp(CommandLine command) {
+    if (command.getCommandSpec().findOption("--help") == null) {
+      var help = OptionSpec.builder("-h", "--help").usageHelp(true).description("Show this help.");
+      command.getCommandSpec().addOption(help.build());
+    }
+    command.getSubcommands().values().forEach(RootCommand::withHelp);
+    return command;
+  }
+
+  private static Address address(String text) {
+    try {
+      return Address.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static int explainMisuse(ParameterException misuse) {
+    CommandLine command = misuse.getCommandLine();
+    if (NO_COMMAND.equals(misuse.getMessage())) {
+      command.usage(command.getErr());
+    } else {
+      String name = command.getCommandSpec().qualifiedName();
+      String advice =
+          misuse instanceof UnmatchedArgumentException unknown
+                  && !unknown.getSuggestions().isEmpty()
+              ? "Did you mean '" + unknown.getSuggestions().getFirst() + "'?"
+              : "See '" + name + " --help'.";
+      command.getErr().printf("keelson: %s. %s%n", misuse.getMessage(), advice);
+    }
+    return ExitCode.USAGE;
+  }
+
+  /**
+   * A failure that the user can act on is one line. Anything else is a bug, and keeps its trace.
+   */
+  private static int explainFailure(Exception failure, CommandLine command) throws Exception {
+    Exception cause = failure instanceof UncheckedIOException e ? e.getCause() : failure;
+    if (!(cause instanceof CommandFailure || cause instanceof IOException)) {
+      throw failure;
+    }
+    // The message of a FileSystemException may be no more than a path.
+    Object message = cause instanceof FileSystemException ? cause : cause.getMessage();
+    command.getErr().println("keelson: " + message);
+    return ExitCode.SOFTWARE;
+  }
+}
