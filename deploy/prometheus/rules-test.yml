@@ -7,24 +7,24 @@ tests:
     input_series:
       - {series: 'keelson_disk_fitness{job="keelson", instance="n2", fitness="slow"}', values: 0 1x10}
       - {series: 'keelson_disk_pending_seconds{job="keelson", instance="n2"}', values: 0 2x10}
-      - {series: 'keelson_streams_under_replicated{job="keelson", instance="n1"}', values: 0x11}
+      - {series: 'keelson_partitions_under_replicated{job="keelson", instance="n1"}', values: 0x11}
     promql_expr_test:
       - expr: &firing count by (alertname, severity) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="KeelsonDiskIsSlow", severity="ticket"}', value: 1}
 
-  - name: a stream with two stalled disks pages
+  - name: a partition with two stalled disks pages
     interval: 1m
     input_series:
-      - {series: 'keelson_streams_stuck{job="keelson", instance="n1"}', values: 0 1x10}
-      - {series: 'keelson_streams_slowed{job="keelson", instance="n1"}', values: 0 1x10}
+      - {series: 'keelson_partitions_stuck{job="keelson", instance="n1"}', values: 0 1x10}
+      - {series: 'keelson_partitions_slowed{job="keelson", instance="n1"}', values: 0 1x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
         exp_samples:
-          - {labels: '{alertname="KeelsonStreamsSaveNothing", severity="page"}', value: 1}
-          - {labels: '{alertname="KeelsonStreamsDependOnASlowDisk", severity="page"}', value: 1}
+          - {labels: '{alertname="KeelsonPartitionsSaveNothing", severity="page"}', value: 1}
+          - {labels: '{alertname="KeelsonPartitionsDependOnASlowDisk", severity="page"}', value: 1}
 
   - name: a restart alerts nobody
     interval: 1m
@@ -32,7 +32,7 @@ tests:
       - {series: 'up{job="keelson", instance="n1"}', values: 1 1 0 1x10}
       - {series: 'up{job="keelson", instance="n2"}', values: 1x12}
       - {series: 'keelson_controller_leader{job="keelson", instance="n2"}', values: 0 0 1x10}
-      - {series: 'keelson_streams_under_replicated{job="keelson", instance="n2"}', values: 0 0 9 0x10}
+      - {series: 'keelson_partitions_under_replicated{job="keelson", instance="n2"}', values: 0 0 9 0x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 2m
@@ -46,7 +46,7 @@ tests:
     input_series:
       - {series: 'up{job="keelson", instance="n1"}', values: 1 0x40}
       - {series: 'up{job="keelson", instance="n2"}', values: 1x41}
-      - {series: 'keelson_streams_under_replicated{job="keelson", instance="n2"}', values: 0 9x40}
+      - {series: 'keelson_partitions_under_replicated{job="keelson", instance="n2"}', values: 0 9x40}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
@@ -56,12 +56,12 @@ tests:
         eval_time: 40m
         exp_samples:
           - {labels: '{alertname="KeelsonNodeIsDown", severity="ticket"}', value: 1}
-          - {labels: '{alertname="KeelsonStreamsHaveTooFewReplicas", severity="page"}', value: 1}
+          - {labels: '{alertname="KeelsonPartitionsHaveTooFewReplicas", severity="page"}', value: 1}
 
-  - name: streams that share a rack are a ticket, unless they are being moved
+  - name: partitions that share a rack are a ticket, unless they are being moved
     interval: 1m
     input_series:
-      - {series: 'keelson_streams_misplaced{job="keelson", instance="n1"}', values: 600-10x50 100x60}
+      - {series: 'keelson_partitions_misplaced{job="keelson", instance="n1"}', values: 600-10x50 100x60}
     promql_expr_test:
       - expr: *firing
         eval_time: 50m
@@ -69,7 +69,7 @@ tests:
       - expr: *firing
         eval_time: 100m
         exp_samples:
-          - {labels: '{alertname="KeelsonStreamsShareARack", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonPartitionsShareARack", severity="ticket"}', value: 1}
 
   - name: a cluster of which no node answers pages
     interval: 1m
@@ -86,7 +86,7 @@ tests:
   - name: a lost majority pages
     interval: 1m
     input_series:
-      - {series: 'keelson_streams_leaderless{job="keelson", instance="n1"}', values: 0 9x10}
+      - {series: 'keelson_partitions_leaderless{job="keelson", instance="n1"}', values: 0 9x10}
       - {series: 'keelson_controller_leader{job="keelson", instance="n1"}', values: 1 0x10}
       - {series: 'keelson_publishes_total{job="keelson", instance="n1", outcome="refused"}', values: 0+50x10}
       - {series: 'keelson_publishes_total{job="keelson", instance="n1", outcome="duplicate"}', values: 0+50x10}
@@ -94,19 +94,19 @@ tests:
       - expr: *firing
         eval_time: 10m
         exp_samples:
-          - {labels: '{alertname="KeelsonStreamsHaveNoLeader", severity="page"}', value: 1}
+          - {labels: '{alertname="KeelsonPartitionsHaveNoLeader", severity="page"}', value: 1}
           - {labels: '{alertname="KeelsonHasNoController", severity="page"}', value: 1}
           - {labels: '{alertname="KeelsonPublishesFail", severity="page"}', value: 1}
 
-  - name: a stream with no replica up pages
+  - name: a partition with no replica up pages
     interval: 1m
     input_series:
-      - {series: 'keelson_streams_offline{job="keelson", instance="n1"}', values: 0 1x10}
+      - {series: 'keelson_partitions_offline{job="keelson", instance="n1"}', values: 0 1x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 5m
         exp_samples:
-          - {labels: '{alertname="KeelsonStreamsAreOffline", severity="page"}', value: 1}
+          - {labels: '{alertname="KeelsonPartitionsAreOffline", severity="page"}', value: 1}
 
   - name: slow publishes through one node page, however quick the others are
     interval: 1m
@@ -159,7 +159,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'keelson_commit_conflicts_total{job="keelson", instance="n1"}', values: 0 0 1x20}
-      - {series: 'keelson_streams_diverged{job="keelson", instance="n1"}', values: 0 0 1x20}
+      - {series: 'keelson_partitions_diverged{job="keelson", instance="n1"}', values: 0 0 1x20}
     promql_expr_test:
       - expr: *firing
         eval_time: 5m
@@ -170,7 +170,7 @@ tests:
   - name: a consumer that falls behind is a ticket, and one that is catching up is not
     interval: 1m
     input_series:
-      - {series: 'keelson_stream_end_offset{job="keelson", instance="n1", stream="scans", partition="0"}', values: 900000+1000x30}
+      - {series: 'keelson_partition_end_offset{job="keelson", instance="n1", stream="scans", partition="0"}', values: 900000+1000x30}
       - {series: 'keelson_group_committed_offset{job="keelson", instance="n2", group="stuck", stream="scans", partition="0"}', values: 0x30}
       - {series: 'keelson_group_committed_offset{job="keelson", instance="n2", group="replay", stream="scans", partition="0"}', values: 0+5000x30}
     promql_expr_test:
@@ -182,8 +182,8 @@ tests:
   - name: lag joins the coordinator's half to the leaders'
     interval: 1m
     input_series:
-      - {series: 'keelson_stream_end_offset{job="keelson", instance="n1", stream="scans", partition="0"}', values: 100}
-      - {series: 'keelson_stream_end_offset{job="keelson", instance="n2", stream="scans", partition="1"}', values: 50}
+      - {series: 'keelson_partition_end_offset{job="keelson", instance="n1", stream="scans", partition="0"}', values: 100}
+      - {series: 'keelson_partition_end_offset{job="keelson", instance="n2", stream="scans", partition="1"}', values: 50}
       - {series: 'keelson_group_committed_offset{job="keelson", instance="n3", group="dispatch", stream="scans", partition="0"}', values: 70}
       - {series: 'keelson_group_committed_offset{job="keelson", instance="n3", group="dispatch", stream="scans", partition="1"}', values: 52}
     promql_expr_test:

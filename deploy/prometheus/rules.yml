@@ -3,14 +3,14 @@
 groups:
   - name: keelson-figures
     rules:
-      # By node, because one node's streams are too few to move a whole cluster's p99.
+      # By node, because one node's partitions are too few to move a whole cluster's p99.
       - record: instance:keelson_publish_duration_seconds:p99
         expr: histogram_quantile(0.99, rate(keelson_publish_duration_seconds_bucket[1m]))
       # The two halves come from different nodes, up to a scrape apart.
       - record: group_stream:keelson_consumer_lag:sum
         expr: |
           sum by (job, group, stream) (clamp_min(
-            max by (job, stream, partition) (keelson_stream_end_offset)
+            max by (job, stream, partition) (keelson_partition_end_offset)
               - on (job, stream, partition) group_right
             max by (job, group, stream, partition) (keelson_group_committed_offset), 0))
 
@@ -23,30 +23,30 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No node of {{ $labels.job }} answers."
-      - alert: KeelsonStreamsHaveNoLeader
-        expr: sum by (job) (keelson_streams_leaderless) > 0
+      - alert: KeelsonPartitionsHaveNoLeader
+        expr: sum by (job) (keelson_partitions_leaderless) > 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} replicas know of no leader. Bring a majority of their nodes back."
-      - alert: KeelsonStreamsAreOffline
-        expr: max by (job) (keelson_streams_offline) > 0
+      - alert: KeelsonPartitionsAreOffline
+        expr: max by (job) (keelson_partitions_offline) > 0
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "Every replica of {{ $value }} streams is down. Bring their nodes back."
-      - alert: KeelsonStreamsSaveNothing
-        expr: sum by (job) (keelson_streams_stuck) > 0
+          summary: "Every replica of {{ $value }} partitions is down. Bring their nodes back."
+      - alert: KeelsonPartitionsSaveNothing
+        expr: sum by (job) (keelson_partitions_stuck) > 0
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} streams are saving nothing. `keelson status` names the disks that they wait for."
-      - alert: KeelsonStreamsDependOnASlowDisk
-        expr: sum by (job) (keelson_streams_slowed) > 0
+          summary: "{{ $value }} partitions are saving nothing. `keelson status` names the disks that they wait for."
+      - alert: KeelsonPartitionsDependOnASlowDisk
+        expr: sum by (job) (keelson_partitions_slowed) > 0
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} streams have no majority without a slow disk. `keelson status` names the nodes."
+          summary: "{{ $value }} partitions have no majority without a slow disk. `keelson status` names the nodes."
       - alert: KeelsonPublishesFail
         expr: sum by (job, instance) (rate(keelson_publishes_total{outcome=~"refused|unknown"}[1m])) > 0
         for: 2m
@@ -64,7 +64,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Streams still work, but none can be created and no lost replica is rebuilt.
+          summary: Partitions still work, but no stream can be created and no lost replica is rebuilt.
       - alert: KeelsonConsumerFallsBehind
         expr: group_stream:keelson_consumer_lag:sum > 100000 and deriv(group_stream:keelson_consumer_lag:sum[10m]) > 0
         for: 15m
@@ -81,27 +81,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer, or is cut off from its peers."
       # By then the default --rebuild-after has passed, and they should have been replaced.
-      - alert: KeelsonStreamsHaveTooFewReplicas
-        expr: sum by (job) (keelson_streams_under_replicated) > 0
+      - alert: KeelsonPartitionsHaveTooFewReplicas
+        expr: sum by (job) (keelson_partitions_under_replicated) > 0
         for: 30m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} streams have been a replica short for half an hour."
-      # Moving every stream to a new rack may take hours, so this waits until the number stops falling.
-      - alert: KeelsonStreamsShareARack
+          summary: "{{ $value }} partitions have been a replica short for half an hour."
+      # Moving every partition to a new rack may take hours, so this waits until the number stops falling.
+      - alert: KeelsonPartitionsShareARack
         expr: |
-          max by (job) (keelson_streams_misplaced) > 0
-          unless max by (job) (keelson_streams_misplaced) < max by (job) (keelson_streams_misplaced offset 15m)
+          max by (job) (keelson_partitions_misplaced) > 0
+          unless max by (job) (keelson_partitions_misplaced) < max by (job) (keelson_partitions_misplaced offset 15m)
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} streams share a rack needlessly, and are not being moved. Look for a slow or full node."
+          summary: "{{ $value }} partitions share a rack needlessly, and are not being moved. Look for a slow or full node."
       - alert: KeelsonDiskIsSlow
         expr: keelson_disk_fitness{fitness="slow"} == 1 or ignoring (fitness) keelson_disk_pending_seconds > 1
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has a slow disk. Its streams now depend on their other replicas."
+          summary: "{{ $labels.instance }} has a slow disk. Its partitions now depend on their other replicas."
       - alert: KeelsonDiskIsFilling
         expr: predict_linear(keelson_disk_free_bytes[1h], 4 * 3600) < 0
         for: 15m
@@ -119,7 +119,7 @@ groups:
         annotations:
           summary: "Data on {{ $labels.instance }} failed its checksum. Plan to replace the disk."
       - alert: KeelsonReplicasDisagree
-        expr: keelson_streams_diverged > 0
+        expr: keelson_partitions_diverged > 0
         labels: {severity: page}
         annotations:
           summary: "Replicas on {{ $labels.instance }} disagree with their leader on what is saved. Keep every data folder."

@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
 final class NodeCommand {
   private static final Duration POLL_PAUSE = Duration.ofSeconds(1);
 
-  @Command(name = "list", description = "List the nodes, with their disks and streams.")
+  @Command(name = "list", description = "List the nodes, with their disks and partitions.")
   void list(@Mixin ApiOptions api) throws IOException {
     JsonNode answer = api.client().get("/v1/status");
     var table =
@@ -105,7 +105,7 @@ final class NodeCommand {
             .replicas();
     String left = Words.count(replicas, "replica") + " left";
     if (status.health() == ClusterStatus.Health.UNAVAILABLE) {
-      left += ". A stream with no leader cannot move: see 'keelson status'.";
+      left += ". A partition with no leader cannot move: see 'keelson status'.";
     }
     return replicas == 0 ? null : left;
   }

@@ -17,10 +17,10 @@ import picocli.CommandLine.Mixin;
     description = "Say whether the cluster is well, and why.",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
-      "0:healthy: every stream has all its replicas",
+      "0:healthy: every partition has all its replicas",
       "1:no node answered, or the one that did cannot tell",
-      "3:degraded: every stream works, but something needs attention",
-      "4:unavailable: some streams cannot take messages"
+      "3:degraded: every partition works, but something needs attention",
+      "4:unavailable: some partitions cannot take messages"
     })
 final class StatusCommand implements Callable<Integer> {
   @Mixin ApiOptions api = new ApiOptions();
@@ -40,7 +40,7 @@ final class StatusCommand implements Callable<Integer> {
 
   /** Only the operator can know whether a node that is down will return. */
   private static String adviceOn(ClusterStatus status) {
-    boolean stopped = status.streams().leaderless() > 0 || status.controller() == null;
+    boolean stopped = status.partitions().leaderless() > 0 || status.controller() == null;
     return stopped && status.nodes().stream().anyMatch(node -> node.disk() == null)
         ? "\nStart the nodes that are down. If they are gone for good, 'keelson recover' shows what"
             + " would survive without them."
@@ -67,7 +67,7 @@ final class StatusCommand implements Callable<Integer> {
     %s
 
       nodes      %d of %d up; the controller is led by %s
-      streams    %d in all, %d with no leader, %d with too few replicas, %d saving nothing
+      partitions %d in all, %d with no leader, %d with too few replicas, %d saving nothing
       publishes  %s\
     """
         .formatted(
@@ -75,10 +75,10 @@ final class StatusCommand implements Callable<Integer> {
             status.nodes().stream().filter(ClusterStatus.NodeView::up).count(),
             status.nodes().size(),
             status.controller() == null ? "none" : "node " + status.controller(),
-            status.streams().total(),
-            status.streams().leaderless(),
-            status.streams().underReplicated(),
-            status.streams().stuck(),
+            status.partitions().total(),
+            status.partitions().leaderless(),
+            status.partitions().underReplicated(),
+            status.partitions().stuck(),
             publishes);
   }
 }

@@ -43,7 +43,7 @@ record DemoChart(DemoScript script, int victim, List<List<NodeStatus>> statuses,
                 Plots.latencyPanel(
                     "Time for a publish to be saved: p99 of each second", 150, List.of(p99)),
                 new Panel(
-                    "Streams led",
+                    "Partitions led",
                     90,
                     Axis.linear(Plots.highest(leads), 4),
                     Numbers::plain,

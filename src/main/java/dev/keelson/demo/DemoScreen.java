@@ -59,7 +59,7 @@ final class DemoScreen {
     if (tick.second() == 0) {
       String heading =
           "         %-24s %-24s %s"
-              .formatted("fsync on node " + victim, "publish p99, of 20 ms", "streams it leads");
+              .formatted("fsync on node " + victim, "publish p99, of 20 ms", "partitions led");
       out.printf("%n%s%n", paint(BOLD, heading));
     } else if (tick.second() == script.slowAt()) {
       act(ORANGE, "Node " + victim + ", the busiest leader, now takes 2 s for every fsync.");

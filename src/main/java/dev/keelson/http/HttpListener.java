@@ -10,7 +10,7 @@ import dev.keelson.http.network.HttpConnection;
 import dev.keelson.http.network.HttpWorkers;
 import dev.keelson.http.network.Route;
 import dev.keelson.http.network.Router;
-import dev.keelson.http.routes.Commands;
+import dev.keelson.http.routes.ControllerCommands;
 import dev.keelson.http.routes.FaultRoutes;
 import dev.keelson.http.routes.FileRoutes;
 import dev.keelson.http.routes.NodeRoutes;
@@ -23,13 +23,10 @@ import dev.keelson.http.routes.TopicLookup;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.metrics.Metrics;
-import dev.keelson.metrics.NodeMetrics;
 import dev.keelson.partition.Partitions;
-import dev.keelson.partition.ReplicaManager;
 import dev.keelson.peer.node.Peers;
-import dev.keelson.status.Monitor;
-import dev.keelson.status.Overview;
-import dev.keelson.store.Store;
+import dev.keelson.status.NodeMonitor;
+import dev.keelson.status.StatusCollector;
 import dev.keelson.store.disk.FaultyDisk;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -42,39 +39,41 @@ import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Speaks HTTP on the connections that it is given. Use it only on the loop. */
+/**
+ * Wires the routes to the node, and serves HTTP on the connections that it is given. Use it only on
+ * the loop.
+ */
 public final class HttpListener {
-  /** The node that the door opens on. */
+  /** The parts of the node that the routes are built on. */
   public record Parts(
       Loop loop,
-      Store store,
       Peers peers,
       Partitions partitions,
-      ReplicaManager replicaManager,
-      Cluster cluster) {}
+      Cluster cluster,
+      NodeMonitor monitor,
+      Metrics metrics) {}
 
-  /** A connection that has to wait keeps its last read, so reads are short. */
+  /** A connection that has to wait keeps its last read buffer, so reads are kept small. */
   private static final AdaptiveRecvByteBufAllocator READ_SIZES =
       new AdaptiveRecvByteBufAllocator(512, 2048, 16 << 10);
 
-  private static final List<String> REHEARSED =
+  private static final List<String> WARM_UP_PATHS =
       List.of("/readyz", "/metrics", "/v1/node", "/v1/status", "/v1/streams?limit=1", "/missing");
 
-  private final Monitor monitor;
-  private final Metrics metrics = new Metrics();
   private final List<Route> routes = new ArrayList<>();
   private final HttpConnection.Shared shared;
   private int connections;
   private boolean keepsAlive = true;
 
   /**
-   * Makes a door with every route.
+   * Makes a listener with every route.
    *
-   * @param bufferBytes memory for the bodies of publishes, as much for pages of messages, and half
-   *     as much for other answers and for the messages that readers at a stream's end share
-   * @param account what all of those borrow from
+   * @param bufferBytes the memory for the bodies of publishes. Pages of messages get as much again.
+   *     Other answers get a quarter of it, and so do the batches shared by readers at a partition's
+   *     end.
+   * @param account the heap account that all those budgets borrow from
    * @param faults the disk's fault layer, or null if the node was not started with one
-   * @param background where requests are parsed and answers rendered
+   * @param background where request bodies are parsed and answers rendered
    * @param onLoop runs a task on the loop, from any thread
    */
   public HttpListener(
@@ -86,20 +85,21 @@ public final class HttpListener {
       Executor onLoop) {
     Loop loop = node.loop();
     Cluster cluster = node.cluster();
-    monitor = new Monitor(loop, node.store(), node.partitions(), node.replicaManager(), cluster);
-    var overview = new Overview(loop, node.peers(), cluster, monitor, faults != null);
-    var catalog = new TopicLookup(loop, cluster);
+    NodeMonitor monitor = node.monitor();
+    Metrics metrics = node.metrics();
+    var collector = new StatusCollector(loop, node.peers(), cluster, monitor, faults != null);
+    var topics = new TopicLookup(loop, cluster);
     var bodies = new HttpBudget(loop, account, bufferBytes, true);
     var pages = new HttpBudget(loop, account, bufferBytes, true);
     var tails = new HttpBudget(loop, account, bufferBytes / 4, true);
     var answers = new HttpBudget(loop, account, bufferBytes / 4, false);
 
-    routes.addAll(new PublishRoutes(loop, node.partitions(), catalog, monitor).routes());
-    routes.addAll(new ReadRoutes(loop, node.partitions(), catalog, pages, tails).routes());
-    routes.addAll(new StreamRoutes(cluster, catalog, overview).routes());
-    routes.addAll(new NodeRoutes(new Commands(cluster), overview).routes());
+    routes.addAll(new PublishRoutes(loop, node.partitions(), topics, monitor).routes());
+    routes.addAll(new ReadRoutes(loop, node.partitions(), topics, pages, tails).routes());
+    routes.addAll(new StreamRoutes(cluster, topics, collector).routes());
+    routes.addAll(new NodeRoutes(new ControllerCommands(cluster), collector).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
-    routes.addAll(new StatusRoutes(monitor, metrics, overview).routes());
+    routes.addAll(new StatusRoutes(monitor, metrics, collector).routes());
     routes.addAll(new FaultRoutes(node.peers(), cluster, faults).routes());
     routes.addAll(FileRoutes.load());
     shared =
@@ -113,7 +113,6 @@ public final class HttpListener {
             answers,
             () -> keepsAlive);
 
-    NodeMetrics.register(metrics, monitor);
     metrics.gauge("http_connections", "Open connections to the HTTP port.", () -> connections);
     metrics.buffer("http_requests", bodies::usedBytes, bufferBytes);
     metrics.buffer(
@@ -122,21 +121,11 @@ public final class HttpListener {
         pages.capacityBytes() + tails.capacityBytes() + answers.capacityBytes());
   }
 
-  /** Where the other door reports its publishes. */
-  public Monitor monitor() {
-    return monitor;
-  }
-
-  /** Where the rest of the node adds its metrics. */
-  public Metrics metrics() {
-    return metrics;
-  }
-
   /**
    * Takes a new connection, behind whatever handlers (such as TLS) its pipeline already has.
    *
-   * @param onHeldBytes hears how much the connection holds that is in none of this door's budgets:
-   *     input, a large head, a short answer. It may close the connection.
+   * @param onHeldBytes is told how much memory the connection holds outside this listener's
+   *     budgets: unparsed input, a large head, a short answer. It may close the connection.
    */
   public void serve(Channel channel, HttpAuthorizer authorizer, LongConsumer onHeldBytes) {
     connections++;
@@ -146,11 +135,11 @@ public final class HttpListener {
   }
 
   /**
-   * Puts a monitor's requests to this door, and drops the answers. Code that runs for the first
-   * time must be loaded and linked, and the first real scrape must not hold up publishes.
+   * Sends this listener the requests that monitoring would, and drops the answers. That loads and
+   * links their code now, so that the first real scrape does not hold up publishes.
    */
-  public void rehearse() {
-    for (String path : REHEARSED) {
+  public void warmUp() {
+    for (String path : WARM_UP_PATHS) {
       var channel = new EmbeddedChannel();
       attach(channel, HttpAuthorizer.OPEN, _ -> {});
       String request = "GET " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n";
@@ -159,7 +148,10 @@ public final class HttpListener {
     }
   }
 
-  /** For a node that no longer listens: each client is told to reconnect, and so goes elsewhere. */
+  /**
+   * For a node that is shutting down: each further answer closes its connection, so the client
+   * reconnects to another node.
+   */
   public void stopKeepingAlive() {
     keepsAlive = false;
   }

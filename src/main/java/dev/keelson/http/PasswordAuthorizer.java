@@ -55,7 +55,10 @@ public record PasswordAuthorizer(Accounts accounts, Passwords passwords) impleme
     };
   }
 
-  /** {@code USER:PASSWORD}, or nothing if the header is not of that kind. */
+  /**
+   * Returns {@code USER:PASSWORD}, or an empty string if the header is not valid Basic
+   * authentication.
+   */
   private static String decode(@Nullable String header) {
     if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       return "";

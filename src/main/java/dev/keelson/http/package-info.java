@@ -1,7 +1,10 @@
 /**
- * The HTTP port: devices, the admin API, health checks, metrics and the console. Sockets and routes
- * run on the loop. Parsing and rendering of any size go to {@link dev.keelson.http.HttpWorkers}, on
- * copies.
+ * The HTTP port: publishing and reading, the admin API, health checks, metrics and the console.
+ * {@link HttpListener} wires the handlers in {@code routes} to the server in {@code network}, and
+ * owns the memory budgets that they share.
+ *
+ * <p>Sockets and routes run on the node's loop. Parsing and rendering that may take long go to
+ * {@link dev.keelson.http.network.HttpWorkers}, which work on copies.
  */
 @NullMarked
 package dev.keelson.http;

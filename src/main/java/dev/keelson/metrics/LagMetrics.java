@@ -5,22 +5,26 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.group.Groups;
 import dev.keelson.group.state.CommittedOffset;
 import dev.keelson.partition.ReplicaStatus;
-import dev.keelson.status.Monitor;
+import dev.keelson.status.NodeMonitor;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
 /**
- * The two halves of consumer lag. A group's coordinator knows where the group is and a stream's
- * leader where the stream ends; Prometheus subtracts, so that no node has to ask all the others.
+ * The two metrics from which consumer lag is computed. A group's coordinator knows the committed
+ * offset, and a partition's leader knows the end offset. Prometheus subtracts them, so that no node
+ * has to ask the others.
  */
 public final class LagMetrics {
   /** Bounds the loop's work for a scrape. */
   private static final int MAX_POSITIONS = 10_000;
 
-  private record End(Topic topic, ReplicaStatus led) {
-    /** A topic's streams are numbered in the order of their creation. */
+  private record EndOffset(Topic topic, ReplicaStatus led) {
+    /**
+     * The partition's index in its topic. A topic's partition ids ascend, so a binary search finds
+     * it.
+     */
     int partition() {
       return Collections.binarySearch(topic.partitionIds(), led.partitionId());
     }
@@ -28,9 +32,10 @@ public final class LagMetrics {
 
   private LagMetrics() {}
 
-  public static void register(Metrics metrics, Monitor monitor, Cluster cluster, Groups groups) {
-    metrics.<End>gauges(
-        "stream_end_offset",
+  public static void register(
+      Metrics metrics, NodeMonitor monitor, Cluster cluster, Groups groups) {
+    metrics.<EndOffset>gauges(
+        "partition_end_offset",
         "The offset after the last saved message, of each partition led here.",
         () -> ends(monitor, cluster),
         end ->
@@ -45,12 +50,12 @@ public final class LagMetrics {
                 labels(at.topic(), at.partition()).add("group", at.group()), (double) at.offset()));
   }
 
-  private static List<End> ends(Monitor monitor, Cluster cluster) {
-    var ends = new ArrayList<End>();
+  private static List<EndOffset> ends(NodeMonitor monitor, Cluster cluster) {
+    var ends = new ArrayList<EndOffset>();
     for (ReplicaStatus replica : monitor.replicas()) {
       Topic topic = cluster.metadata().topicOf(replica.partitionId());
       if (topic != null && replica.leader() == cluster.self()) {
-        ends.add(new End(topic, replica));
+        ends.add(new EndOffset(topic, replica));
       }
     }
     return ends;

@@ -1,6 +1,6 @@
 package dev.keelson.metrics;
 
-import dev.keelson.status.Latencies;
+import dev.keelson.status.LatencyHistogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -26,14 +26,16 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * The node's metrics. Nothing is recorded here: each is read from its owner when it is scraped, on
- * the loop, so the figures are of one moment and no hot path pays for an atomic. Names get the
- * prefix {@code keelson_}.
+ * The registry of the node's metrics. Nothing is recorded here: a scrape reads each metric from its
+ * owner, on the loop, so the figures are all of one moment and no hot path pays for an atomic.
+ * Names get the prefix {@code keelson_}.
  */
 public final class Metrics {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
-  /** Reads a metric on the loop, and leaves the rest of the work to whoever takes the result. */
+  /**
+   * Reads a metric on the loop. The supplier that it returns builds the snapshot, on any thread.
+   */
   private interface Meter {
     Supplier<MetricSnapshot> read();
   }
@@ -112,10 +114,10 @@ public final class Metrics {
         });
   }
 
-  void histogram(String name, String help, Supplier<Latencies> copy) {
+  void histogram(String name, String help, Supplier<LatencyHistogram> copy) {
     meters.add(
         () -> {
-          Latencies now = copy.get();
+          LatencyHistogram now = copy.get();
           return () ->
               HistogramSnapshot.builder()
                   .name("keelson_" + name)

@@ -2,8 +2,8 @@ package dev.keelson.metrics;
 
 import dev.keelson.partition.PartitionEvent.Kind;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.status.Monitor;
-import dev.keelson.status.Publishes;
+import dev.keelson.status.NodeMonitor;
+import dev.keelson.status.PublishStats;
 import dev.keelson.status.Timeline;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.HashMap;
@@ -11,11 +11,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** The metrics that come from a node's {@link Monitor}. */
+/** The metrics that come from a node's {@link NodeMonitor}. */
 public final class NodeMetrics {
   private NodeMetrics() {}
 
-  public static void register(Metrics metrics, Monitor monitor) {
+  public static void register(Metrics metrics, NodeMonitor monitor) {
     metrics.gauge(
         "node_id", "The id of this node, which is its broker id.", () -> monitor.status().node());
     metrics.gauge(
@@ -26,15 +26,15 @@ public final class NodeMetrics {
         () -> monitor.status().leadsController() ? 1 : 0);
     publishes(metrics, monitor.publishes());
     disk(metrics, monitor);
-    streams(metrics, monitor);
+    partitions(metrics, monitor);
     racks(metrics, monitor);
     events(metrics, monitor.timeline());
   }
 
-  private static void publishes(Metrics metrics, Publishes publishes) {
+  private static void publishes(Metrics metrics, PublishStats publishes) {
     metrics.histogram(
         "publish_duration_seconds",
-        "From a publish's arrival at either door to its answer.",
+        "From a publish's arrival over Kafka or HTTP to its answer.",
         publishes::sinceStart);
     metrics.counter(
         "publishes", "Batches published through this node.", "outcome", publishes::byOutcome);
@@ -42,7 +42,7 @@ public final class NodeMetrics {
     metrics.counter("saved_bytes", "The size of their batches.", publishes::bytes);
   }
 
-  private static void disk(Metrics metrics, Monitor monitor) {
+  private static void disk(Metrics metrics, NodeMonitor monitor) {
     metrics.histogram(
         "fsync_duration_seconds", "Each finished write and fsync of the log.", monitor::syncs);
     metrics.gauge(
@@ -67,51 +67,54 @@ public final class NodeMetrics {
         });
   }
 
-  private static void streams(Metrics metrics, Monitor monitor) {
-    metrics.gauge("streams_led", "Streams that this node leads.", () -> monitor.status().leads());
+  private static void partitions(Metrics metrics, NodeMonitor monitor) {
     metrics.gauge(
-        "streams_followed", "Other streams with a replica here.", () -> monitor.status().follows());
+        "partitions_led", "Partitions that this node leads.", () -> monitor.status().leads());
     metrics.gauge(
-        "streams_leaderless",
+        "partitions_followed",
+        "Other partitions with a replica here.",
+        () -> monitor.status().follows());
+    metrics.gauge(
+        "partitions_leaderless",
         "Replicas here that know of no leader.",
         () -> monitor.status().leaderless());
     metrics.gauge(
-        "streams_offline",
-        "Streams whose every replica is down. Only the controller's leader counts them.",
-        () -> (double) monitor.offlineStreams());
+        "partitions_offline",
+        "Partitions whose every replica is down. Only the controller's leader counts them.",
+        () -> (double) monitor.offlinePartitions());
     metrics.gauge(
-        "streams_under_replicated",
-        "Streams led here that have a voter down or missing, or damaged here.",
+        "partitions_under_replicated",
+        "Partitions led here that have a voter down or missing, or damaged here.",
         () -> monitor.status().underReplicated());
     metrics.gauge(
-        "streams_slowed",
-        "Streams led here that have no majority without a slow disk.",
-        () -> monitor.status().holdups().slowed());
+        "partitions_slowed",
+        "Partitions led here that have no majority without a slow disk.",
+        () -> monitor.status().waiting().slowed());
     metrics.gauge(
-        "streams_stuck",
-        "Streams led here that have messages to save, and have saved none for five seconds.",
-        () -> monitor.status().holdups().stuck());
+        "partitions_stuck",
+        "Partitions led here that have messages to save, and have saved none for five seconds.",
+        () -> monitor.status().waiting().stuck());
     metrics.gauge(
-        "streams_diverged",
+        "partitions_diverged",
         "Replicas here that disagree with their leader on what is committed.",
-        monitor::divergedStreams);
+        monitor::divergedReplicas);
     metrics.gauge(
         "replica_lag_entries",
-        "Saved entries of streams led here that are not yet durable on a follower.",
+        "Saved entries of partitions led here that are not yet durable on a follower.",
         "follower",
         () -> monitor.status().lagByFollower());
   }
 
-  private static void racks(Metrics metrics, Monitor monitor) {
+  private static void racks(Metrics metrics, NodeMonitor monitor) {
     metrics.gauges(
-        "streams_misplaced",
-        "Streams, the controller's included, that could be spread over the racks better than they"
+        "partitions_misplaced",
+        "Partitions, the controller's included, that could be spread over the racks better than they"
             + " are. Only the controller's leader counts them.",
         () -> List.of(monitor.rackAudit()),
         audit -> new Metrics.Series(Labels.EMPTY, audit.get().misplaced().total()));
     metrics.gauges(
-        "streams_exposed_to_rack_loss",
-        "Streams, the controller's included, that would lose their majority with one rack. Only the"
+        "partitions_exposed_to_rack_loss",
+        "Partitions, the controller's included, that would lose their majority with one rack. Only the"
             + " controller's leader counts them.",
         () -> List.of(monitor.rackAudit()),
         audit -> new Metrics.Series(Labels.EMPTY, audit.get().exposed().total()));
@@ -120,7 +123,7 @@ public final class NodeMetrics {
   private static void events(Metrics metrics, Timeline timeline) {
     metrics.counter(
         "leader_changes",
-        "Elections won here, and streams given away from here.",
+        "Elections won here, and partitions given away from here.",
         "cause",
         () ->
             Map.of(
@@ -130,11 +133,11 @@ public final class NodeMetrics {
                 "hand_over", timeline.total(Kind.HANDED_OVER)));
     metrics.counter(
         "lost_quorums",
-        "Times that this node stopped leading a stream for want of a majority.",
+        "Times that this node stopped leading a partition because it had no majority.",
         () -> timeline.total(Kind.LOST_QUORUM));
     metrics.counter(
         "catch_ups",
-        "Times that this node began to feed a follower from disk.",
+        "Times that this node began to catch a follower up from disk.",
         () -> timeline.total(Kind.CATCH_UP_BEGAN));
     metrics.counter(
         "damage_found",

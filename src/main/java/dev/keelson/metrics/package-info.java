@@ -1,4 +1,8 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * The Prometheus metrics. {@link Metrics} owns the registry and the text format, and the other
+ * classes register metrics with it. No figure is stored here: a scrape reads each from its owner on
+ * the node's loop, and a worker thread then renders the text.
+ */
 @NullMarked
 package dev.keelson.metrics;
 

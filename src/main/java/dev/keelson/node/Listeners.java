@@ -12,6 +12,7 @@ import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
 import dev.keelson.metrics.LagMetrics;
 import dev.keelson.metrics.Metrics;
+import dev.keelson.metrics.NodeMetrics;
 import dev.keelson.node.net.ClientPorts;
 import dev.keelson.node.net.ConnectionBudget;
 import dev.keelson.node.net.EventLoop;
@@ -19,6 +20,7 @@ import dev.keelson.node.net.Memory;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.security.Accounts;
 import dev.keelson.security.Passwords;
+import dev.keelson.status.NodeMonitor;
 import dev.keelson.store.Store;
 import dev.keelson.store.disk.FaultyDisk;
 import dev.keelson.store.engine.DiskStore;
@@ -33,6 +35,7 @@ final class Listeners {
 
   private final KafkaListener kafka;
   private final HttpListener http;
+  private final Metrics metrics = new Metrics();
   private final HttpAuthorizer authorizer;
 
   /** {@code accounts} is null on a node that asks nobody to sign in. */
@@ -83,9 +86,11 @@ final class Listeners {
           new PasswordAuthorizer(
               accounts, new Passwords(accounts, threads("keelson-hash-", 1), loop));
     }
+    var monitor =
+        new NodeMonitor(loop, store, core.partitions(), core.replicaManager(), core.cluster());
     var parts =
         new HttpListener.Parts(
-            loop, store, core.peers(), core.partitions(), core.replicaManager(), core.cluster());
+            loop, core.peers(), core.partitions(), core.cluster(), monitor, metrics);
     http =
         new HttpListener(
             parts,
@@ -94,15 +99,15 @@ final class Listeners {
             faults,
             threads("keelson-http-", 2),
             loop);
-    kafka.onPublish(http.monitor()::published);
+    kafka.onPublish(monitor::published);
 
-    LagMetrics.register(http.metrics(), http.monitor(), core.cluster(), groups);
+    NodeMetrics.register(metrics, monitor);
+    LagMetrics.register(metrics, monitor, core.cluster(), groups);
     measure(loop, store, core, memory, heap);
-    http.rehearse();
+    http.warmUp();
   }
 
   private void measure(EventLoop loop, Store store, Core core, Memory memory, HeapDivision heap) {
-    Metrics metrics = http.metrics();
     var cycles = new LongestCycle(loop);
     metrics.gauge(
         "loop_longest_cycle_seconds",
@@ -152,12 +157,11 @@ final class Listeners {
         "--http-listen",
         Memory.HTTP_CONNECTION_BYTES,
         (channel, onSignIn, onHeldBytes) ->
-            http.serve(channel, authorizer.telling(onSignIn), onHeldBytes));
+            http.serve(channel, authorizer.withSignInListener(onSignIn), onHeldBytes));
   }
 
   /** Adds the budgets of the node's three ports to its metrics. */
   void measureConnections(ClientPorts ports, ConnectionBudget peers) {
-    Metrics metrics = http.metrics();
     metrics.buffer("connections", ports.served()::usedBytes, ports.served().capacityBytes());
     Map<String, ConnectionBudget> budgets =
         Map.of(

@@ -6,6 +6,7 @@ package dev.keelson.partition;
  * @param node the other node concerned, or -1
  */
 public record PartitionEvent(Kind kind, long partitionId, int node) {
+  /** Every kind of event in the status. In lower case, each name is part of the HTTP API. */
   public enum Kind {
     /** This node won an election, because the partition was new or had lost its leader. */
     ELECTED,
@@ -27,6 +28,19 @@ public record PartitionEvent(Kind kind, long partitionId, int node) {
     /** Entries here failed their checksum. */
     DAMAGE_FOUND,
     /** Damaged entries were replaced with copies from {@code node}. */
-    REPAIRED
+    REPAIRED,
+
+    // The kinds below concern the whole node. The node's monitor notes them by itself.
+
+    /** This node's process started. */
+    STARTED,
+    /** This node's disk was found slow. */
+    DISK_SLOW,
+    /** This node's disk is down to its reserve. */
+    DISK_FULL,
+    /** This node's disk is no longer slow or full. */
+    DISK_RECOVERED,
+    /** The neighbour {@code node} is now believed to be down. */
+    LOST_CONTACT
   }
 }

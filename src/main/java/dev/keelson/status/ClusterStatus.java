@@ -17,10 +17,10 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The whole cluster at one moment.
+ * The status of the whole cluster at one moment: the body of {@code GET /v1/status}.
  *
- * @param askedNode the node that gathered this
- * @param faults whether that node has the fault endpoint
+ * @param askedNode the node that gathered this status
+ * @param faults whether the asked node was started with {@code --faults}
  * @param controller the node that leads the controller, or null if none that answered does
  * @param events the newest first
  */
@@ -30,7 +30,7 @@ public record ClusterStatus(
     int askedNode,
     boolean faults,
     @Nullable Integer controller,
-    StreamCounts streams,
+    PartitionCounts partitions,
     Traffic traffic,
     List<NodeView> nodes,
     List<Event> events) {
@@ -39,21 +39,25 @@ public record ClusterStatus(
 
   /** What clients can expect. */
   public enum Health {
-    /** Every stream has all its replicas. A slow disk that none waits for does not change that. */
+    /**
+     * Every partition has all its replicas. A slow disk that no partition waits for is still
+     * healthy.
+     */
     HEALTHY,
-    /** Every stream works, but some are slow, or would not outlive another failure. */
+    /** Every partition works, but some are slow, or would not outlive another failure. */
     DEGRADED,
-    /** Some streams cannot take messages. */
+    /** Some partitions cannot take messages. */
     UNAVAILABLE,
     /** The node that was asked cannot tell. */
     UNKNOWN
   }
 
   /**
-   * Each partition counts as a stream. See {@link WaitingPartitions} for {@code slowed} and {@code
-   * stuck}, and {@link RackAudit} for the last two.
+   * How many partitions are in each kind of trouble. See {@link WaitingPartitions} for {@code
+   * slowed} and {@code stuck}, and {@link RackAudit} for {@code misplaced} and {@code
+   * exposedToRackLoss}.
    */
-  public record StreamCounts(
+  public record PartitionCounts(
       int total,
       int leaderless,
       int underReplicated,
@@ -63,11 +67,12 @@ public record ClusterStatus(
       int exposedToRackLoss) {}
 
   /**
-   * One node.
+   * One node's row in the status.
    *
-   * @param up whether it answered, or is believed to be running all the same
-   * @param disk null if it did not answer, and so too {@code traffic}
-   * @param lagEntries the saved entries that it still lacks, by the word of its leaders
+   * @param up whether the node answered, or gossip says that it is running all the same
+   * @param disk null if the node did not answer, in which case {@code traffic} is null too
+   * @param lagEntries the committed entries that the node still lacks, as its partitions' leaders
+   *     report
    */
   public record NodeView(
       int id,
@@ -82,18 +87,18 @@ public record ClusterStatus(
       NodeStatus.@Nullable Disk disk,
       @Nullable Traffic traffic) {}
 
-  /** {@code obstacle} is why it is not ready, if it is not. */
-  record Asker(int node, @Nullable String obstacle, boolean faults) {}
+  /** The node that gathers the status. {@code whyNotReady} is null if that node is ready. */
+  record AskedNode(int node, @Nullable String whyNotReady, boolean faults) {}
 
   static ClusterStatus of(
-      Asker asker,
+      AskedNode askedNode,
       List<NodeSummary> members,
       List<Placement> placements,
       RackAudit racks,
       List<NodeReport> reports) {
-    int streams = placements.size();
+    int partitions = placements.size();
     var heard = new TreeMap<Integer, NodeStatus>();
-    var latencies = new Latencies();
+    var latencies = new LatencyHistogram();
     var lag = new HashMap<Integer, Long>();
     for (NodeReport report : reports) {
       if (heard.putIfAbsent(report.status().node(), report.status()) == null) {
@@ -112,18 +117,19 @@ public record ClusterStatus(
             .findFirst()
             .orElse(null);
     var counts =
-        new StreamCounts(
-            streams,
-            leaderless(streams, nodes, heard),
-            // The controller's own stream must show even if there is no other.
-            (int) Math.min(Math.max(streams, 1), sum(heard, NodeStatus::underReplicated)),
-            (int) sum(heard, status -> status.holdups().slowed()),
-            (int) sum(heard, status -> status.holdups().stuck()),
-            racks.misplaced().streams(),
-            racks.exposed().streams());
+        new PartitionCounts(
+            partitions,
+            leaderless(partitions, nodes, heard),
+            // The count is capped at the total, but the controller's partition, which is not in the
+            // total, must show even in a cluster with no streams.
+            (int) Math.min(Math.max(partitions, 1), sum(heard, NodeStatus::underReplicated)),
+            (int) sum(heard, status -> status.waiting().slowed()),
+            (int) sum(heard, status -> status.waiting().stuck()),
+            racks.misplaced().partitions(),
+            racks.exposed().partitions());
     List<Integer> awaitedDisks =
         heard.values().stream()
-            .flatMap(status -> status.holdups().slowNodes().stream())
+            .flatMap(status -> status.waiting().slowNodes().stream())
             .distinct()
             .sorted()
             .toList();
@@ -134,7 +140,7 @@ public record ClusterStatus(
             .toList();
     var diagnosis =
         new Diagnosis(
-            asker,
+            askedNode,
             nodes,
             counts,
             withoutRoom(placements, nodes),
@@ -146,13 +152,13 @@ public record ClusterStatus(
                 .filter(not(String::isEmpty))
                 .sorted()
                 .toList(),
-            sum(heard, status -> status.holdups().needRecovery()) > 0,
+            sum(heard, status -> status.waiting().needRecovery()) > 0,
             events);
     return new ClusterStatus(
         diagnosis.health(),
         diagnosis.reason(),
-        asker.node(),
-        asker.faults(),
+        askedNode.node(),
+        askedNode.faults(),
         controller,
         counts,
         Traffic.of(
@@ -165,17 +171,19 @@ public record ClusterStatus(
   }
 
   /**
-   * Nodes answer at slightly different moments, so a stream that is being handed off may be claimed
-   * by none. Unless a node is down, a stream counts only if some replica misses a leader too.
+   * Counts the partitions with no leader. Nodes answer at slightly different moments, so a
+   * partition whose leadership is being transferred may be claimed by no node. Unless a node is
+   * down, a partition therefore counts only if some replica also reports that it knows no leader.
    */
-  private static int leaderless(int streams, List<NodeView> nodes, Map<Integer, NodeStatus> heard) {
-    long unclaimed = Math.max(0, streams - sum(heard, NodeStatus::leads));
+  private static int leaderless(
+      int partitions, List<NodeView> nodes, Map<Integer, NodeStatus> heard) {
+    long unclaimed = Math.max(0, partitions - sum(heard, NodeStatus::leads));
     boolean replicasDown = nodes.stream().anyMatch(node -> !node.up() && node.replicas() > 0);
     return (int)
         (replicasDown ? unclaimed : Math.min(unclaimed, sum(heard, NodeStatus::leaderless)));
   }
 
-  /** The streams that would have a majority, but for full disks. */
+  /** Counts the partitions that have a majority up, but no majority with room on its disks. */
   private static int withoutRoom(List<Placement> placements, List<NodeView> nodes) {
     var up = new HashSet<Integer>();
     var withRoom = new HashSet<Integer>();

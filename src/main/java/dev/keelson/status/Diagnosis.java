@@ -7,14 +7,17 @@ import dev.keelson.partition.PartitionEvent;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.status.ClusterStatus.Health;
 import dev.keelson.status.ClusterStatus.NodeView;
-import dev.keelson.status.ClusterStatus.StreamCounts;
+import dev.keelson.status.ClusterStatus.PartitionCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** The verdict on a cluster, and its reason in one sentence, the gravest finding first. */
+/** Works out the cluster's health, and a sentence that gives the reasons, the gravest first. */
 final class Diagnosis {
-  /** No disk is slower than its peers when all are slow, but clients are waiting all the same. */
+  /**
+   * A disk whose fsyncs take this long is reported even if its node calls it fit. The slow-disk
+   * detector compares a disk with its peers, so it finds nothing when all disks are slow.
+   */
   private static final double SLOW_MILLIS = 250;
 
   private static final int MAX_DIVERGENCES = 3;
@@ -25,10 +28,10 @@ final class Diagnosis {
   private Health health = Health.HEALTHY;
 
   Diagnosis(
-      ClusterStatus.Asker asker,
+      ClusterStatus.AskedNode askedNode,
       List<NodeView> nodes,
-      StreamCounts streams,
-      int streamsWithoutRoom,
+      PartitionCounts partitions,
+      int partitionsWithoutRoom,
       List<Integer> awaitedDisks,
       RackAudit racks,
       boolean hasController,
@@ -37,28 +40,28 @@ final class Diagnosis {
       List<Event> events) {
     this.nodes = nodes;
     this.events = events;
-    // This comes first, because it also keeps nodes from becoming ready.
-    if (majorityIsLost && (streams.leaderless() > 0 || !hasController)) {
+    // A lost majority is checked before readiness, because it also keeps nodes from becoming ready.
+    if (majorityIsLost && (partitions.leaderless() > 0 || !hasController)) {
       find(
-          streams.leaderless() > 0 ? Health.UNAVAILABLE : Health.DEGRADED,
+          partitions.leaderless() > 0 ? Health.UNAVAILABLE : Health.DEGRADED,
           "most replicas of some partitions are on new, copied or damaged disks, so they stay"
               + " down until you run 'keelson recover'");
     }
-    if (asker.obstacle() != null && findings.isEmpty()) {
-      String why = asker.obstacle().replace("This node", "node " + asker.node());
+    if (askedNode.whyNotReady() != null && findings.isEmpty()) {
+      String why = askedNode.whyNotReady().replace("This node", "node " + askedNode.node());
       find(Health.UNKNOWN, why.substring(0, why.length() - 1));
       return;
     }
     divergences.stream().limit(MAX_DIVERGENCES).forEach(finding -> find(Health.DEGRADED, finding));
-    if (streams.leaderless() > 0) {
-      find(Health.UNAVAILABLE, have(streams.leaderless(), "stream") + " no leader");
+    if (partitions.leaderless() > 0) {
+      find(Health.UNAVAILABLE, have(partitions.leaderless(), "partition") + " no leader");
     }
-    if (streams.stuck() > 0) {
-      String are = streams.stuck() == 1 ? " is" : " are";
-      find(Health.UNAVAILABLE, count(streams.stuck(), "stream") + are + " saving nothing");
+    if (partitions.stuck() > 0) {
+      String are = partitions.stuck() == 1 ? " is" : " are";
+      find(Health.UNAVAILABLE, count(partitions.stuck(), "partition") + are + " saving nothing");
     }
-    if (streamsWithoutRoom > 0) {
-      find(Health.UNAVAILABLE, have(streamsWithoutRoom, "stream") + " no room for messages");
+    if (partitionsWithoutRoom > 0) {
+      find(Health.UNAVAILABLE, have(partitionsWithoutRoom, "partition") + " no room for messages");
     }
     findNodes(Health.DEGRADED, node -> !node.up() && node.replicas() > 0, "is down", "are down");
     findNodes(
@@ -69,11 +72,11 @@ final class Diagnosis {
     if (!hasController) {
       find(Health.DEGRADED, "the controller has no leader, so streams cannot be created");
     }
-    if (streams.underReplicated() > 0) {
-      find(Health.DEGRADED, have(streams.underReplicated(), "stream") + " too few replicas");
+    if (partitions.underReplicated() > 0) {
+      find(Health.DEGRADED, have(partitions.underReplicated(), "partition") + " too few replicas");
     }
     findNodes(Health.DEGRADED, has(Fitness.FULL), "has a full disk", "have full disks");
-    findAwaitedDisks(streams.slowed(), awaitedDisks);
+    findAwaitedDisks(partitions.slowed(), awaitedDisks);
     findRacks(racks);
     findSlowDisks();
     findNodes(
@@ -88,7 +91,10 @@ final class Diagnosis {
         "are being drained");
     if (findings.isEmpty()) {
       findings.add(
-          count(nodes.size(), "node") + ", " + count(streams.total(), "stream") + ", all is well");
+          count(nodes.size(), "node")
+              + ", "
+              + count(partitions.total(), "partition")
+              + ", all is well");
     }
   }
 
@@ -100,20 +106,23 @@ final class Diagnosis {
     return String.join("; ", findings);
   }
 
-  private void findAwaitedDisks(int streams, List<Integer> ids) {
+  private void findAwaitedDisks(int partitions, List<Integer> ids) {
     if (!ids.isEmpty()) {
       find(
           Health.DEGRADED,
           "%s %s on the slow %s of %s"
               .formatted(
-                  streams == 0 ? "the controller" : count(streams, "stream"),
-                  streams > 1 ? "depend" : "depends",
+                  partitions == 0 ? "the controller" : count(partitions, "partition"),
+                  partitions > 1 ? "depend" : "depends",
                   ids.size() == 1 ? "disk" : "disks",
                   Words.nodes(ids)));
     }
   }
 
-  /** What cannot be helped is said, but is no fault: a cluster may have two racks by design. */
+  /**
+   * Reports on racks. A poor spread degrades the cluster only if a better one is possible, since a
+   * cluster may have just two racks by design.
+   */
   private void findRacks(RackAudit racks) {
     int misplaced = racks.misplaced().total();
     if (misplaced > 0) {
@@ -150,7 +159,7 @@ final class Diagnosis {
       find(Health.HEALTHY, who + "'s disk is slow, " + worst + " a sync");
       findHandOff(slow.getFirst());
     } else {
-      // Even if no stream has two of them yet, new ones would.
+      // With half the disks slow, new partitions would get two slow disks even if none has yet.
       Health effect = 2 * slow.size() >= nodes.size() ? Health.DEGRADED : Health.HEALTHY;
       find(effect, who + " have slow disks, up to " + worst + " a sync");
     }
@@ -158,7 +167,7 @@ final class Diagnosis {
 
   private void findHandOff(NodeView node) {
     if (node.leads() > 0) {
-      find(Health.HEALTHY, "it still leads " + count(node.leads(), "stream"));
+      find(Health.HEALTHY, "it still leads " + count(node.leads(), "partition"));
       return;
     }
     String handedOff = Event.nameOf(PartitionEvent.Kind.HANDED_OFF);
@@ -171,7 +180,9 @@ final class Diagnosis {
                     Health.HEALTHY,
                     "its %s moved %s ago"
                         .formatted(
-                            moved.count() == 1 ? "one stream" : count(moved.count(), "stream"),
+                            moved.count() == 1
+                                ? "one partition"
+                                : count(moved.count(), "partition"),
                             Words.span(moved.ageMillis()))));
   }
 

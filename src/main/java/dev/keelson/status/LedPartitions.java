@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A node's answer to a survey of streams: how those that it leads are doing. */
+/**
+ * The wire format of a node's answer to a query about partitions: the state of those that it leads.
+ */
 final class LedPartitions {
   private LedPartitions() {}
 
@@ -26,7 +28,10 @@ final class LedPartitions {
     return out.flip();
   }
 
-  /** Nodes answer at different moments, so two may claim a stream. The later epoch counts. */
+  /**
+   * Nodes answer at different moments, so two may claim to lead one partition. The higher epoch
+   * wins.
+   */
   static Map<Long, ReplicaStatus> decode(List<ByteBuffer> answers) {
     var led = new HashMap<Long, ReplicaStatus>();
     for (ByteBuffer in : answers) {

@@ -9,16 +9,17 @@ import java.util.ArrayList;
 import java.util.TreeMap;
 
 /**
- * A node's answer to a survey of status.
+ * A node's answer to a query for status, and its wire format.
  *
- * @param latencies those behind its {@link Traffic}: quantiles cannot be added up, but these can
+ * @param latencies the histogram behind the node's {@link Traffic}. Histograms of several nodes can
+ *     be added up, which quantiles cannot.
  * @param divergence says which replicas on the node disagree with their leaders; empty if none do
  */
-record NodeReport(NodeStatus status, Latencies latencies, String divergence) {
+record NodeReport(NodeStatus status, LatencyHistogram latencies, String divergence) {
   ByteBuffer encode() {
     int eventBytes = status.events().stream().mapToInt(event -> 25 + event.kind().length()).sum();
-    WaitingPartitions holdups = status.holdups();
-    int nodeBytes = 12 * status.lagByFollower().size() + 4 * holdups.slowNodes().size();
+    WaitingPartitions waiting = status.waiting();
+    int nodeBytes = 12 * status.lagByFollower().size() + 4 * waiting.slowNodes().size();
     byte[] finding = divergence.getBytes(US_ASCII);
     var out = ByteBuffer.allocate(2 + finding.length + 272 + nodeBytes + eventBytes);
     NodeStatus.Disk disk = status.disk();
@@ -26,9 +27,9 @@ record NodeReport(NodeStatus status, Latencies latencies, String divergence) {
     out.putDouble(disk.latencyMillis()).putDouble(disk.pendingMillis()).putLong(disk.freeBytes());
     out.putInt(status.leads()).putInt(status.follows());
     out.putInt(status.leaderless()).putInt(status.underReplicated());
-    out.putInt(holdups.slowed()).putInt(holdups.stuck()).putInt(holdups.needRecovery());
-    out.putInt(holdups.slowNodes().size());
-    holdups.slowNodes().forEach(out::putInt);
+    out.putInt(waiting.slowed()).putInt(waiting.stuck()).putInt(waiting.needRecovery());
+    out.putInt(waiting.slowNodes().size());
+    waiting.slowNodes().forEach(out::putInt);
     out.put((byte) (status.leadsController() ? 1 : 0));
     out.putInt(status.lagByFollower().size());
     status.lagByFollower().forEach((node, lag) -> out.putInt(node).putLong(lag));
@@ -54,16 +55,16 @@ record NodeReport(NodeStatus status, Latencies latencies, String divergence) {
     int follows = in.getInt();
     int leaderless = in.getInt();
     int underReplicated = in.getInt();
-    var holdups = new WaitingPartitions(in.getInt(), in.getInt(), new ArrayList<>(), in.getInt());
+    var waiting = new WaitingPartitions(in.getInt(), in.getInt(), new ArrayList<>(), in.getInt());
     for (int left = in.getInt(); left > 0; left--) {
-      holdups.slowNodes().add(in.getInt());
+      waiting.slowNodes().add(in.getInt());
     }
     boolean leadsController = in.get() != 0;
     var lag = new TreeMap<Integer, Long>();
     for (int left = in.getInt(); left > 0; left--) {
       lag.put(in.getInt(), in.getLong());
     }
-    Latencies latencies = Latencies.readFrom(in);
+    LatencyHistogram latencies = LatencyHistogram.readFrom(in);
     Traffic traffic = Traffic.of(in.getLong(), in.getLong(), in.getLong(), latencies);
     var events = new ArrayList<Event>();
     for (int left = in.getInt(); left > 0; left--) {
@@ -82,7 +83,7 @@ record NodeReport(NodeStatus status, Latencies latencies, String divergence) {
             follows,
             leaderless,
             underReplicated,
-            holdups,
+            waiting,
             leadsController,
             lag,
             traffic,

@@ -6,12 +6,15 @@ import java.util.List;
 import java.util.SortedMap;
 
 /**
- * What a node says of itself. The controller's stream counts only while it is being rebuilt.
+ * What a node reports about itself: the body of {@code GET /v1/node}. The controller's partition is
+ * left out of the counts, except that it is under-replicated while it is being rebuilt.
  *
- * @param leaderless of the streams that it {@code follows}, those whose leader it does not know
- * @param underReplicated of the streams that it {@code leads}, those with a voter down or missing;
- *     and those whose copy here awaits repair
- * @param lagByFollower for each node, the saved entries of streams led here that it still lacks
+ * @param leaderless of the partitions that the node {@code follows}, those whose leader it does not
+ *     know
+ * @param underReplicated of the partitions that the node {@code leads}, those with a voter down or
+ *     missing; plus the replicas here that await repair
+ * @param lagByFollower for each follower, the committed entries of partitions led here that it
+ *     still lacks
  */
 public record NodeStatus(
     int node,
@@ -20,7 +23,7 @@ public record NodeStatus(
     int follows,
     int leaderless,
     int underReplicated,
-    WaitingPartitions holdups,
+    WaitingPartitions waiting,
     boolean leadsController,
     SortedMap<Integer, Long> lagByFollower,
     Traffic traffic,
@@ -29,7 +32,8 @@ public record NodeStatus(
   /**
    * A node's disk.
    *
-   * @param latencyMillis how long a sync has lately taken, or the present one has, if that is more
+   * @param latencyMillis how long recent fsyncs took, or the age of the running fsync if that is
+   *     more
    * @param pendingMillis the age of the oldest write that is still not durable
    */
   public record Disk(Fitness fitness, double latencyMillis, double pendingMillis, long freeBytes) {}

@@ -8,29 +8,34 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
- * How well the replicas are spread over the racks. It visits every stream, so it is made off the
- * loop.
+ * How well the replicas are spread over the racks. An audit visits every partition, so it is made
+ * off the loop.
  *
- * @param misplaced those that share a rack although the active nodes allow a better spread
- * @param exposed those that the loss of one rack would leave with no majority, avoidably or not
- * @param criticalRacks the racks whose loss would do that, in order
+ * @param misplaced partitions with replicas that share a rack although the active nodes allow a
+ *     better spread
+ * @param exposed partitions that the loss of one rack would leave with no majority, avoidably or
+ *     not
+ * @param criticalRacks the racks whose loss would leave some partition with no majority, sorted
  */
 public record RackAudit(Tally misplaced, Tally exposed, List<String> criticalRacks) {
 
-  /** So many streams, and perhaps the controller. */
-  public record Tally(int streams, boolean controller) {
+  /** A number of partitions, and whether the controller is affected too. */
+  public record Tally(int partitions, boolean controller) {
     public int total() {
-      return streams + (controller ? 1 : 0);
+      return partitions + (controller ? 1 : 0);
     }
 
-    /** As in "12 streams and the controller". */
+    /** As in "12 partitions and the controller". */
     String subject() {
-      String counted = Words.count(streams, "stream");
-      return !controller ? counted : (streams == 0 ? "" : counted + " and ") + "the controller";
+      String counted = Words.count(partitions, "partition");
+      return !controller ? counted : (partitions == 0 ? "" : counted + " and ") + "the controller";
     }
   }
 
-  /** A stream that is moving counts until it has arrived, since until then its old voters do. */
+  /**
+   * A partition that is being reassigned is judged by both its old and its new replicas, since the
+   * old ones vote until the move ends.
+   */
   static RackAudit of(Racks racks, List<Placement> placements) {
     var critical = new TreeSet<String>();
     Tally exposed =
@@ -48,7 +53,7 @@ public record RackAudit(Tally misplaced, Tally exposed, List<String> criticalRac
   }
 
   private static Tally tally(List<Placement> placements, Predicate<List<Integer>> fallsShort) {
-    int streams = 0;
+    int partitions = 0;
     boolean controller = false;
     for (Placement placement : placements) {
       if (fallsShort.test(placement.replicas())
@@ -56,10 +61,10 @@ public record RackAudit(Tally misplaced, Tally exposed, List<String> criticalRac
         if (placement.partitionId() == Cluster.CONTROLLER_PARTITION) {
           controller = true;
         } else {
-          streams++;
+          partitions++;
         }
       }
     }
-    return new Tally(streams, controller);
+    return new Tally(partitions, controller);
   }
 }

@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param next what to pass as {@code after} for the next page; null on the last
  */
 public record StreamList(List<StreamView> streams, int total, @Nullable String next) {
-  /** Every node is asked about every partition on the page. */
-  private static final int FULL_PARTITIONS = 1000;
+  /**
+   * A page ends once it has this many partitions, because every node is asked about each of them.
+   */
+  private static final int PAGE_PARTITIONS = 1000;
 
   /** The topics on a page, before their leaders have been asked. */
   public record Selection(List<Topic> topics, int total, @Nullable String next) {
@@ -31,7 +33,7 @@ public record StreamList(List<StreamView> streams, int total, @Nullable String n
         if (topic.name().compareTo(after) <= 0) {
           continue;
         }
-        if (page.size() == limit || partitions >= FULL_PARTITIONS) {
+        if (page.size() == limit || partitions >= PAGE_PARTITIONS) {
           return new Selection(page, matching.size(), page.getLast().name());
         }
         page.add(topic);

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A named stream: its settings, and each partition as its leader sees it. */
+/** A stream's settings, and each of its partitions as that partition's leader sees it. */
 public record StreamView(
     String name,
     boolean internal,
@@ -20,8 +20,8 @@ public record StreamView(
     List<Partition> partitions) {
 
   /**
-   * {@code log} is null, and of its replicas only those that are down are known, if no leader
-   * answered.
+   * One partition. If no leader answered, {@code log} is null and each replica's role is either
+   * {@code DOWN} or {@code UNKNOWN}.
    */
   public record Partition(int partition, @Nullable Log log, List<Replica> replicas) {}
 
@@ -32,7 +32,7 @@ public record StreamView(
   public enum Role {
     LEADER,
     FOLLOWER,
-    /** Being brought up to date; it has no vote yet. */
+    /** A learner: it is catching up, and has no vote yet. */
     JOINING,
     DOWN,
     UNKNOWN

@@ -1,24 +1,28 @@
 package dev.keelson.status;
 
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.PartitionEvent.Kind;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 
-/** A node's latest events. Fifty streams that move in one second are one event. */
+/**
+ * A node's latest events. Events of one kind that come close together are merged, so fifty
+ * partitions that move in one second take one entry.
+ */
 public final class Timeline {
   private static final int MAX_EVENTS = 24;
   private static final long BURST_GAP_NANOS = Nanos.seconds(3);
 
   private static final class Burst {
-    final Enum<?> kind;
+    final Kind kind;
     final long firstNanos;
     long lastNanos;
     int other;
     int count;
 
-    Burst(Enum<?> kind, int other, long nowNanos) {
+    Burst(Kind kind, int other, long nowNanos) {
       this.kind = kind;
       this.other = other;
       this.firstNanos = nowNanos;
@@ -28,13 +32,13 @@ public final class Timeline {
 
   private final int node;
   private final ArrayDeque<Burst> newestFirst = new ArrayDeque<>();
-  private final Map<Enum<?>, Long> totals = new HashMap<>();
+  private final Map<Kind, Long> totals = new EnumMap<>(Kind.class);
 
   Timeline(int node) {
     this.node = node;
   }
 
-  void add(Enum<?> kind, int other, long nowNanos) {
+  void add(Kind kind, int other, long nowNanos) {
     totals.merge(kind, 1L, Long::sum);
     Burst burst = burstFor(kind, other, nowNanos);
     burst.count++;
@@ -42,9 +46,9 @@ public final class Timeline {
     burst.other = burst.other == other ? other : -1;
   }
 
-  private Burst burstFor(Enum<?> kind, int other, long nowNanos) {
+  private Burst burstFor(Kind kind, int other, long nowNanos) {
     for (Burst burst : newestFirst) {
-      if (burst.kind.equals(kind) && nowNanos - burst.lastNanos <= BURST_GAP_NANOS) {
+      if (burst.kind == kind && nowNanos - burst.lastNanos <= BURST_GAP_NANOS) {
         return burst;
       }
     }
@@ -55,7 +59,7 @@ public final class Timeline {
     return newestFirst.getFirst();
   }
 
-  public long total(Enum<?> kind) {
+  public long total(Kind kind) {
     return totals.getOrDefault(kind, 0L);
   }
 

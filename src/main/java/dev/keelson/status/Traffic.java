@@ -1,9 +1,9 @@
 package dev.keelson.status;
 
 /**
- * The last whole second of publishing, through both doors.
+ * The last whole second of publishing, over Kafka and HTTP together.
  *
- * @param p99Millis from a request's arrival to its acknowledgment; 0 if there was none
+ * @param p99Millis from a request's arrival to its acknowledgment; 0 if there was no request
  * @param failuresPerSecond publishes that were refused, or whose outcome is unknown
  */
 public record Traffic(
@@ -13,7 +13,7 @@ public record Traffic(
     double p50Millis,
     double p99Millis) {
 
-  static Traffic of(long messages, long bytes, long failures, Latencies latencies) {
+  static Traffic of(long messages, long bytes, long failures, LatencyHistogram latencies) {
     return new Traffic(
         messages, bytes, failures, latencies.quantileMillis(0.5), latencies.quantileMillis(0.99));
   }

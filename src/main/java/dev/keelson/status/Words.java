@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
-/** Figures as a person would say them. */
+/** Formats counts, durations, sizes and lists for people to read. */
 public final class Words {
   private static final int MAX_NAMED = 5;
 

@@ -1,7 +1,10 @@
 /**
- * What an operator sees: this node's figures, the survey that gathers every node's, the verdict
- * drawn from them, and metrics. The loop only counts and copies. Whatever is handed out as a {@code
- * Supplier} works on those copies, and is meant to be called on another thread.
+ * What an operator sees. {@link NodeMonitor} owns this node's statistics and timeline; {@link
+ * StatusCollector} gathers those of every node through a {@link ClusterQuery}; {@link Diagnosis}
+ * turns them into a health and a reason. The public records are the JSON bodies of the HTTP API.
+ *
+ * <p>Everything runs on the node's loop, which only counts and copies. Whatever is handed out as a
+ * {@code Supplier} works on those copies, and is meant to be called on another thread.
  */
 @NullMarked
 package dev.keelson.status;

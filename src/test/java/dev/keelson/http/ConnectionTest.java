@@ -1,6 +1,6 @@
 package dev.keelson.http;
 
-import static dev.keelson.http.SimClient.request;
+import static dev.keelson.http.SimHttpClient.request;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,9 +20,9 @@ class ConnectionTest {
   private static final String ANSWERS = "buffer_used_bytes{buffer=\"http_responses\"}";
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
-  private final SimDoors doors = new SimDoors(cluster);
+  private final SimHttp http = new SimHttp(cluster);
   private final SimNode node = cluster.leaderOf("scans");
-  private final SimClient client = doors.connect(node);
+  private final SimHttpClient client = http.connect(node);
 
   @Test
   void pipelinedRequestsAreDoneAndAnsweredInOrder() {
@@ -44,7 +44,7 @@ class ConnectionTest {
   @Test
   void aNodeThatIsStoppingAnswersAndThenHasTheClientReconnect() {
     client.call(PUBLISH, "a");
-    doors.doorOf(node).stopKeepingAlive();
+    http.listenerOf(node).stopKeepingAlive();
 
     client.send(request(PUBLISH, "b")).awaitText("connection: close");
 
@@ -63,7 +63,7 @@ class ConnectionTest {
 
     cluster.runFor(HttpConnection.TRANSFER_NANOS + seconds(10));
     assertThat(client.isOpen()).isFalse();
-    assertThat(doors.metric(node, ANSWERS)).isZero();
+    assertThat(http.metric(node, ANSWERS)).isZero();
   }
 
   @Test
@@ -82,7 +82,7 @@ class ConnectionTest {
   void aBodyThatIsTooLargeIsRefusedBeforeItIsSent() {
     client.send(head(Partitions.MAX_BATCH_BYTES + 1, "Expect: 100-continue\r\n"));
 
-    Answer refusal = client.answer();
+    ReceivedResponse refusal = client.answer();
 
     assertThat(refusal.status()).isEqualTo(413);
     assertThat(refusal.head()).contains("connection: close");
@@ -97,45 +97,45 @@ class ConnectionTest {
   }
 
   @Test
-  void aStrangersBodyIsNeverTakenForARequest() {
-    SimClient stranger =
-        doors.connect(node, (_, _, done) -> done.accept(new HttpAuthorizer.Unidentified()));
+  void anUnauthenticatedClientsBodyIsNeverTakenForARequest() {
+    SimHttpClient anonymous =
+        http.connect(node, (_, _, done) -> done.accept(new HttpAuthorizer.Unidentified()));
 
-    Answer refusal = stranger.call(PUBLISH, request("GET /healthz", ""));
+    ReceivedResponse refusal = anonymous.call(PUBLISH, request("GET /healthz", ""));
     cluster.runFor(seconds(3));
 
     assertThat(refusal.status()).isEqualTo(401);
     assertThat(refusal.head()).contains("www-authenticate: Basic");
-    assertThat(stranger.received()).isEmpty();
-    assertThat(stranger.isOpen()).isFalse();
+    assertThat(anonymous.received()).isEmpty();
+    assertThat(anonymous.isOpen()).isFalse();
   }
 
   @Test
   void aStalledUploadHoldsUpOnlyLargeOnesAndOnlyBriefly() {
     String large = "x".repeat(100_000);
-    client.send(head(SimDoors.BUFFER_BYTES, "") + "x".repeat(SimDoors.BUFFER_BYTES / 2));
+    client.send(head(SimHttp.BUFFER_BYTES, "") + "x".repeat(SimHttp.BUFFER_BYTES / 2));
 
-    assertThat(doors.connect(node).call(PUBLISH, "a").status()).isEqualTo(200);
+    assertThat(http.connect(node).call(PUBLISH, "a").status()).isEqualTo(200);
     assertThat(client.isOpen()).isTrue();
 
     long beganNanos = cluster.nanos();
-    assertThat(doors.connect(node).call(PUBLISH, large).status()).isEqualTo(200);
+    assertThat(http.connect(node).call(PUBLISH, large).status()).isEqualTo(200);
 
     assertThat(cluster.nanos() - beganNanos).isLessThan(HttpBudget.GRACE_NANOS + millis(200));
     assertThat(client.isOpen()).isFalse();
-    assertThat(doors.metric(node, BODIES)).isZero();
+    assertThat(http.metric(node, BODIES)).isZero();
   }
 
   @Test
   void readersThatHaveStoppedMakeWayForOneThatHasNot() {
-    doors.connect(node).call(PUBLISH, "x".repeat(100_000));
+    http.connect(node).call(PUBLISH, "x".repeat(100_000));
     for (int i = 0; i < 3; i++) {
-      SimClient stalled = doors.connect(node);
+      SimHttpClient stalled = http.connect(node);
       stalled.stopReading();
       stalled.send(request("GET /v1/streams/scans/messages", ""));
     }
     cluster.runFor(millis(10));
-    assertThat(doors.metric(node, ANSWERS)).isBetween(100_000.0, 1.0 * SimDoors.BUFFER_BYTES);
+    assertThat(http.metric(node, ANSWERS)).isBetween(100_000.0, 1.0 * SimHttp.BUFFER_BYTES);
     long beganNanos = cluster.nanos();
 
     assertThat(client.get("/v1/streams/scans/messages").values()).hasSize(1);
@@ -151,7 +151,7 @@ class ConnectionTest {
     }
 
     client.send(request(PUBLISH, "a"));
-    assertThat(doors.connect(node).get("/healthz").status()).isEqualTo(200);
+    assertThat(http.connect(node).get("/healthz").status()).isEqualTo(200);
     assertThat(client.isBeingRead()).isFalse();
 
     cluster.nodes().forEach(each -> each.disk().thaw());

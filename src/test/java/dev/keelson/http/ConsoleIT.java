@@ -105,7 +105,7 @@ class ConsoleIT {
     assertThat(page.locator("#reason")).containsText("Node 2's disk is slow");
     assertThat(page.locator("#events")).containsText("Node 2 handed off");
     assertThat(second).containsClass("heat-4");
-    assertThat(second.locator("dd").first()).hasText("0 streams");
+    assertThat(second.locator("dd").first()).hasText("0 partitions");
     photograph("slow-disk");
 
     second.getByText("Heal").click();
@@ -150,7 +150,7 @@ class ConsoleIT {
   @ParameterizedTest
   @CsvSource({"120, 0", "120, 6", "1000, 0", "1000, 25"})
   void aLargeClusterFitsOnTheScreenAndItsSlowDiskIsNamed(int nodes, int racks) {
-    byte[] status = Json.write(Fleets.of(nodes, racks));
+    byte[] status = Json.write(FakeClusterStatus.of(nodes, racks));
     page.route("**/v1/status", route -> route.fulfill(new FulfillOptions().setBodyBytes(status)));
     page.navigate(HOME);
 

@@ -7,15 +7,15 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import org.junit.jupiter.api.Test;
 
-/** A route's own bug costs one request, but one that it meets in the core stops the node. */
+/** A bug in a route costs one request, but an exception from the core stops the node. */
 class CoreFailureTest {
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
-  private final SimDoors doors = new SimDoors(cluster);
+  private final SimHttp http = new SimHttp(cluster);
 
   @Test
   void storeThatThrowsDuringAPublishStopsTheNode() {
     SimNode leader = cluster.leaderOf("scans");
-    SimClient client = doors.connect(leader);
+    SimHttpClient client = http.connect(leader);
     long partitionId = cluster.partitionOf("scans");
     // The replica does not know that its log is gone, so its next append throws.
     leader.store().logs().stream()

@@ -43,7 +43,7 @@ class CurlIT {
   }
 
   @Test
-  void whatGoesInByOneDoorComesOutOfTheOtherInOneOrder() {
+  void whatGoesInByOneProtocolComesOutOfTheOtherInOneOrder() {
     curl(1, "/v1/streams/mixed", "-X", "PUT");
     String brokers = CLUSTER.bootstrapServers();
     String padded = "kcat " + "z".repeat(500);
@@ -95,7 +95,7 @@ class CurlIT {
 
   @Test
   void anErrorIsAProblemDocument() {
-    Answer missing = curl(1, "/v1/streams/nothing/messages", "-d", "x");
+    ReceivedResponse missing = curl(1, "/v1/streams/nothing/messages", "-d", "x");
 
     assertThat(missing.status()).isEqualTo(404);
     assertThat(missing.head()).contains("content-type: application/problem+json");
@@ -103,22 +103,22 @@ class CurlIT {
     assertThat(curl(1, "/healthz", "--head").status()).isEqualTo(200);
   }
 
-  private static Answer scan(int node, int sequence, String text) {
+  private static ReceivedResponse scan(int node, int sequence, String text) {
     return post(node, "/v1/streams/scans/messages", sequence, text);
   }
 
-  private static Answer post(int node, String path, int sequence, String body) {
+  private static ReceivedResponse post(int node, String path, int sequence, String body) {
     return curl(node, path, "-H", "Producer-Id: s7", "-H", "Sequence: " + sequence, "-d", body);
   }
 
   /** Sends a request again after 503 and 504, as a device should. */
-  private static Answer curl(int node, String path, String... options) {
+  private static ReceivedResponse curl(int node, String path, String... options) {
     var command = new ArrayList<>(List.of("curl", "-sSi"));
     command.addAll(List.of(options));
     command.add(CLUSTER.node(node).httpUri(path).toString());
     while (true) {
       String[] parts = Ran.program(new byte[0], command).output().split("\r\n\r\n", 2);
-      var answer = Answer.of(parts[0], parts[1]);
+      var answer = ReceivedResponse.of(parts[0], parts[1]);
       if (answer.status() != 503 && answer.status() != 504) {
         return answer;
       }

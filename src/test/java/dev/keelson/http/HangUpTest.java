@@ -34,7 +34,7 @@ class HangUpTest {
   private static final long LATEST_NANOS = seconds(6);
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
-  private final SimDoors doors = new SimDoors(cluster);
+  private final SimHttp http = new SimHttp(cluster);
 
   @ParameterizedTest
   @EnumSource
@@ -48,8 +48,8 @@ class HangUpTest {
     for (SimNode node : entrances) {
       for (String request : requests(node, wait)) {
         for (long nanos = 0; nanos < LATEST_NANOS; nanos = 2 * nanos + 20_000) {
-          SimClient client =
-              doors.connect(node, wait == Wait.SIGN_IN ? slowGate() : HttpAuthorizer.OPEN);
+          SimHttpClient client =
+              http.connect(node, wait == Wait.SIGN_IN ? slowGate() : HttpAuthorizer.OPEN);
           if (wait == Wait.UNREAD_ANSWERS) {
             client.stopReading();
           }
@@ -63,9 +63,9 @@ class HangUpTest {
 
     for (SimNode node : entrances) {
       assertThat(node.isRunning()).isTrue();
-      assertThat(doors.metric(node, "http_connections")).as("the one that asks").isOne();
-      assertThat(doors.metric(node, "buffer_used_bytes{buffer=\"http_requests\"}")).isZero();
-      assertThat(doors.metric(node, "buffer_used_bytes{buffer=\"http_responses\"}")).isZero();
+      assertThat(http.metric(node, "http_connections")).as("the one that asks").isOne();
+      assertThat(http.metric(node, "buffer_used_bytes{buffer=\"http_requests\"}")).isZero();
+      assertThat(http.metric(node, "buffer_used_bytes{buffer=\"http_responses\"}")).isZero();
     }
   }
 
@@ -77,17 +77,17 @@ class HangUpTest {
         yield () -> cluster.nodes().forEach(node -> node.disk().thaw());
       }
       case SILENT_PEERS -> {
-        // Each entrance in turn, so that each has requests on their way to a node that is paused.
+        // Each node in turn, so that each has requests on their way to a node that is paused.
         entrances.getFirst().pause();
         cluster.after(seconds(1), entrances.getFirst()::resume);
         cluster.after(seconds(1), entrances.getLast()::pause);
         yield entrances.getLast()::resume;
       }
       case MEMORY -> {
-        HeapAccount.Share other = doors.heap.share(0);
-        doors.heap.setLendableBytes(0);
+        HeapAccount.Share other = http.heap.share(0);
+        http.heap.setLendableBytes(0);
         other.charge(1);
-        yield () -> doors.heap.setLendableBytes(Integer.MAX_VALUE);
+        yield () -> http.heap.setLendableBytes(Integer.MAX_VALUE);
       }
       default -> () -> {};
     };
@@ -101,29 +101,31 @@ class HangUpTest {
   private List<String> requests(SimNode node, Wait wait) {
     var requests = new ArrayList<String>();
     String stream = wait == Wait.UNKNOWN_STREAM ? "missing" : "scans";
-    for (Route route : doors.doorOf(node).routes()) {
+    for (Route route : http.listenerOf(node).routes()) {
       String path = String.join("/", route.path());
       String line = route.method() + " " + path.replace("nodes/*", "nodes/9").replace("*", stream);
       if (route.carriesMessages()) {
         String body = path.endsWith("batches") ? "{\"messages\":[{\"value\":\"%s\"}]}" : "%s";
         for (String value : List.of("a", "x".repeat(wait == Wait.MEMORY ? 70_000 : 9_000))) {
-          String whole = SimClient.request(line, body.formatted(value));
+          String whole = SimHttpClient.request(line, body.formatted(value));
           requests.addAll(List.of(whole, whole.substring(0, whole.length() - 1)));
         }
-        requests.add(SimClient.request(line, body.formatted("a"), "Producer-Id: p", "Sequence: 0"));
+        requests.add(
+            SimHttpClient.request(line, body.formatted("a"), "Producer-Id: p", "Sequence: 0"));
       } else if (path.endsWith("messages")) {
         for (String query : List.of("", "?from=0", "?from=end&wait=5")) {
-          requests.add(SimClient.request(line + query, ""));
-          requests.add(SimClient.request(line + query, "", "Accept: text/event-stream"));
+          requests.add(SimHttpClient.request(line + query, ""));
+          requests.add(SimHttpClient.request(line + query, "", "Accept: text/event-stream"));
         }
       } else if (line.equals("DELETE /v1/streams/scans") && wait != Wait.DELETION) {
-        requests.add(SimClient.request("DELETE /v1/streams/new", ""));
+        requests.add(SimHttpClient.request("DELETE /v1/streams/new", ""));
       } else if (line.startsWith("PUT /v1/streams")) {
-        requests.add(SimClient.request("PUT /v1/streams/new", "{}"));
-        requests.add(SimClient.request("PUT /v1/streams/scans", "{}"));
+        requests.add(SimHttpClient.request("PUT /v1/streams/new", "{}"));
+        requests.add(SimHttpClient.request("PUT /v1/streams/scans", "{}"));
       } else if (!path.startsWith("/console")) {
         String body = line.startsWith("PATCH") ? "{\"retentionMillis\":86400000}" : "";
-        requests.add(SimClient.request(line + (path.endsWith("recovery") ? "?plan=0" : ""), body));
+        requests.add(
+            SimHttpClient.request(line + (path.endsWith("recovery") ? "?plan=0" : ""), body));
       }
     }
     return requests;

@@ -1,6 +1,6 @@
 package dev.keelson.http;
 
-import static dev.keelson.http.SimClient.request;
+import static dev.keelson.http.SimHttpClient.request;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,9 +21,9 @@ class MemoryTest {
   private static final String ANSWERS = "buffer_used_bytes{buffer=\"http_responses\"}";
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
-  private final SimDoors doors = new SimDoors(cluster);
+  private final SimHttp http = new SimHttp(cluster);
   private final SimNode node = cluster.leaderOf("scans");
-  private final SimClient client = doors.connect(node);
+  private final SimHttpClient client = http.connect(node);
 
   @Test
   void aHeadOfManyTinyFieldsIsRefusedBeforeItEnds() {
@@ -35,10 +35,10 @@ class MemoryTest {
   }
 
   @Test
-  void soAreManyTinyParametersAndTrailers() {
+  void manyTinyParametersAndTrailersAreRefusedToo() {
     assertThat(client.get("/healthz?" + "a&".repeat(1000)).status()).isEqualTo(400);
 
-    SimClient other = doors.connect(node);
+    SimHttpClient other = http.connect(node);
     other.send(PUBLISH + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n");
     other.send("a:b\r\n".repeat(1000) + "\r\n");
     assertThat(other.answer().status()).isEqualTo(400);
@@ -64,13 +64,13 @@ class MemoryTest {
 
     long bytes = (long) requests.length() + client.received().length();
     assertThat(client.heldBytes()).isBetween(bytes - 1000, bytes + 1000);
-    assertThat(doors.metric(node, ANSWERS)).as("what signed-in clients depend on").isZero();
+    assertThat(http.metric(node, ANSWERS)).as("what signed-in clients depend on").isZero();
   }
 
   @Test
   void uploadsToAStalledPartitionCauseNoRefusalOnAHealthyOne() {
     var five = Simulation.ofNodes(5).withStream("stuck").withStreams("well", 10);
-    var fiveDoors = new SimDoors(five);
+    var fiveHttp = new SimHttp(five);
     List<SimNode> frozen = five.followersOf("stuck");
     String healthy =
         Stream.iterate(0, i -> i + 1)
@@ -84,47 +84,47 @@ class MemoryTest {
       String upload =
           request(
               "POST /v1/streams/stuck/batches", batch(2000), "Producer-Id: " + i, "Sequence: 0");
-      fiveDoors.connect(via).send(upload);
+      fiveHttp.connect(via).send(upload);
     }
     five.runFor(seconds(3));
 
     for (int bytes : new int[] {1, 100_000}) {
       long beganNanos = five.nanos();
       String line = "POST /v1/streams/" + healthy + "/messages";
-      assertThat(fiveDoors.connect(via).call(line, "y".repeat(bytes)).status()).isEqualTo(200);
+      assertThat(fiveHttp.connect(via).call(line, "y".repeat(bytes)).status()).isEqualTo(200);
       assertThat(five.nanos() - beganNanos).isLessThan(millis(100));
     }
   }
 
   @Test
   void moreUploadsThanFitWaitTheirTurn() {
-    List<SimClient> crowd = Stream.generate(() -> doors.connect(node)).limit(20).toList();
+    List<SimHttpClient> crowd = Stream.generate(() -> http.connect(node)).limit(20).toList();
     crowd.forEach(each -> each.send(PUBLISH + " HTTP/1.1\r\nContent-Length: 100001\r\n\r\n"));
     crowd.forEach(each -> each.send("x".repeat(100_000)));
     cluster.runFor(millis(10));
-    assertThat(doors.metric(node, BODIES)).isLessThan(SimDoors.BUFFER_BYTES);
+    assertThat(http.metric(node, BODIES)).isLessThan(SimHttp.BUFFER_BYTES);
 
     crowd.forEach(each -> each.send("x"));
     crowd.forEach(each -> assertThat(each.answer().status()).isEqualTo(200));
-    assertThat(doors.metric(node, BODIES)).isZero();
+    assertThat(http.metric(node, BODIES)).isZero();
   }
 
   @Test
   void moreReadersOfALargeMessageThanFitAreAllServed() {
     client.call(PUBLISH, "x".repeat(200_000));
-    List<SimClient> crowd = Stream.generate(() -> doors.connect(node)).limit(100).toList();
+    List<SimHttpClient> crowd = Stream.generate(() -> http.connect(node)).limit(100).toList();
     crowd.forEach(each -> each.send(request(READ, "")));
 
     crowd.forEach(each -> assertThat(each.answer().values()).hasSize(1));
-    assertThat(doors.metric(node, ANSWERS)).isZero();
+    assertThat(http.metric(node, ANSWERS)).isZero();
   }
 
   @Test
   void stalledReadersOfLargeMessagesHoldUpOnlyLargePagesAndOnlyBriefly() {
     client.call(PUBLISH, "x".repeat(200_000));
     client.call(PUBLISH, "a");
-    List<SimClient> stalled = Stream.generate(() -> doors.connect(node)).limit(20).toList();
-    stalled.forEach(SimClient::stopReading);
+    List<SimHttpClient> stalled = Stream.generate(() -> http.connect(node)).limit(20).toList();
+    stalled.forEach(SimHttpClient::stopReading);
     stalled.forEach(each -> each.send(request(READ, "")));
     cluster.runFor(millis(100));
 
@@ -136,15 +136,15 @@ class MemoryTest {
     assertThat(client.call(READ, "").values()).isNotEmpty();
     assertThat(cluster.nanos() - beganNanos).isLessThan(HttpBudget.GRACE_NANOS + millis(200));
 
-    stalled.forEach(SimClient::hangUp);
+    stalled.forEach(SimHttpClient::hangUp);
     cluster.runFor(millis(100));
-    assertThat(doors.metric(node, ANSWERS)).isZero();
+    assertThat(http.metric(node, ANSWERS)).isZero();
   }
 
   @Test
   void readersWhoHangUpAreForgottenAtOnce() {
     for (int i = 0; i < ReadRoutes.MAX_READERS; i++) {
-      doors.connect(node).send(request(READ + "?wait=60", "")).hangUp();
+      http.connect(node).send(request(READ + "?wait=60", "")).hangUp();
     }
     cluster.runFor(millis(100));
 

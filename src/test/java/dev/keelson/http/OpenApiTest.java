@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.http.network.Permission;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Route;
+import dev.keelson.partition.PartitionEvent;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,13 +15,13 @@ import org.junit.jupiter.api.Test;
 /** Holds the API's description to the routes. */
 class OpenApiTest {
   private final Simulation cluster = Simulation.ofNodes(1);
-  private final SimDoors doors = new SimDoors(cluster);
-  private final String file = doors.connect(cluster.node(1)).get("/openapi.yaml").body();
+  private final SimHttp http = new SimHttp(cluster);
+  private final String file = http.connect(cluster.node(1)).get("/openapi.yaml").body();
 
   @Test
   void everyRouteIsDescribedWithThePermissionThatItNeeds() {
     List<String> served =
-        doors.doorOf(cluster.node(1)).routes().stream()
+        http.listenerOf(cluster.node(1)).routes().stream()
             .map(route -> route.method() + " " + String.join("/", route.path()) + needs(route))
             .filter(route -> !route.matches("GET /(console/\\S+)? needs DESCRIBE on the cluster"))
             .toList();
@@ -32,6 +33,17 @@ class OpenApiTest {
   void everyKindOfProblemIsListed() {
     for (Problem.Kind kind : Problem.Kind.values()) {
       assertThat(file).contains("- " + kind.type() + "\n");
+    }
+  }
+
+  @Test
+  void everyKindOfEventIsListedAndIsWordedByTheConsole() {
+    String timeline = http.connect(cluster.node(1)).get("/console/timeline.js").body();
+
+    for (PartitionEvent.Kind kind : PartitionEvent.Kind.values()) {
+      String name = kind.name().toLowerCase(Locale.ROOT);
+      assertThat(file).containsPattern("[\\[ ]" + name + "[,\\]]");
+      assertThat(timeline).contains("\n  " + name + ": [");
     }
   }
 

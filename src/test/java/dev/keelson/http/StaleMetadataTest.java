@@ -20,7 +20,7 @@ class StaleMetadataTest {
   private static final NewTopic NEW = new NewTopic("new", 1, 3, TopicSettings.DEFAULT);
 
   private final Simulation cluster = Simulation.ofNodes(9).withStreams("s", 27);
-  private final SimDoors doors = new SimDoors(cluster);
+  private final SimHttp http = new SimHttp(cluster);
   private final List<SimNode> controllers = cluster.nodes().subList(0, 3);
   private final List<SimNode> others = cluster.nodes().subList(3, 9);
   private final String old =
@@ -34,10 +34,10 @@ class StaleMetadataTest {
   void aForgottenStreamIsNeverSaidNotToExistAndTheOthersWork() {
     forgetAfter(() -> cluster.submit(controllers.getFirst(), new CreateTopics(List.of(NEW))));
     cluster.runFor(seconds(10));
-    SimClient device = doors.connect(others.getFirst());
+    SimHttpClient device = http.connect(others.getFirst());
 
     assertThat(publish(device, "new")).isEqualTo(503);
-    assertThat(publish(doors.connect(cluster.leaderOf(old)), old)).isEqualTo(200);
+    assertThat(publish(http.connect(cluster.leaderOf(old)), old)).isEqualTo(200);
 
     controllers.forEach(SimNode::start);
     cluster.runFor(seconds(10));
@@ -54,11 +54,11 @@ class StaleMetadataTest {
     cluster.runFor(millis(1_500));
 
     assertThat(holder.core().cluster().isReady()).isFalse();
-    assertThat(publish(doors.connect(holder), old)).isEqualTo(503);
+    assertThat(publish(http.connect(holder), old)).isEqualTo(503);
 
     controllers.forEach(SimNode::start);
     cluster.await("readiness", () -> holder.core().cluster().isReady());
-    assertThat(publish(doors.connect(holder), old)).isEqualTo(404);
+    assertThat(publish(http.connect(holder), old)).isEqualTo(404);
   }
 
   private void forgetAfter(Runnable change) {
@@ -70,8 +70,8 @@ class StaleMetadataTest {
     others.forEach(SimNode::start);
   }
 
-  private static int publish(SimClient device, String name) {
-    device.send(SimClient.request("POST /v1/streams/" + name + "/messages", "scan"));
+  private static int publish(SimHttpClient device, String name) {
+    device.send(SimHttpClient.request("POST /v1/streams/" + name + "/messages", "scan"));
     return device.answer().status();
   }
 }

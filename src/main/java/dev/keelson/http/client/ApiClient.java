@@ -26,9 +26,11 @@ import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Calls the first of some nodes that can be reached. For one thread at a time. */
+/**
+ * A client of the HTTP API that calls the first reachable node of a list. For one thread at a time.
+ */
 public final class ApiClient {
-  /** Longer than any node takes to answer, be it only to say that it does not know. */
+  /** Longer than any node takes to answer, even with "outcome unknown". */
   private static final Duration TIMEOUT = Duration.ofSeconds(45);
 
   private static final JsonMapper JSON =
@@ -59,7 +61,7 @@ public final class ApiClient {
     return as(ClusterStatus.class, get("/v1/status"));
   }
 
-  /** Of the node that answers. */
+  /** The status of whichever node answers. */
   public NodeStatus nodeStatus() throws IOException {
     return as(NodeStatus.class, get("/v1/node"));
   }
@@ -101,8 +103,9 @@ public final class ApiClient {
   }
 
   /**
-   * Sends {@code body} as JSON. A request goes on to another node only if it cannot have reached
-   * this one; but after any failure that may be the node's, the next request starts at another.
+   * Sends {@code body} as JSON. The request is retried on another node only if no connection was
+   * made, so it is never carried out twice. After any failure that may be the node's fault, the
+   * next request starts at another node.
    */
   public JsonNode send(
       String method, String path, Map<String, String> moreHeaders, @Nullable Object body)

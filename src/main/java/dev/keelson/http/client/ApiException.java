@@ -2,7 +2,10 @@ package dev.keelson.http.client;
 
 import java.io.IOException;
 
-/** A node's refusal, or this side's refusal of the node. The message is meant for a person. */
+/**
+ * An error answer from a node, or the client's refusal to talk to a node. The message is meant for
+ * a person.
+ */
 public final class ApiException extends IOException {
   private final int status;
 

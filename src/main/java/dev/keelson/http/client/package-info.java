@@ -1,4 +1,7 @@
-/** The other end of the HTTP API, for Keelson's own commands. Calls block; no node uses it. */
+/**
+ * A client of the HTTP API, for Keelson's own commands. Calls block the caller's thread, so no node
+ * uses it.
+ */
 @NullMarked
 package dev.keelson.http.client;
 

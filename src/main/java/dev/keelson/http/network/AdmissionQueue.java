@@ -6,35 +6,32 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 
-/** Lets work through in order, a little each cycle, and holds it back while it is shut. */
+/**
+ * A first-in, first-out queue that runs a few tasks in each cycle of the loop, and none while
+ * {@code isBlocked} is true.
+ */
 public final class AdmissionQueue {
   private static final long RECHECK_NANOS = Nanos.millis(1);
   private static final int PASSES_AT_ONCE = 32;
 
   private final Loop loop;
-  private final BooleanSupplier isShut;
+  private final BooleanSupplier isBlocked;
   private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
   private boolean rechecking;
 
   public AdmissionQueue(Loop loop, BooleanSupplier isShut) {
     this.loop = loop;
-    this.isShut = isShut;
+    this.isBlocked = isShut;
   }
 
   public boolean isOpen() {
-    return waiting.isEmpty() && !isShut.getAsBoolean();
+    return waiting.isEmpty() && !isBlocked.getAsBoolean();
   }
 
-  /** Runs {@code proceed} now if there is room and no queue, and otherwise in its turn. */
-  void pass(Runnable proceed) {
-    if (isOpen()) {
-      proceed.run();
-    } else {
-      queue(proceed);
-    }
-  }
-
-  /** For one of a crowd, which must not all go through in one cycle even if there is room. */
+  /**
+   * Runs {@code proceed} in its turn, never at once, so that tasks that come in large numbers do
+   * not all run in one cycle.
+   */
   public void queue(Runnable proceed) {
     waiting.add(proceed);
     recheckIn(0);
@@ -53,7 +50,7 @@ public final class AdmissionQueue {
 
   private void recheck() {
     int passed = 0;
-    for (; passed < PASSES_AT_ONCE && !waiting.isEmpty() && !isShut.getAsBoolean(); passed++) {
+    for (; passed < PASSES_AT_ONCE && !waiting.isEmpty() && !isBlocked.getAsBoolean(); passed++) {
       waiting.removeFirst().run();
     }
     rechecking = false;

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request's body. One that carries messages has a reservation in the budget for bodies. Any other
- * is short, and is charged to its connection.
+ * A request's body. A body that carries messages has a reservation in the budget for bodies. Any
+ * other body is short, and is charged to its connection.
  */
 public final class Body {
   private static final byte[] EMPTY = new byte[0];
@@ -40,7 +40,10 @@ public final class Body {
     length += more;
   }
 
-  /** Says that the rest has yet to come, and how to get the memory back if others need it. */
+  /**
+   * Marks the body as waiting for the client to send the rest. {@code evict} gets the memory back
+   * if that takes too long and other requests need it.
+   */
   void awaitClient(Runnable evict) {
     if (reservation != null) {
       reservation.markStalled(evict);
@@ -54,7 +57,7 @@ public final class Body {
     reclaim();
   }
 
-  /** All of a body that has ended. */
+  /** The whole body. Call this only after the body has ended. */
   public byte[] bytes() {
     return bytes;
   }
@@ -66,7 +69,7 @@ public final class Body {
     }
   }
 
-  /** Keeps the body until it is dropped. False if that has happened already. */
+  /** Undoes {@link #keepWhileThereIsRoom}. Returns false if the body has been dropped already. */
   public boolean reclaim() {
     if (reservation != null) {
       reservation.markInUse();

@@ -10,9 +10,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An admitted request, and the means to answer it: once, or with a stream of events. Answers to a
- * client that has gone are dropped. An exchange may outlive its connection by half a minute, when
- * nothing pays for the connection or the request any more, so it lets go of both.
+ * An authorized request, and the means to answer it: once, or with server-sent events. Answers to a
+ * client that has gone are dropped. An exchange may outlive its connection by half a minute. No
+ * budget covers the connection or the request by then, so the exchange drops its references to both
+ * when the client goes.
  */
 public final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
@@ -50,7 +51,7 @@ public final class Exchange {
     return user;
   }
 
-  /** It is dropped with the answer, if not before. */
+  /** The request's body. It is dropped when the request is answered, if not before. */
   public Body body() {
     return body;
   }
@@ -79,7 +80,8 @@ public final class Exchange {
   }
 
   /**
-   * Answers with what {@code room} was reserved for, and releases that once the answer has left.
+   * Answers with a response whose memory {@code room} covers, and releases {@code room} once the
+   * response has been written.
    */
   public void reply(Response response, HttpBudget.Reservation room) {
     if (end() && connection != null) {
@@ -101,8 +103,9 @@ public final class Exchange {
   }
 
   /**
-   * Makes the answer to a question off the loop, unless too many are waiting. {@code render} must
-   * use nothing that the loop changes.
+   * Renders the answer on a worker thread, or answers 503 if too many renders are waiting, so use
+   * this only for requests that change nothing. {@code render} must use nothing that the loop
+   * changes.
    */
   public void replyFromWorker(Supplier<Response> render) {
     if (workers.beginRender()) {
@@ -157,18 +160,25 @@ public final class Exchange {
     }
   }
 
-  /** True once the client has gone. A route that holds a body or a place must still answer. */
+  /**
+   * True once the client has gone. The route must still answer, since that releases the body and
+   * runs the {@link #whenAnswered} task.
+   */
   public boolean isAbandoned() {
     return connection == null || connection.isClosing();
   }
 
-  /** Asks the gate again, for a request that may have outlasted its permission. */
+  /**
+   * Authorizes the request again and then runs {@code step}. For a long request, whose permission
+   * may have been revoked since it began.
+   */
   public void ifStillAllowed(Runnable step) {
     connection().admit(request(), _ -> attempt(step), this::fail);
   }
 
   /**
-   * Sends server-sent events. Once they have left, {@code room} is released and {@code next} runs.
+   * Sends server-sent events. Once they have been written, {@code room} is released and {@code
+   * next} runs.
    */
   public void sendEvents(ByteBuf events, HttpBudget.Reservation room, Runnable next) {
     if (!streaming && connection != null) {

@@ -4,14 +4,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides who is asking and whether they may. Every request passes through it before its body is
- * read, and a read does so again before each page of messages leaves.
+ * Authenticates and authorizes requests. Every request is checked before its body is read, and a
+ * read is checked again before each page of messages is sent.
  */
 public interface HttpAuthorizer {
   /** Lets everyone do everything, under one name. */
   HttpAuthorizer OPEN = (authorization, needed, done) -> done.accept(new Admitted("ANONYMOUS"));
 
-  /** The gate's answer. */
+  /** The authorizer's answer. */
   sealed interface Decision {}
 
   record Admitted(String user) implements Decision {}
@@ -21,19 +21,23 @@ public interface HttpAuthorizer {
 
   record Forbidden(String user) implements Decision {}
 
-  /** The gate cannot tell now, as when too many are signing in. */
+  /** The authorizer cannot decide now, as when too many clients are signing in. */
   record Busy() implements Decision {}
 
   /**
-   * Each connection may have a gate of its own, which can remember who signed in on it.
+   * Decides on one request. Each connection may have an authorizer of its own, which can remember
+   * who signed in on it.
    *
    * @param authorization the request's Authorization header
    * @param done called once, on the loop, at once or later
    */
   void admit(@Nullable String authorization, Permission needed, Consumer<Decision> done);
 
-  /** This gate, which also runs {@code onSignIn} whenever it has found out who is asking. */
-  default HttpAuthorizer telling(Runnable onSignIn) {
+  /**
+   * Returns an authorizer that decides as this one does, and runs {@code onSignIn} whenever a
+   * client has proved who it is.
+   */
+  default HttpAuthorizer withSignInListener(Runnable onSignIn) {
     return (authorization, needed, done) ->
         admit(
             authorization,

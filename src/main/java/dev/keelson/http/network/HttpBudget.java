@@ -11,10 +11,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A share of memory for all connections together, which is reserved before it is allocated. Small
- * and large reservations have half each, so that neither kind can crowd out the other. A half
- * grants a reservation of any size while it is not full, so it is overdrawn by one at most. When it
- * is full, requests wait, and the smallest goes first.
+ * A memory budget for all connections together. Memory is reserved here before it is allocated.
+ * Small and large reservations have a pool each, of half the capacity, so that neither kind can
+ * crowd out the other. A pool that is not full grants a reservation of any size, so it is overdrawn
+ * by at most one reservation. When a pool is full, requests wait, and the smallest goes first.
  */
 public final class HttpBudget {
   /** How long a client may keep memory from others by sending or reading slowly. */
@@ -30,36 +30,39 @@ public final class HttpBudget {
 
   private final Loop loop;
   private final long capacityBytes;
-  private final Half small;
-  private final Half large;
+  private final Pool small;
+  private final Pool large;
   private long arrivals;
 
-  /** {@code forMessages} is false for answers such as metrics, which must pass in a shortage. */
+  /**
+   * {@code forMessages} is false for answers such as metrics, which must still be sent when the
+   * heap account is overdrawn.
+   */
   public HttpBudget(Loop loop, HeapAccount account, long capacityBytes, boolean forMessages) {
     this.loop = loop;
     this.capacityBytes = capacityBytes;
-    this.small = new Half(account.share(capacityBytes / 2), false);
-    this.large = new Half(account.share(capacityBytes / 2), forMessages);
+    this.small = new Pool(account.share(capacityBytes / 2), false);
+    this.large = new Pool(account.share(capacityBytes / 2), forMessages);
   }
 
   /** Null if the caller would have to wait. */
   public @Nullable Reservation tryReserve(long bytes) {
-    Half half = halfFor(bytes);
-    boolean itsTurn = half.waiters.isEmpty() || bytes < half.waiters.first().bytes();
-    if (itsTurn && half.makeRoom()) {
-      return new Reservation(half, bytes);
+    Pool pool = poolFor(bytes);
+    boolean itsTurn = pool.waiters.isEmpty() || bytes < pool.waiters.first().bytes();
+    if (itsTurn && pool.makeRoom()) {
+      return new Reservation(pool, bytes);
     }
-    half.serveSoon();
+    pool.serveSoon();
     return null;
   }
 
   /** Calls {@code granted} in a later cycle, when there is room, unless the wait is cancelled. */
   public Loop.Timer await(long bytes, Consumer<Reservation> granted) {
-    Half half = halfFor(bytes);
+    Pool pool = poolFor(bytes);
     var waiter = new Waiter(bytes, arrivals++, granted);
-    half.waiters.add(waiter);
-    half.serveSoon();
-    return () -> half.waiters.remove(waiter);
+    pool.waiters.add(waiter);
+    pool.serveSoon();
+    return () -> pool.waiters.remove(waiter);
   }
 
   public long usedBytes() {
@@ -70,46 +73,49 @@ public final class HttpBudget {
     return capacityBytes;
   }
 
-  private Half halfFor(long bytes) {
+  private Pool poolFor(long bytes) {
     return bytes <= SMALL_BYTES ? small : large;
   }
 
   /** Memory that one request may use until it releases it. */
   public static final class Reservation {
-    private final Half half;
+    private final Pool pool;
     private long bytes;
 
-    private Reservation(Half half, long bytes) {
-      this.half = half;
+    private Reservation(Pool pool, long bytes) {
+      this.pool = pool;
       this.bytes = bytes;
-      half.share.charge(bytes);
+      pool.share.charge(bytes);
     }
 
     public long bytes() {
       return bytes;
     }
 
-    /** The holder waits for someone else. After the grace, {@code evict} may run to end that. */
+    /**
+     * Marks the holder as waiting for something slow, such as its client. If the pool is full after
+     * {@link #GRACE_NANOS}, {@code evict} may run, and must lead to the memory's release.
+     */
     public void markStalled(Runnable evict) {
-      half.markStalled(this, evict);
+      pool.markStalled(this, evict);
     }
 
-    /** The holder can do without the memory. {@code drop} runs as soon as another needs it. */
+    /** Marks the memory as dispensable. {@code drop} runs as soon as another request needs it. */
     void markSpare(Runnable drop) {
-      half.spare.put(this, drop);
+      pool.spare.put(this, drop);
     }
 
-    /** Takes back either mark. */
+    /** Undoes {@link #markStalled} and {@link #markSpare}. */
     public void markInUse() {
-      half.stalled.remove(this);
-      half.spare.remove(this);
+      pool.stalled.remove(this);
+      pool.spare.remove(this);
     }
 
     public void shrinkTo(long fewerBytes) {
-      half.share.charge(fewerBytes - bytes);
+      pool.share.charge(fewerBytes - bytes);
       bytes = fewerBytes;
-      if (!half.waiters.isEmpty()) {
-        half.serveSoon();
+      if (!pool.waiters.isEmpty()) {
+        pool.serveSoon();
       }
     }
 
@@ -120,7 +126,7 @@ public final class HttpBudget {
     }
   }
 
-  private final class Half {
+  private final class Pool {
     final TreeSet<Waiter> waiters =
         new TreeSet<>(Comparator.comparingLong(Waiter::bytes).thenComparingLong(Waiter::arrival));
     final SequencedMap<Reservation, Stall> stalled = new LinkedHashMap<>();
@@ -131,7 +137,7 @@ public final class HttpBudget {
     private boolean evicted;
     private Loop.Timer recheck = () -> {};
 
-    Half(HeapAccount.Share share, boolean forLargeMessages) {
+    Pool(HeapAccount.Share share, boolean forLargeMessages) {
       this.share = share;
       this.forLargeMessages = forLargeMessages;
     }
@@ -156,15 +162,20 @@ public final class HttpBudget {
       }
     }
 
-    /** A floor is no room for a large message, or each budget could overdraw the heap by one. */
+    /**
+     * The pool for large messages also counts as full while the heap account is overdrawn, even
+     * below its guaranteed share. Otherwise every budget could overdraw the heap by one large
+     * message.
+     */
     private boolean isFull() {
       return share.usedBytes() >= share.limitBytes()
           || (forLargeMessages && share.isAccountOverdrawn());
     }
 
     /**
-     * Those who came with a client that stalled may all stall too, each for the whole grace. So the
-     * room that an eviction makes goes to the newest of the smallest, and any other to the oldest.
+     * Takes the oldest of the smallest waiters, or the newest of them after an eviction. Waiters
+     * that arrived together with a stalled client may all stall too, each for the whole grace
+     * period, and would keep a healthy newcomer waiting behind them.
      */
     private Waiter takeNextWaiter() {
       Waiter next = waiters.first();
@@ -182,7 +193,8 @@ public final class HttpBudget {
         Waiter next = takeNextWaiter();
         next.granted().accept(new Reservation(this, next.bytes()));
       }
-      // One at a time: the memory comes back later, and that brings the next round.
+      // Evict only one holder. Its memory is released later, and the release runs this method
+      // again.
       if (isFull()
           && !stalled.isEmpty()
           && loop.nanos() - stalled.firstEntry().getValue().sinceNanos() > GRACE_NANOS) {

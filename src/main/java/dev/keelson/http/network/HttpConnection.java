@@ -29,13 +29,14 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's socket. It takes requests one at a time, as RFC 9112 (9.3.2) asks for those that
- * change something, and begins the next only when the last answer has left. So a client that
- * pipelines or stops reading holds one read of input and one answer, and those for a limited time.
+ * One client's socket. It takes requests one at a time, as RFC 9112 (9.3.2) asks for requests that
+ * change something, and begins the next only when the last answer has been written. So a client
+ * that pipelines or stops reading holds one read of input and one answer, and only for a limited
+ * time.
  *
- * <p>Bodies of messages and long answers have reservations in a {@link HttpBudget}. All else that
- * the connection holds is reported to the node, which closes connections if together they hold too
- * much.
+ * <p>Bodies of messages and long answers have reservations in an {@link HttpBudget}. All other
+ * memory that the connection holds is reported to the node, which closes connections if together
+ * they hold too much.
  */
 public final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** What all connections of a node have in common. */
@@ -53,14 +54,14 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private record AwaitingHead() implements State {}
 
-  private record AwaitingGate(Request request) implements State {}
+  private record AwaitingAuthorization(Request request) implements State {}
 
-  /** For the node's publishes to drain, and then for memory for the body. */
-  private record AwaitingRoom(Loop.Timer place) implements State {}
+  /** Waiting for the node's congestion to end, and then for memory for the body. */
+  private record AwaitingRoom(Loop.Timer queuedWait) implements State {}
 
   private record AwaitingBody(Request request, String user, Body body) implements State {}
 
-  /** The route or the socket has the next move. */
+  /** Waiting for the route to answer, or for the answer to be written. */
   private record Busy() implements State {}
 
   private record Closing() implements State {}
@@ -68,12 +69,15 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final long FIRST_REQUEST_NANOS = Nanos.seconds(10);
   private static final long IDLE_NANOS = Nanos.seconds(300);
   public static final long TRANSFER_NANOS = Nanos.seconds(60);
-  private static final long ROOM_NANOS = Nanos.seconds(10);
+  private static final long MEMORY_WAIT_NANOS = Nanos.seconds(10);
   private static final long LINGER_NANOS = Nanos.seconds(2);
   private static final long DEADLINE_CHECK_NANOS = Nanos.seconds(10);
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
-  /** Every answer to a change is shorter, so that what was done is never reported as not done. */
+  /**
+   * An answer up to this size is sent without a reservation. Every answer to a change is this
+   * short, so a change that was made is never answered with 503 for lack of memory.
+   */
   private static final int ALWAYS_SENT_BYTES = 1024;
 
   private final Shared shared;
@@ -87,7 +91,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private Loop.Timer deadlineCheck;
   private boolean advancing;
 
-  // Of the request in hand.
+  // The state of the current request.
   private @Nullable Exchange exchange;
   private boolean keepAlive;
   private boolean headOnly;
@@ -125,7 +129,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** A reset or a failed handshake is the client's affair, and not worth a line in the log. */
+  /** A reset or a failed TLS handshake is the client's problem, so it is not logged. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof AssertionError) {
@@ -150,7 +154,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (isClosing()) {
       parser.discard();
     }
-    // Reading goes on while a route works, so that the usual request costs no system call here.
+    // Reading stays on while a route works, because switching it off and on would cost each request
+    // system calls.
     boolean reads = wantsInput() || !(parser.hasInput() || state instanceof AwaitingRoom);
     channel.config().setAutoRead(reads);
     reportHeldBytes();
@@ -193,13 +198,14 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     Request request = shared.router().match(head);
     checkSize(request, declaredBytes);
     openToAnyone = request.needed() instanceof Permission.None;
-    // The request is kept in the state alone, so a slow gate holds none of a closed connection's.
-    enter(new AwaitingGate(request), NO_DEADLINE);
+    // Only the state refers to the request, so a slow authorizer does not keep it in memory after
+    // the connection has closed.
+    enter(new AwaitingAuthorization(request), NO_DEADLINE);
     admit(request, this::admitted, this::refuse);
   }
 
   private void admitted(String user) {
-    if (!(state instanceof AwaitingGate(Request request))) {
+    if (!(state instanceof AwaitingAuthorization(Request request))) {
       return;
     }
     if (!request.route().carriesMessages()) {
@@ -222,8 +228,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void awaitRoom(Loop.Timer place) {
-    enter(new AwaitingRoom(place), ROOM_NANOS);
+  private void awaitRoom(Loop.Timer queuedWait) {
+    enter(new AwaitingRoom(queuedWait), MEMORY_WAIT_NANOS);
     advance();
   }
 
@@ -272,7 +278,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** It cannot wait for room: bodies that all hold some and wait for more would wait for ever. */
+  /**
+   * Grows a chunked body, or refuses the request at once if there is no memory. Waiting could
+   * deadlock, with every body holding some memory and waiting for more.
+   */
   private void growChunkedBody(Request request, Body body, int neededBytes) {
     checkSize(request, neededBytes);
     int capacity = Math.clamp(2L * body.capacity(), neededBytes, request.route().maxBodyBytes());
@@ -301,7 +310,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     reply(problem.response(), null);
   }
 
-  /** What a stranger can ask for is charged to its connection, so it takes no room from users. */
+  /**
+   * Sends an answer. One that needs no sign-in is charged to its connection, so that
+   * unauthenticated clients cannot use up the budget for answers.
+   */
   void reply(Response response) {
     int bytes = response.message().content().readableBytes();
     if (bytes <= ALWAYS_SENT_BYTES || openToAnyone) {
@@ -316,7 +328,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Releases {@code room} when the answer has left. */
+  /** Releases {@code room} when the answer has been written. */
   void reply(Response response, HttpBudget.@Nullable Reservation room) {
     releaseUnstarted();
     FullHttpResponse message = response.message();
@@ -353,7 +365,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     return state instanceof Closing;
   }
 
-  /** {@code next} runs when the message has left, or never will. */
+  /** {@code next} runs when the message has been written, or the write has failed. */
   private void send(HttpContent message, HttpBudget.@Nullable Reservation room, Runnable next) {
     int bytes = message.content().readableBytes();
     enter(new Busy(), TRANSFER_NANOS);
@@ -383,7 +395,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     next.run();
   }
 
-  /** Pipelined requests of all clients take turns, a few in each cycle, or they would fill it. */
+  /**
+   * Goes on to the next request. Pipelined requests of all clients take turns, a few in each cycle,
+   * so that they cannot monopolize the loop.
+   */
   private void awaitHead() {
     exchange = null;
     unreservedBodyBytes = 0;
@@ -405,7 +420,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Closing a socket that has unread input resets it, and the client might lose the answer. */
+  /**
+   * Closes the connection after its last answer. Closing a socket with unread input resets it, and
+   * the client might lose the answer, so in that case input is discarded for a while first.
+   */
   private void finish() {
     if (!bodyUnread) {
       close();
@@ -437,10 +455,13 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Gives up what a request holds before it reaches its route. After that, the route holds it. */
+  /**
+   * Releases what a request holds before it reaches its route. From then on its {@link Exchange}
+   * does the releasing.
+   */
   private void releaseUnstarted() {
-    if (state instanceof AwaitingRoom(Loop.Timer place)) {
-      place.cancel();
+    if (state instanceof AwaitingRoom(Loop.Timer queuedWait)) {
+      queuedWait.cancel();
     } else if (state instanceof AwaitingBody awaited) {
       awaited.body().drop();
     }
@@ -454,7 +475,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
-  /** Starts below any TLS handler, which would wait for the client to read its goodbye. */
+  /**
+   * Closes the socket at once. This bypasses any TLS handler, which would wait for the client to
+   * read its close_notify.
+   */
   private void abort() {
     ChannelHandlerContext lowest = channel.pipeline().firstContext();
     (lowest == null ? channel : lowest).close();

@@ -5,11 +5,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Threads for work that would hold up the loop. A connection has one task here at most, and what a
- * task holds is counted in a {@link HttpBudget}; those bound the queue.
+ * Threads for work that would hold up the loop. The queue is bounded because a connection has at
+ * most one task here, and a task's memory is counted in an {@link HttpBudget}.
  */
 public final class HttpWorkers {
-  /** A client that hangs up leaves its task behind, and an answer to render is in no budget. */
+  /**
+   * Renders need a limit of their own: they are in no budget, and a client that hangs up leaves its
+   * task in the queue.
+   */
   private static final int MAX_RENDERS = 256;
 
   private final Executor threads;
@@ -21,7 +24,9 @@ public final class HttpWorkers {
     this.loop = loop;
   }
 
-  /** Takes a place for an answer that is to be rendered, if there is one. */
+  /**
+   * Counts one more render in progress. Returns false, and counts nothing, if the limit is reached.
+   */
   boolean beginRender() {
     boolean room = renders < MAX_RENDERS;
     renders += room ? 1 : 0;

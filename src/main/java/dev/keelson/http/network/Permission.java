@@ -3,7 +3,8 @@ package dev.keelson.http.network;
 import org.apache.kafka.common.acl.AclOperation;
 
 /**
- * What a request needs, in the terms of Kafka's access rules, so that one set serves both doors.
+ * The permission that a request needs, in the terms of Kafka's ACLs, so that one set of rules
+ * serves both Kafka and HTTP.
  */
 public sealed interface Permission {
   /** Nothing, not even signing in. */

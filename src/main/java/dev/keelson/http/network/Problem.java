@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** An error, in the form of RFC 9457. A route may throw one, and the client gets it. */
 public final class Problem extends RuntimeException {
-  /** What a client may act on. Each name is part of the API. */
+  /** The kinds of error that a client can tell apart. Each name is part of the API. */
   public enum Kind {
     BAD_REQUEST(400, "The request is malformed"),
     UNIDENTIFIED(401, "Sign in"),
@@ -20,7 +20,7 @@ public final class Problem extends RuntimeException {
     SEQUENCE_GAP(409, "A sequence number was skipped"),
     CONFLICT(409, "The cluster's state does not allow it"),
     TOO_LARGE(413, "The body is too large"),
-    OUT_OF_RANGE(416, "The offset is not in the stream"),
+    OUT_OF_RANGE(416, "The offset is not in the partition"),
     UNREADABLE_BATCH(422, "A stored batch cannot be unpacked"),
     INTERNAL(500, "The node failed to answer"),
     UNAVAILABLE(503, "Not done: try again"),
@@ -61,7 +61,7 @@ public final class Problem extends RuntimeException {
     return new Problem(Kind.UNAVAILABLE, detail).withHeader(HttpHeaderNames.RETRY_AFTER, "1");
   }
 
-  /** Nobody hears this one. It only ends the work on a request. */
+  /** Never sent, since the client has gone. It is thrown only to end the work on a request. */
   public static Problem clientGone() {
     return unavailable("The client has gone.");
   }

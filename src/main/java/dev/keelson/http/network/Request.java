@@ -36,7 +36,7 @@ public record Request(
         return value;
       }
     } catch (NumberFormatException e) {
-      // The advice below fits this too.
+      // Reported below, like a number that is out of range.
     }
     throw Problem.badRequest(
         what + " is '" + text + "'. Give a whole number from " + min + " to " + max + ".");

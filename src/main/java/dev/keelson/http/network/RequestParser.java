@@ -17,15 +17,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's input. Parsed, a request can be thirty times its size, so input stays as bytes
- * until the connection asks for the next part. In a pipeline, Netty's decoder would parse all of
- * it.
+ * Parses one connection's input on demand. A parsed request can take thirty times its size, so
+ * input stays as bytes until the connection asks for the next part. That is why Netty's decoder is
+ * not in the channel's pipeline, where it would parse all input as it arrives.
  */
 final class RequestParser {
-  /** Headers, trailers and query parameters together. */
+  /** The limit on a request's headers, trailers and query parameters together. */
   static final int MAX_FIELDS = 100;
 
-  /** The objects around a field's text. */
+  /** The memory of the objects that hold one parsed field, apart from its text. */
   private static final int FIELD_BYTES = 160;
 
   /** Netty's limits on the first line, the headers and the trailers add up to this. */
@@ -41,11 +41,11 @@ final class RequestParser {
   private Decoder decoder = new Decoder();
   private ByteBuf unread = Unpooled.EMPTY_BUFFER;
 
-  // Of the request in hand.
+  // The size of the current request.
   private long textBytes;
   private int fields;
 
-  /** Takes over {@code arrived}. */
+  /** Takes ownership of {@code arrived}. */
   void add(ChannelHandlerContext context, ByteBuf arrived) {
     unread = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), unread, arrived);
   }
@@ -80,7 +80,10 @@ final class RequestParser {
     fields = 0;
   }
 
-  /** Keeps no more of the socket's read buffer than it needs, and returns all that is held. */
+  /**
+   * Shrinks the input buffer to what is unread, and returns the bytes of memory that the parser
+   * holds.
+   */
   long compact() {
     if (!unread.isReadable()) {
       unread.release();
@@ -110,7 +113,10 @@ final class RequestParser {
     }
   }
 
-  /** What its hooks throw comes out as a part whose decoding has failed. */
+  /**
+   * Netty's decoder, counting fields. If an overridden method throws, Netty emits a part whose
+   * decoding has failed.
+   */
   private final class Decoder extends HttpRequestDecoder {
     void decodeOnce(ChannelHandlerContext context) {
       try {

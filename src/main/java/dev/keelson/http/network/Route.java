@@ -8,11 +8,11 @@ import java.util.function.Function;
 import org.apache.kafka.common.acl.AclOperation;
 
 /**
- * One operation of the API. There is no way to make one without saying what it needs.
+ * One operation of the API. Every route must state the permission that it needs.
  *
- * @param path its segments; a {@code *} stands for a name
- * @param needs the permission, given that name
- * @param carriesMessages whether its body may be large, and waits while the node is congested
+ * @param path the path's segments; a {@code *} stands for a name
+ * @param needs gives the permission that is needed for that name
+ * @param carriesMessages whether the body may be large, and must wait while the node is congested
  */
 public record Route(
     HttpMethod method,

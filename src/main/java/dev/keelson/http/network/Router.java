@@ -59,7 +59,10 @@ public final class Router {
     return true;
   }
 
-  /** A browser that is signed in to the console would lend its credentials to any site's form. */
+  /**
+   * Guards against cross-site request forgery: a browser that is signed in to the console would
+   * send its credentials with any site's form.
+   */
   private static void refuseOtherSites(HttpRequest head) {
     String origin = head.headers().get(HttpHeaderNames.ORIGIN);
     if (origin != null && !origin.endsWith("://" + head.headers().get(HttpHeaderNames.HOST))) {

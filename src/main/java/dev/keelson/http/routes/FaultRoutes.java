@@ -18,15 +18,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Switches the fault layer of any node, so that one console can. It never says what is switched on:
- * like everything else, an operator learns that from the disk's latency.
+ * Injects disk faults on any node, through a peer RPC, so that one console can control them all. No
+ * route says which faults are on: an operator sees a fault in the disk's latency, as with a real
+ * one.
  */
 public final class FaultRoutes {
   private static final long MAX_DELAY_MILLIS = 600_000;
   private static final long TIMEOUT_NANOS = Nanos.seconds(5);
 
   /** The body of a PUT: a delay for some or all syncs, or a stall of every call. */
-  record Wanted(@Nullable Long syncDelayMillis, @Nullable Double percent, @Nullable Boolean stall) {
+  record FaultRequest(
+      @Nullable Long syncDelayMillis, @Nullable Double percent, @Nullable Boolean stall) {
     ByteBuffer encode() {
       if (Objects.equals(stall, true) && syncDelayMillis == null && percent == null) {
         return message(true, 0, 0);
@@ -71,7 +73,7 @@ public final class FaultRoutes {
             Route.onCluster(ALTER),
             exchange ->
                 exchange.offLoop(
-                    () -> Json.read(exchange.body().bytes(), Wanted.class).encode(),
+                    () -> Json.read(exchange.body().bytes(), FaultRequest.class).encode(),
                     fault -> send(exchange, fault))),
         Route.of(
             "DELETE /v1/nodes/*/fault",
@@ -110,7 +112,7 @@ public final class FaultRoutes {
             });
   }
 
-  /** 1 if it was applied. */
+  /** Returns the RPC's answer: 1 if the fault was applied, or 0 if this node has no fault layer. */
   private byte apply(Fault fault) {
     if (disk == null) {
       return 0;

@@ -10,13 +10,13 @@ import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.status.NodeSummary;
-import dev.keelson.status.Overview;
+import dev.keelson.status.StatusCollector;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 
 /** The cluster's members: listing, draining and removing them. */
-public record NodeRoutes(Commands commands, Overview overview) {
+public record NodeRoutes(ControllerCommands commands, StatusCollector collector) {
   public List<Route> routes() {
     return List.of(
         Route.of("GET /v1/nodes", Route.onCluster(DESCRIBE), this::list),
@@ -26,7 +26,7 @@ public record NodeRoutes(Commands commands, Overview overview) {
   }
 
   private void list(Exchange exchange) {
-    List<NodeSummary> members = overview.members();
+    List<NodeSummary> members = collector.members();
     exchange.replyFromWorker(() -> Response.json(Map.of("nodes", members)));
   }
 

@@ -12,7 +12,7 @@ import dev.keelson.http.network.Route;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
-import dev.keelson.status.Monitor;
+import dev.keelson.status.NodeMonitor;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class PublishRoutes {
   /** Below this, copying and checksumming a body costs less than a trip to another thread. */
   private static final int INLINE_BYTES = 32 << 10;
 
-  private interface Form {
+  private interface BodyFormat {
     List<SimpleRecord> messagesIn(byte[] body);
   }
 
@@ -31,16 +31,19 @@ public final class PublishRoutes {
 
   private final Loop loop;
   private final Partitions partitions;
-  private final TopicLookup catalog;
-  private final Monitor monitor;
+  private final TopicLookup topics;
+  private final NodeMonitor monitor;
 
-  /** A body was let in when there was room, but others may have filled it while this one came. */
+  /**
+   * Holds publishes back while the node is congested. The connection checked that before reading
+   * the body, but congestion may have begun since.
+   */
   private final AdmissionQueue congestion;
 
-  public PublishRoutes(Loop loop, Partitions partitions, TopicLookup catalog, Monitor monitor) {
+  public PublishRoutes(Loop loop, Partitions partitions, TopicLookup topics, NodeMonitor monitor) {
     this.loop = loop;
     this.partitions = partitions;
-    this.catalog = catalog;
+    this.topics = topics;
     this.monitor = monitor;
     congestion = new AdmissionQueue(loop, partitions::isCongested);
   }
@@ -57,32 +60,35 @@ public final class PublishRoutes {
     String text = exchange.request().parameter("key");
     byte[] key = text == null ? null : text.getBytes(UTF_8);
     long nowMillis = loop.wallMillis();
-    Form raw = body -> List.of(new SimpleRecord(nowMillis, key, body));
-    catalog.find(exchange, topic -> new Publish(exchange, topic, raw, false).sendFrom(0));
+    BodyFormat raw = body -> List.of(new SimpleRecord(nowMillis, key, body));
+    topics.find(exchange, topic -> new Publish(exchange, topic, raw, false).sendFrom(0));
   }
 
   private void publishBatch(Exchange exchange) {
     long nowMillis = loop.wallMillis();
-    Form json = body -> Upload.parse(body, nowMillis);
-    catalog.find(exchange, topic -> new Publish(exchange, topic, json, true).sendFrom(0));
+    BodyFormat json = body -> BatchBodyParser.parse(body, nowMillis);
+    topics.find(exchange, topic -> new Publish(exchange, topic, json, true).sendFrom(0));
   }
 
-  /** One request's messages, until each is known to be saved or there is a reason to stop. */
+  /**
+   * The publishing of one request's messages. If the first of them turn out to be saved already,
+   * the rest are sent again as a shorter batch, in a second round.
+   */
   private final class Publish {
     private final Exchange exchange;
     private final Topic topic;
     private final long partitionId;
     private final HttpProducer producer;
-    private final Form form;
+    private final BodyFormat form;
     private final boolean batchForm;
     private final long startNanos = loop.nanos();
     private int messages;
 
-    Publish(Exchange exchange, Topic topic, Form form, boolean batchForm) {
+    Publish(Exchange exchange, Topic topic, BodyFormat form, boolean batchForm) {
       TopicLookup.refuseInternal(topic);
       this.exchange = exchange;
       this.topic = topic;
-      this.partitionId = catalog.partitionOf(topic, exchange.request());
+      this.partitionId = topics.partitionOf(topic, exchange.request());
       this.producer = HttpProducer.of(exchange.user(), exchange.request());
       this.form = form;
       this.batchForm = batchForm;
@@ -103,7 +109,10 @@ public final class PublishRoutes {
       }
     }
 
-    /** The body is parsed anew for a second round: parsed, it may be many times its size. */
+    /**
+     * Builds the batch. A second round parses the body again, because the parsed messages may be
+     * many times its size and so are not kept.
+     */
     private Packed pack(byte[] body, int saved) {
       List<SimpleRecord> all = form.messagesIn(body);
       return new Packed(producer.batchOf(all, saved), all.size());
@@ -128,8 +137,10 @@ public final class PublishRoutes {
     }
 
     /**
-     * From here the stream's own budget pays for the batch, and a stalled stream can fill only part
-     * of that one. So the body, which a second round would need, must not keep others waiting.
+     * Hands the batch to its partition, whose budget covers it from here on. A stalled partition
+     * can fill only part of that budget, but could fill all of the budget for bodies. So the body,
+     * which only a second round would need, is given up as soon as another request needs its
+     * memory.
      */
     private void publish(Packed packed, int saved) {
       int bytes = packed.batch().remaining();
@@ -157,7 +168,7 @@ public final class PublishRoutes {
                 Problem.Kind.OUTCOME_UNKNOWN,
                 "A node was lost, and with it word of whether this request or an earlier one"
                     + " stored the message. Send it again with the same Sequence.");
-        // After a trim, the offset is not that of the request's first message.
+        // In a second round, the offset is not that of the request's first message.
         case Outcome.Duplicate(long offset, _) -> acknowledge(saved == 0 ? offset : -1, messages);
         case Outcome.OutOfSequence(int expected) -> resumeAt(expected, saved);
         case Outcome.Refused(Outcome.Reason reason) -> throw refusal(reason);
@@ -171,7 +182,10 @@ public final class PublishRoutes {
       }
     }
 
-    /** Each round skips more than the last, so this ends. */
+    /**
+     * Handles a sequence number that the leader did not expect, by skipping the messages that are
+     * saved already. Each round skips more than the last, so the rounds end.
+     */
     private void resumeAt(int expected, int saved) {
       long overlap = (long) expected - producer.sequence();
       if (overlap >= messages) {
@@ -203,13 +217,13 @@ public final class PublishRoutes {
   private static Problem refusal(Outcome.Reason reason) {
     return switch (reason) {
       case NO_LEADER ->
-          Problem.unavailable("Not stored: this node can reach no leader for the stream.");
+          Problem.unavailable("Not stored: this node can reach no leader for the partition.");
       case OVERLOADED ->
-          Problem.unavailable("Not stored: the stream has too much waiting for its disks.");
+          Problem.unavailable("Not stored: the partition has too much waiting for its disks.");
       case DISK_FULL ->
           new Problem(
               Problem.Kind.DISK_FULL,
-              "Not stored: the stream's disks are full. Shorten retention, or add a node.");
+              "Not stored: the partition's disks are full. Shorten retention, or add a node.");
       case FENCED ->
           new Problem(Problem.Kind.CONFLICT, "Not stored: another producer has this Producer-Id.");
     };

@@ -19,17 +19,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reading, on any node: a page by long poll, or server-sent events without end. Only a read tells
- * how large a page is. So a reader that then finds no room keeps nothing but the size, waits for a
- * reservation, and reads again.
+ * Reading, on any node: one page by long poll, or server-sent events without end. A page's size is
+ * known only after its batches have been read. A reader that then finds no memory drops the
+ * batches, waits for a reservation of that size, and reads again.
  */
 public final class ReadRoutes {
   private static final int MAX_LIMIT = 10_000;
   private static final long DEFAULT_WAIT_SECONDS = 20;
   private static final long MAX_WAIT_SECONDS = 60;
   private static final long RETRY_NANOS = Nanos.millis(50);
-  private static final long PATIENCE_NANOS = Nanos.seconds(5);
-  private static final long ROOM_NANOS = Nanos.seconds(30);
+  private static final long RETRY_TIMEOUT_NANOS = Nanos.seconds(5);
+  private static final long MEMORY_WAIT_NANOS = Nanos.seconds(30);
   private static final long NOT_FAILING = Long.MAX_VALUE;
 
   /** Readers outlive their connections by a little, so the limit on those does not bound them. */
@@ -37,7 +37,7 @@ public final class ReadRoutes {
 
   private final Loop loop;
   private final Partitions partitions;
-  private final TopicLookup catalog;
+  private final TopicLookup topics;
   private final HttpBudget pages;
   private final TailWaiters tails;
   private int readers;
@@ -45,12 +45,12 @@ public final class ReadRoutes {
   public ReadRoutes(
       Loop loop,
       Partitions partitions,
-      TopicLookup catalog,
+      TopicLookup topics,
       HttpBudget pages,
       HttpBudget tailCopies) {
     this.loop = loop;
     this.partitions = partitions;
-    this.catalog = catalog;
+    this.topics = topics;
     this.pages = pages;
     tails = new TailWaiters(loop, partitions, tailCopies);
   }
@@ -65,9 +65,9 @@ public final class ReadRoutes {
     }
     readers++;
     exchange.whenAnswered(() -> readers--);
-    catalog.find(
+    topics.find(
         exchange,
-        topic -> new Reader(exchange, catalog.partitionOf(topic, exchange.request())).begin());
+        topic -> new Reader(exchange, topics.partitionOf(topic, exchange.request())).begin());
   }
 
   private final class Reader {
@@ -81,16 +81,19 @@ public final class ReadRoutes {
     private Loop.Timer waitTimer = () -> {};
     private final TailWaiters.Waiter waiter = this::woken;
 
-    // For the next page.
+    // The state of the page that is being prepared.
     private HttpBudget.@Nullable Reservation room;
-    private Loop.@Nullable Timer placeInLine;
+    private Loop.@Nullable Timer queuedWait;
     private Runnable releaseTail = () -> {};
     private int maxReadBytes = TailWaiters.READ_BYTES;
 
-    /** What an attempt to render the page has shown that it needs, or else 0. */
+    /** The memory that a failed attempt to render this page showed it to need, or else 0. */
     private long renderBytes;
 
-    /** Whether the client asked for a place in the stream, rather than for this very offset. */
+    /**
+     * Whether the client asked for a relative position, such as the start, rather than an exact
+     * offset. If retention deletes that offset meanwhile, the read moves up instead of failing.
+     */
     private boolean approximate;
 
     Reader(Exchange exchange, long partitionId) {
@@ -124,7 +127,10 @@ public final class ReadRoutes {
       }
     }
 
-    /** No stream has this offset, and the refusal says which it does have. */
+    /**
+     * Begins {@code messages} before the end. It finds the end by reading at an impossible offset,
+     * since the refusal gives the valid range.
+     */
     private void beginBeforeEnd(long messages) {
       ask(
           Long.MAX_VALUE,
@@ -146,7 +152,8 @@ public final class ReadRoutes {
     private void ask(long at, Consumer<ReadResult> then) {
       checkStillWanted();
       if (room != null) {
-        // The stream's disk or leader may be stalled, and other streams' readers need the room.
+        // The partition's disk or leader may be stalled, and readers of other partitions need the
+        // memory.
         room.markStalled(this::releaseRoom);
       }
       partitions.read(
@@ -176,7 +183,7 @@ public final class ReadRoutes {
             if (!(result instanceof ReadResult.Batches copy)) {
               leaveTail();
               retry(this::read);
-            } else if (!pollsOn(copy) && reserveFor(copy, () -> render(copy))) {
+            } else if (!keepsPolling(copy) && reserveFor(copy, () -> render(copy))) {
               render(copy);
             }
           });
@@ -185,7 +192,7 @@ public final class ReadRoutes {
     private void received(ReadResult result) {
       switch (result) {
         case ReadResult.Batches found -> {
-          if (!pollsOn(found) && reserveFor(found, this::read)) {
+          if (!keepsPolling(found) && reserveFor(found, this::read)) {
             render(TailWaiters.copyOf(found));
           }
         }
@@ -203,8 +210,10 @@ public final class ReadRoutes {
       }
     }
 
-    /** A long poll that has found nothing goes on waiting, for as long as it asked to. */
-    private boolean pollsOn(ReadResult.Batches found) {
+    /**
+     * If a long poll has found nothing and has time left, makes it wait for more and returns true.
+     */
+    private boolean keepsPolling(ReadResult.Batches found) {
       if (events || TailWaiters.sizeOf(found) > 0 || loop.nanos() >= waitUntilNanos) {
         return false;
       }
@@ -215,10 +224,13 @@ public final class ReadRoutes {
       return true;
     }
 
-    /** False if there is no room yet for the batches and their page. {@code later} then runs. */
+    /**
+     * Reserves memory for the batches and their page. Returns false if there is none yet, in which
+     * case {@code later} runs once there is.
+     */
     private boolean reserveFor(ReadResult.Batches found, Runnable later) {
       int foundBytes = TailWaiters.sizeOf(found);
-      long bytes = foundBytes + Math.max(renderBytes, Page.usualRoomFor(foundBytes));
+      long bytes = foundBytes + Math.max(renderBytes, MessagePage.usualRoomFor(foundBytes));
       if (room == null || room.bytes() < bytes) {
         releaseRoom();
         room = pages.tryReserve(bytes);
@@ -229,19 +241,19 @@ public final class ReadRoutes {
       }
       // A second read must not bring more than is being reserved.
       maxReadBytes = Math.clamp(foundBytes, 1, TailWaiters.READ_BYTES);
-      placeInLine =
+      queuedWait =
           pages.await(
               bytes,
               granted -> {
                 room = granted;
-                placeInLine = null;
+                queuedWait = null;
                 waitTimer.cancel();
                 failingSinceNanos = NOT_FAILING;
                 exchange.attempt(later);
               });
       waitTimer =
           loop.schedule(
-              ROOM_NANOS,
+              MEMORY_WAIT_NANOS,
               () -> exchange.fail(Problem.unavailable("This node has too many pages unread.")));
       return false;
     }
@@ -251,7 +263,7 @@ public final class ReadRoutes {
       long from = offset;
       long roomBytes = Objects.requireNonNull(room).bytes() - TailWaiters.sizeOf(copy);
       exchange.offLoop(
-          () -> Page.of(copy, from, limit, events, roomBytes),
+          () -> MessagePage.of(copy, from, limit, events, roomBytes),
           page -> {
             if (page.neededBytes() <= roomBytes) {
               Objects.requireNonNull(room).shrinkTo(page.heldBytes());
@@ -268,7 +280,7 @@ public final class ReadRoutes {
           });
     }
 
-    private void send(Page page, long endOffset) {
+    private void send(MessagePage page, long endOffset) {
       HttpBudget.Reservation pageRoom = Objects.requireNonNull(room);
       room = null;
       if (!events) {
@@ -283,9 +295,12 @@ public final class ReadRoutes {
       exchange.sendEvents(page.text(), pageRoom, offset < endOffset ? this::read : this::awaitMore);
     }
 
-    /** Whatever else the reader may be waiting for ends soon, and finds the client gone. */
+    /**
+     * Ends a reader whose client has gone, if it is waiting for memory or for new messages. Any
+     * other wait ends soon, and the reader then finds the client gone.
+     */
     private void stopWaiting() {
-      if (placeInLine != null || tails.cancel(partitionId, offset, waiter)) {
+      if (queuedWait != null || tails.cancel(partitionId, offset, waiter)) {
         throw Problem.clientGone();
       }
     }
@@ -293,8 +308,8 @@ public final class ReadRoutes {
     private void end() {
       readers--;
       waitTimer.cancel();
-      if (placeInLine != null) {
-        placeInLine.cancel();
+      if (queuedWait != null) {
+        queuedWait.cancel();
       }
       leaveTail();
       releaseRoom();
@@ -317,10 +332,10 @@ public final class ReadRoutes {
         throw Problem.unavailable("This node can reach none of its peers. Try another.");
       }
       failingSinceNanos = Math.min(failingSinceNanos, loop.nanos());
-      if (loop.nanos() - failingSinceNanos > PATIENCE_NANOS) {
-        throw Problem.unavailable("The stream's leader cannot be reached, or is too busy.");
+      if (loop.nanos() - failingSinceNanos > RETRY_TIMEOUT_NANOS) {
+        throw Problem.unavailable("The partition's leader cannot be reached, or is too busy.");
       }
-      // At random, or a crowd that failed together would come back together.
+      // The delay is random, so that readers that failed together do not all retry together.
       loop.schedule(loop.random().nextLong(2 * RETRY_NANOS), () -> exchange.attempt(step));
     }
 
@@ -328,7 +343,7 @@ public final class ReadRoutes {
       if (exchange.isAbandoned()) {
         throw Problem.clientGone();
       }
-      if (!catalog.exists(partitionId)) {
+      if (!topics.exists(partitionId)) {
         throw TopicLookup.noSuchStream(exchange.request().name());
       }
     }

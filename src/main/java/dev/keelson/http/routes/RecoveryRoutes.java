@@ -12,7 +12,10 @@ import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import java.util.List;
 
-/** Going on with partitions that have lost their majority. It works on a node that is not ready. */
+/**
+ * Plans and carries out the recovery of partitions that have lost their majority. These routes work
+ * even on a node that is not ready.
+ */
 public record RecoveryRoutes(Cluster cluster) {
   public List<Route> routes() {
     return List.of(

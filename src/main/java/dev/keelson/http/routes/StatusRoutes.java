@@ -7,16 +7,16 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.metrics.Metrics;
-import dev.keelson.status.Monitor;
+import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.NodeStatus;
-import dev.keelson.status.Overview;
+import dev.keelson.status.StatusCollector;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** How this node and the cluster are doing. Every answer comes from memory. */
-public record StatusRoutes(Monitor monitor, Metrics metrics, Overview overview) {
+public record StatusRoutes(NodeMonitor monitor, Metrics metrics, StatusCollector collector) {
   public List<Route> routes() {
     return List.of(
         Route.of("GET /healthz", Route.anyone(), exchange -> exchange.reply(Response.text("ok\n"))),
@@ -48,7 +48,7 @@ public record StatusRoutes(Monitor monitor, Metrics metrics, Overview overview) 
   }
 
   private void cluster(Exchange exchange) {
-    overview.status(
+    collector.status(
         exchange::isAbandoned,
         status -> exchange.replyFromWorker(() -> Response.json(status.get())));
   }

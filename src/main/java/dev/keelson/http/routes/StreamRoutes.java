@@ -18,7 +18,7 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
-import dev.keelson.status.Overview;
+import dev.keelson.status.StatusCollector;
 import dev.keelson.status.StreamList;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Creating, listing, describing, changing and deleting streams. */
 public final class StreamRoutes {
   /** The body of a PUT. What it leaves out takes its default. */
-  record Wanted(
+  record CreateRequest(
       @Nullable Integer partitions,
       @Nullable Integer replicas,
       @Nullable Long retentionMillis,
@@ -61,7 +61,7 @@ public final class StreamRoutes {
   }
 
   /** The body of a PATCH. What it leaves out stays as it is. */
-  record Changes(
+  record AlterRequest(
       @Nullable Long retentionMillis,
       @Nullable Long retentionBytes,
       @Nullable Integer maxMessageBytes) {
@@ -72,18 +72,18 @@ public final class StreamRoutes {
     }
   }
 
-  record Created(String name, int partitions, int replicas, boolean created) {}
+  record CreateResponse(String name, int partitions, int replicas, boolean created) {}
 
   private final Cluster cluster;
-  private final TopicLookup catalog;
-  private final Commands commands;
-  private final Overview overview;
+  private final TopicLookup topics;
+  private final ControllerCommands commands;
+  private final StatusCollector collector;
 
-  public StreamRoutes(Cluster cluster, TopicLookup catalog, Overview overview) {
+  public StreamRoutes(Cluster cluster, TopicLookup topics, StatusCollector collector) {
     this.cluster = cluster;
-    this.catalog = catalog;
-    this.commands = new Commands(cluster);
-    this.overview = overview;
+    this.topics = topics;
+    this.commands = new ControllerCommands(cluster);
+    this.collector = collector;
   }
 
   public List<Route> routes() {
@@ -104,7 +104,7 @@ public final class StreamRoutes {
       throw Problem.badRequest(Verdict.INVALID_NAME.explanation());
     }
     exchange.offLoop(
-        () -> Json.read(exchange.body().bytes(), Wanted.class),
+        () -> Json.read(exchange.body().bytes(), CreateRequest.class),
         wanted ->
             commands.submit(
                 exchange,
@@ -113,10 +113,10 @@ public final class StreamRoutes {
   }
 
   /** A device may send its PUT at every boot, so finding what it asked for is a success. */
-  private void created(Exchange exchange, Wanted wanted, Verdict verdict) {
+  private void created(Exchange exchange, CreateRequest wanted, Verdict verdict) {
     String name = exchange.request().name();
     if (verdict != Verdict.ALREADY_EXISTS) {
-      Commands.expectDone(verdict, TopicLookup.noSuchStream(name));
+      ControllerCommands.expectDone(verdict, TopicLookup.noSuchStream(name));
     }
     Topic topic = cluster.metadata().topic(name);
     Placement first = topic == null ? null : cluster.metadata().placement(topic.partitionId(0));
@@ -127,7 +127,7 @@ public final class StreamRoutes {
     if (!isNew && !wanted.isMetBy(topic, first)) {
       throw new Problem(Problem.Kind.CONFLICT, name + " exists already, with other settings.");
     }
-    var answer = new Created(name, topic.partitions(), first.slots().size(), isNew);
+    var answer = new CreateResponse(name, topic.partitions(), first.slots().size(), isNew);
     exchange.offLoop(
         () -> Response.json(isNew ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, answer),
         exchange::reply);
@@ -135,7 +135,7 @@ public final class StreamRoutes {
 
   private void alter(Exchange exchange) {
     exchange.offLoop(
-        () -> Json.read(exchange.body().bytes(), Changes.class),
+        () -> Json.read(exchange.body().bytes(), AlterRequest.class),
         changes -> change(exchange, changes::to));
   }
 
@@ -144,7 +144,7 @@ public final class StreamRoutes {
   }
 
   private void change(Exchange exchange, Function<Topic, Command> command) {
-    catalog.find(
+    topics.find(
         exchange,
         topic -> {
           TopicLookup.refuseInternal(topic);
@@ -153,10 +153,10 @@ public final class StreamRoutes {
   }
 
   private void describe(Exchange exchange) {
-    catalog.find(
+    topics.find(
         exchange,
         topic ->
-            overview.describe(
+            collector.describe(
                 List.of(topic),
                 exchange::isAbandoned,
                 views -> reply(exchange, () -> views.get().getFirst())));
@@ -167,11 +167,11 @@ public final class StreamRoutes {
     String prefix = Objects.requireNonNullElse(request.parameter("prefix"), "");
     String after = Objects.requireNonNullElse(request.parameter("after"), "");
     int limit = (int) request.parameter("limit", 1, 500, 100);
-    List<Topic> all = overview.topics();
+    List<Topic> all = collector.topics();
     exchange.offLoop(
         () -> StreamList.Selection.of(all, prefix, after, limit),
         page ->
-            overview.describe(
+            collector.describe(
                 page.topics(),
                 exchange::isAbandoned,
                 views -> reply(exchange, () -> page.listing(views.get()))));

@@ -15,49 +15,56 @@ import java.util.Set;
 import org.agrona.collections.MutableInteger;
 
 /**
- * Waits at the ends of streams. All who wait at one place share one read and one copy of what it
- * brings: otherwise a message would cost its leader its size times the number of listeners.
+ * The readers that wait for new messages at the end of a partition. All that wait at one offset
+ * share one read and one copy of its batches. Otherwise a message would cost its leader its size
+ * times the number of readers.
  */
 final class TailWaiters {
-  /** Then the waiters get an empty answer, and can see whether their clients are still there. */
+  /**
+   * After this long the waiters get an empty answer, and can check whether their clients are still
+   * there.
+   */
   private static final long WAIT_NANOS = Nanos.seconds(10);
 
   static final int READ_BYTES = 256 << 10;
 
-  private record Place(long partitionId, long offset) {}
+  private record Position(long partitionId, long offset) {}
 
-  /** A reader at a stream's end. */
+  /** A reader at the end of a partition. */
   interface Waiter {
     /**
-     * Gets batches, perhaps none, or else Unavailable. It may keep them until it has run {@code
-     * done}, which it must do once.
+     * Receives batches, perhaps none, or else {@code Unavailable}. The waiter must run {@code done}
+     * exactly once, and may use the batches until then.
      */
     void woken(ReadResult result, Runnable done);
   }
 
   private final Partitions partitions;
   private final HttpBudget copies;
-  private final AdmissionQueue pace;
-  private final Map<Place, Set<Waiter>> waiting = new HashMap<>();
+  private final AdmissionQueue wakeUps;
+  private final Map<Position, Set<Waiter>> waiting = new HashMap<>();
 
   TailWaiters(Loop loop, Partitions partitions, HttpBudget copies) {
     this.partitions = partitions;
     this.copies = copies;
-    pace = new AdmissionQueue(loop, () -> false);
+    wakeUps = new AdmissionQueue(loop, () -> false);
   }
 
   void await(long partitionId, long offset, Waiter waiter) {
-    var place = new Place(partitionId, offset);
-    boolean first = !waiting.containsKey(place);
-    waiting.computeIfAbsent(place, _ -> new LinkedHashSet<>()).add(waiter);
+    var position = new Position(partitionId, offset);
+    boolean first = !waiting.containsKey(position);
+    waiting.computeIfAbsent(position, _ -> new LinkedHashSet<>()).add(waiter);
     if (first) {
-      partitions.read(partitionId, offset, READ_BYTES, WAIT_NANOS, result -> wake(place, result));
+      partitions.read(
+          partitionId, offset, READ_BYTES, WAIT_NANOS, result -> wake(position, result));
     }
   }
 
-  /** False if its answer is on the way already. */
+  /**
+   * Removes a waiter. Returns false if it is not waiting, as when its wake-up is already queued.
+   */
   boolean cancel(long partitionId, long offset, Waiter waiter) {
-    Set<Waiter> waiters = waiting.get(new Place(partitionId, offset));
+    Set<Waiter> waiters = waiting.get(new Position(partitionId, offset));
     return waiters != null && waiters.remove(waiter);
   }
 
@@ -72,8 +79,8 @@ final class TailWaiters {
     return found.batches().stream().mapToInt(ByteBuffer::remaining).sum();
   }
 
-  private void wake(Place place, ReadResult result) {
-    Set<Waiter> waiters = waiting.remove(place);
+  private void wake(Position position, ReadResult result) {
+    Set<Waiter> waiters = waiting.remove(position);
     if (waiters == null || waiters.isEmpty()) {
       return;
     }
@@ -88,6 +95,6 @@ final class TailWaiters {
             room.release();
           }
         };
-    waiters.forEach(waiter -> pace.queue(() -> waiter.woken(shared, done)));
+    waiters.forEach(waiter -> wakeUps.queue(() -> waiter.woken(shared, done)));
   }
 }

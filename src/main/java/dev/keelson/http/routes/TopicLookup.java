@@ -9,10 +9,13 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.function.Consumer;
 
-/** Turns the name in a path into a topic, and a {@code partition} parameter into its stream. */
+/** Turns the name in a path into a topic, and a {@code partition} parameter into a partition id. */
 public final class TopicLookup {
-  /** A stream that another node has just created takes a moment to be heard of. */
-  private static final long PATIENCE_NANOS = Nanos.seconds(1);
+  /**
+   * How long to wait for an unknown name, since a stream just created through another node takes a
+   * moment to reach this node's metadata.
+   */
+  private static final long METADATA_WAIT_NANOS = Nanos.seconds(1);
 
   private static final long RECHECK_NANOS = Nanos.millis(20);
 
@@ -26,7 +29,7 @@ public final class TopicLookup {
 
   /** Passes on the topic that the request names, or answers that there is none. */
   void find(Exchange exchange, Consumer<Topic> found) {
-    find(exchange, found, loop.nanos() + PATIENCE_NANOS);
+    find(exchange, found, loop.nanos() + METADATA_WAIT_NANOS);
   }
 
   private void find(Exchange exchange, Consumer<Topic> found, long deadlineNanos) {
@@ -53,8 +56,9 @@ public final class TopicLookup {
   }
 
   /**
-   * The door never picks a partition. Sequence numbers count within one, so a choice that changed
-   * when partitions were added would store a retry twice.
+   * The id of the partition that the request names. The server never picks among several: sequence
+   * numbers count within a partition, so a choice that changed when partitions were added would
+   * store a retry twice.
    */
   long partitionOf(Topic topic, Request request) {
     int last = topic.partitions() - 1;

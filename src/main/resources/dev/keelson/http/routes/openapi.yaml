@@ -364,7 +364,7 @@ components:
     partition:
       name: partition
       in: query
-      description: Required if the stream has more than one.
+      description: Required if the stream has more than one partition.
       schema: {type: integer, minimum: 0}
     producerId:
       name: Producer-Id
@@ -557,7 +557,7 @@ components:
         freeBytes: {type: integer}
     Traffic:
       type: object
-      description: The last whole second of publishing, through both doors.
+      description: The last whole second of publishing, over both Kafka and HTTP.
       properties:
         messagesPerSecond: {type: integer}
         bytesPerSecond: {type: integer}
@@ -566,7 +566,7 @@ components:
         p99Millis: {type: number}
     Event:
       type: object
-      description: A burst of like things on one node.
+      description: A burst of events of one kind on one node.
       properties:
         kind:
           enum: [elected, handed_off, handed_back, handed_over, lost_quorum, catch_up_began, catch_up_ended,
@@ -586,12 +586,12 @@ components:
         follows: {type: integer}
         leaderless: {type: integer}
         underReplicated: {type: integer}
-        holdups:
+        waiting:
           type: object
-          description: Of the streams that it leads, those that keep publishers waiting.
+          description: Of the partitions that it leads, those that keep publishers waiting.
           properties:
-            slowed: &slowed {type: integer, description: Streams that have no majority without a slow disk.}
-            stuck: &stuck {type: integer, description: Streams that have saved nothing for five seconds of trying.}
+            slowed: &slowed {type: integer, description: Partitions that have no majority without a slow disk.}
+            stuck: &stuck {type: integer, description: Partitions that have saved nothing for five seconds of trying.}
             slowNodes: {type: array, items: {type: integer}}
             needRecovery: {type: integer, description: "Its replicas, leading or not, that know most of their voters to have another disk now."}
         leadsController: {type: boolean}
@@ -606,7 +606,7 @@ components:
         askedNode: {type: integer}
         faults: {type: boolean, description: Whether the asked node was started with `--faults`.}
         controller: {type: [integer, "null"]}
-        streams:
+        partitions:
           type: object
           properties:
             total: {type: integer}
@@ -614,8 +614,8 @@ components:
             underReplicated: {type: integer}
             slowed: *slowed
             stuck: *stuck
-            misplaced: {type: integer, description: Streams that could be spread over the racks better than they are.}
-            exposedToRackLoss: {type: integer, description: Streams that would lose their majority with one rack.}
+            misplaced: {type: integer, description: Partitions that could be spread over the racks better than they are.}
+            exposedToRackLoss: {type: integer, description: Partitions that would lose their majority with one rack.}
         traffic: {$ref: "#/components/schemas/Traffic"}
         nodes:
           type: array

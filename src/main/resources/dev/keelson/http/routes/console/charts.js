@@ -38,7 +38,7 @@ export function showCharts(status, now) {
   draw('latency-chart', {
     figure: sample.p99 ? latency(sample.p99) : '–',
     tone: sample.p99 > PROMISE_MILLIS ? 'bad' : '',
-    // One node's streams are too few to move the whole cluster's p99.
+    // One node's partitions are too few to move the whole cluster's p99.
     note: sample.p99 ? `worst: node ${worst.id}, ${latency(worst.traffic.p99Millis)}` : 'nothing is being published',
     scale: linear(Math.max(highest('worstP99'), 1.4 * PROMISE_MILLIS), roundLatency),
     traces: { worstP99: 'plain', p99: 'good' },

@@ -153,8 +153,8 @@ function card(id) {
     unit.hidden = !node.disk;
     for (const button of root.querySelectorAll('button')) button.disabled = !node.disk;
     const rows = {
-      Leads: node.disk ? count(node.leads, 'stream') : '–',
-      Follows: node.disk ? count(node.follows, 'stream') : '–',
+      Leads: node.disk ? count(node.leads, 'partition') : '–',
+      Follows: node.disk ? count(node.follows, 'partition') : '–',
       'Entries behind': number(node.lagEntries),
       Free: node.disk ? size(node.disk.freeBytes) : '–',
     };

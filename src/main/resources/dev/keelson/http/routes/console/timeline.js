@@ -1,4 +1,4 @@
-// What has happened, the newest first. Like events on several nodes at one time are one line.
+// What has happened, the newest first. Events of one kind on several nodes at one time share a line.
 
 import { byId, clock, count, element } from './page.js';
 
@@ -8,21 +8,21 @@ const DAY_MILLIS = 86_400_000;
 
 const to = ({ other }) => (other < 0 ? '' : ` to node\u00a0${other}`);
 const on = ({ other }) => (other < 0 ? '' : ` on node\u00a0${other}`);
-const streams = event => count(event.count, 'stream');
+const partitions = event => count(event.count, 'partition');
 const replicas = event => count(event.count, 'replica');
 
-/** For each kind: its tone, and what follows the node's name. */
+/** How to word each PartitionEvent.Kind: its tone, and what follows the node's name. A test checks that none is missing. */
 const KINDS = {
   disk_slow: ['warn', () => 'found its disk slow'],
   disk_full: ['bad', () => 'ran out of disk space'],
   disk_recovered: ['good', () => 'found its disk well again'],
-  handed_off: ['info', event => `handed off ${streams(event)}${to(event)}`],
-  handed_back: ['good', event => `handed back ${streams(event)}${to(event)}`],
-  handed_over: ['info', event => `handed over ${streams(event)}${to(event)} before leaving`],
+  handed_off: ['info', event => `handed off ${partitions(event)}${to(event)}`],
+  handed_back: ['good', event => `handed back ${partitions(event)}${to(event)}`],
+  handed_over: ['info', event => `handed over ${partitions(event)}${to(event)} before leaving`],
   elected: ['info', event => `won ${count(event.count, 'election')}`],
-  lost_quorum: ['bad', event => `lost the majority for ${streams(event)}`],
+  lost_quorum: ['bad', event => `lost the majority for ${partitions(event)}`],
   catch_up_began: ['warn', event => `began to catch up ${replicas(event)}${on(event)}`],
-  catch_up_ended: ['good', event => `brought ${replicas(event)} level${on(event)}`],
+  catch_up_ended: ['good', event => `caught up ${replicas(event)}${on(event)}`],
   conflict: ['bad', event => `ignored a leader that contradicts ${replicas(event)}`],
   diverged: ['bad', event => `disagrees with the leader on what is saved in ${replicas(event)}`],
   damage_found: ['bad', event => `found damage in ${replicas(event)}`],

@@ -7,13 +7,13 @@ import java.io.UncheckedIOException;
 import java.util.List;
 
 /** A response, as a test sees it. */
-record Answer(int status, String head, String body) {
+public record ReceivedResponse(int status, String head, String body) {
   /** Reads the head of a response; {@code body} follows it. */
-  static Answer of(String head, String body) {
-    return new Answer(Integer.parseInt(head.split(" ", 3)[1]), head, body);
+  static ReceivedResponse of(String head, String body) {
+    return new ReceivedResponse(Integer.parseInt(head.split(" ", 3)[1]), head, body);
   }
 
-  JsonNode json() {
+  public JsonNode json() {
     try {
       return Json.MAPPER.readTree(body);
     } catch (IOException e) {
@@ -21,12 +21,12 @@ record Answer(int status, String head, String body) {
     }
   }
 
-  String text(String pointer) {
+  public String text(String pointer) {
     return json().at(pointer).asText();
   }
 
-  /** Of a page of messages. */
-  List<String> values() {
+  /** The values of the messages, if the body is a page of them. */
+  public List<String> values() {
     return json().path("messages").valueStream().map(each -> each.path("value").asText()).toList();
   }
 }

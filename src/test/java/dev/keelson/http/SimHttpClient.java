@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** One connection to a simulated node's door. It sends and receives raw text. */
-final class SimClient {
+/** One connection to a simulated node's HTTP listener. It sends and receives raw text. */
+public final class SimHttpClient {
   private static final Pattern LENGTH = Pattern.compile("content-length: (\\d+)");
 
   private final Simulation cluster;
@@ -28,7 +28,8 @@ final class SimClient {
   private boolean reading = true;
   private long heldBytes;
 
-  SimClient(Simulation cluster, SimLoop loop, HttpListener listener, HttpAuthorizer authorizer) {
+  SimHttpClient(
+      Simulation cluster, SimLoop loop, HttpListener listener, HttpAuthorizer authorizer) {
     this.cluster = cluster;
     this.loop = loop;
     loop.execute(() -> listener.serve(channel, authorizer, bytes -> heldBytes = bytes));
@@ -36,7 +37,7 @@ final class SimClient {
   }
 
   /** {@code line} is a method and a path. */
-  static String request(String line, String body, String... headers) {
+  public static String request(String line, String body, String... headers) {
     var text = new StringBuilder(line + " HTTP/1.1\r\nHost: keelson\r\n");
     for (String header : headers) {
       text.append(header).append("\r\n");
@@ -44,41 +45,44 @@ final class SimClient {
     return text + "Content-Length: " + body.length() + "\r\n\r\n" + body;
   }
 
-  Answer call(String line, String body, String... headers) {
+  public ReceivedResponse call(String line, String body, String... headers) {
     return send(request(line, body, headers)).answer();
   }
 
-  Answer get(String path, String... headers) {
+  public ReceivedResponse get(String path, String... headers) {
     return call("GET " + path, "", headers);
   }
 
-  SimClient send(String text) {
+  public SimHttpClient send(String text) {
     loop.execute(() -> channel.writeInbound(Unpooled.copiedBuffer(text, ISO_8859_1)));
     return this;
   }
 
   /** Runs the simulation until the next whole answer has come. */
-  Answer answer() {
+  public ReceivedResponse answer() {
     cluster.await("an answer", () -> received.indexOf("\r\n\r\n") >= 0);
     int bodyAt = received.indexOf("\r\n\r\n") + 4;
     String head = received.substring(0, bodyAt);
     Matcher length = LENGTH.matcher(head);
     int end = bodyAt + (length.find() ? Integer.parseInt(length.group(1)) : 0);
-    var answer = Answer.of(head, received.substring(bodyAt, end));
+    var answer = ReceivedResponse.of(head, received.substring(bodyAt, end));
     received.delete(0, end);
     return answer;
   }
 
   /** What has come and is not yet taken as an answer. */
-  String received() {
+  public String received() {
     return received.toString();
   }
 
-  void awaitText(String text) {
+  public void awaitText(String text) {
     cluster.await(text + " to arrive", () -> received.indexOf(text) >= 0);
   }
 
-  /** From now on the socket takes one write, and never says that it has left. */
+  /**
+   * From now on the socket accepts one write and never completes it, like that of a client that has
+   * stopped reading.
+   */
   void stopReading() {
     reading = false;
   }
@@ -88,7 +92,7 @@ final class SimClient {
     return heldBytes;
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return channel.isOpen();
   }
 
@@ -96,7 +100,7 @@ final class SimClient {
     return channel.config().isAutoRead();
   }
 
-  void hangUp() {
+  public void hangUp() {
     loop.execute(channel::close);
   }
 

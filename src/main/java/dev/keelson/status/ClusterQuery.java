@@ -18,40 +18,46 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts one question to every node, over the links that there already are (Chang's echo algorithm).
- * A node passes a question that is new to it on to its neighbours, and returns their answers with
- * its own; to one that it has seen it returns nothing. So each node handles a few messages however
- * large the cluster is, and only copies the answers that pass through it.
+ * Puts one question to every node and gathers the answers, over the gossip links that are already
+ * open (Chang's echo algorithm). A node forwards a question that it has not seen to its neighbours,
+ * and returns their answers together with its own. To a question that it has seen, it returns
+ * nothing. So each node handles a few messages however large the cluster is, and copies the answers
+ * that pass through it without decoding them.
  */
-final class Survey {
+final class ClusterQuery {
   private static final byte VERSION = 4;
   private static final int HEAD_BYTES = 17;
   private static final long TIMEOUT_NANOS = Nanos.seconds(3);
 
-  /** Each node gives up this much before its asker, so that what it has is still in time. */
+  /**
+   * Each node times out this much sooner than the node that asked it, so that a partial answer
+   * still arrives in time.
+   */
   private static final long MARGIN_NANOS = Nanos.millis(20);
 
-  /** However many clients ask, one question is put no more often than this. */
-  private static final long GAP_NANOS = Nanos.millis(250);
+  /** However many clients ask, the same question is sent out no more often than this. */
+  private static final long MIN_INTERVAL_NANOS = Nanos.millis(250);
 
-  private static final int MAX_OWN = 32;
+  private static final int MAX_LOCAL_QUERIES = 32;
   private static final int MAX_SEEN = 4096;
 
-  /** Decodes a question, changing no state, and returns the means to answer it. */
-  interface Answerer {
+  /**
+   * Decodes a question without changing any state, and returns a supplier of this node's answer.
+   */
+  interface Responder {
     Supplier<ByteBuffer> decode(ByteBuffer question);
   }
 
   private record Request(
       long id, long timeoutNanos, ByteBuffer question, Supplier<ByteBuffer> answer) {}
 
-  /** A survey that this node began. */
-  private static final class Own {
+  /** A query that this node began, and the callers that share its answers. */
+  private static final class LocalQuery {
     final long beganNanos;
     final List<Consumer<ByteBuffer>> waiting = new ArrayList<>();
     @Nullable ByteBuffer answers;
 
-    Own(long beganNanos) {
+    LocalQuery(long beganNanos) {
       this.beganNanos = beganNanos;
     }
   }
@@ -59,44 +65,54 @@ final class Survey {
   private final Loop loop;
   private final Peers peers;
   private final Supplier<List<Integer>> neighbours;
-  private final Answerer answerer;
+  private final Responder responder;
   private final Executor whenReady;
-  private final Map<ByteBuffer, Own> own = new HashMap<>();
+  private final Map<ByteBuffer, LocalQuery> localQueries = new HashMap<>();
   private final LinkedHashMap<Long, Long> seenAtNanos = new LinkedHashMap<>();
 
-  /** {@code whenReady} runs the making of each of this node's answers, at once or soon. */
-  Survey(
+  /**
+   * {@code whenReady} decides when this node builds each of its own answers: at once, or in a later
+   * cycle.
+   */
+  ClusterQuery(
       Loop loop,
       Peers peers,
       Supplier<List<Integer>> neighbours,
-      Answerer answerer,
+      Responder responder,
       Executor whenReady) {
     this.whenReady = whenReady;
     this.loop = loop;
     this.peers = peers;
     this.neighbours = neighbours;
-    this.answerer = answerer;
-    peers.rpc().respond(Service.STATUS, this::decode, this::asked);
+    this.responder = responder;
+    peers.rpc().respond(Service.STATUS, this::decode, this::onRequest);
   }
 
   /**
-   * {@code done} gets the answers of all that could be reached, for {@link #split}. A question that
-   * has to wait its turn is dropped once it is {@code abandoned}, so live clients bound the wait.
+   * Asks every node. {@code done} gets the answers of all nodes that could be reached, in one
+   * buffer for {@link #split}. A question that has to wait is dropped once it is {@code abandoned},
+   * so the number of connected clients bounds the number of waiting questions.
    */
   void ask(ByteBuffer question, BooleanSupplier abandoned, Consumer<ByteBuffer> done) {
     ask(question, loop.nanos(), abandoned, done);
   }
 
-  /** Answers from before the question was asked will not do: a node may have died since. */
+  /**
+   * A caller shares only a query that began after the caller asked. Older answers could vouch for a
+   * node that has died since.
+   */
   private void ask(
       ByteBuffer question, long askedNanos, BooleanSupplier abandoned, Consumer<ByteBuffer> done) {
-    own.values().removeIf(old -> old.answers != null && loop.nanos() - old.beganNanos >= GAP_NANOS);
-    Own other = own.get(question);
-    if (other == null && own.size() < MAX_OWN) {
+    localQueries
+        .values()
+        .removeIf(
+            old -> old.answers != null && loop.nanos() - old.beganNanos >= MIN_INTERVAL_NANOS);
+    LocalQuery other = localQueries.get(question);
+    if (other == null && localQueries.size() < MAX_LOCAL_QUERIES) {
       begin(question, done);
     } else if (other == null || other.beganNanos < askedNanos) {
       loop.schedule(
-          GAP_NANOS / 2,
+          MIN_INTERVAL_NANOS / 2,
           () -> {
             if (!abandoned.getAsBoolean()) {
               ask(question, askedNanos, abandoned, done);
@@ -118,24 +134,25 @@ final class Survey {
   }
 
   private void begin(ByteBuffer question, Consumer<ByteBuffer> done) {
-    var survey = new Own(loop.nanos());
-    survey.waiting.add(done);
-    // With nobody to ask, a survey is free, and one kept from before the links came up misleads.
+    var query = new LocalQuery(loop.nanos());
+    query.waiting.add(done);
+    // A query with no neighbours is not kept for reuse: it costs nothing to repeat, and would
+    // mislead once the links are up.
     if (!neighbours.get().isEmpty()) {
-      own.put(question, survey);
+      localQueries.put(question, query);
     }
     long id = loop.random().nextLong();
     isNew(id);
-    spread(
+    forward(
         id,
         peers.self(),
         TIMEOUT_NANOS,
         question,
-        answerer.decode(question.duplicate()),
+        responder.decode(question.duplicate()),
         answers -> {
-          survey.answers = answers;
-          survey.waiting.forEach(waiter -> waiter.accept(answers.duplicate()));
-          survey.waiting.clear();
+          query.answers = answers;
+          query.waiting.forEach(waiter -> waiter.accept(answers.duplicate()));
+          query.waiting.clear();
         });
   }
 
@@ -146,25 +163,31 @@ final class Survey {
     }
     long id = in.getLong();
     long timeoutNanos = Math.clamp(in.getLong(), 0, TIMEOUT_NANOS) - MARGIN_NANOS;
-    return Optional.of(new Request(id, timeoutNanos, in.slice(), answerer.decode(in.slice())));
+    return Optional.of(new Request(id, timeoutNanos, in.slice(), responder.decode(in.slice())));
   }
 
-  private void asked(int from, Optional<Request> known, Consumer<ByteBuffer> reply) {
+  private void onRequest(int from, Optional<Request> known, Consumer<ByteBuffer> reply) {
     Request request = known.orElse(null);
     if (request != null && isNew(request.id)) {
-      spread(request.id, from, request.timeoutNanos, request.question, request.answer, reply);
+      forward(request.id, from, request.timeoutNanos, request.question, request.answer, reply);
     } else {
       reply.accept(ByteBuffer.allocate(0));
     }
   }
 
-  /** What is in each answer is read only by the node that began the survey, off its loop. */
-  private static ByteBuffer requireWhole(ByteBuffer answers) {
+  /**
+   * Checks only the lengths. The contents are decoded by the node that began the query, off its
+   * loop.
+   */
+  private static ByteBuffer checkFraming(ByteBuffer answers) {
     split(answers);
     return answers;
   }
 
-  /** With no room to remember a question it is not taken up, or it could circle for ever. */
+  /**
+   * Remembers a query's id, and returns whether it is new. With no room to remember it, the query
+   * is treated as seen, because it could otherwise circle for ever.
+   */
   private boolean isNew(long id) {
     while (!seenAtNanos.isEmpty()
         && loop.nanos() - seenAtNanos.firstEntry().getValue() > 2 * TIMEOUT_NANOS) {
@@ -173,7 +196,7 @@ final class Survey {
     return seenAtNanos.size() < MAX_SEEN && seenAtNanos.putIfAbsent(id, loop.nanos()) == null;
   }
 
-  private void spread(
+  private void forward(
       long id,
       int asker,
       long timeoutNanos,
@@ -182,7 +205,7 @@ final class Survey {
       Consumer<ByteBuffer> done) {
     List<Integer> others =
         neighbours.get().stream().filter(node -> node != asker && timeoutNanos > 0).toList();
-    var echo = new Echo(others.size() + 1, done);
+    var collector = new AnswerCollector(others.size() + 1, done);
     ByteBuffer request = ByteBuffer.allocate(HEAD_BYTES + question.remaining());
     request.put(VERSION).putLong(id).putLong(timeoutNanos).put(question.duplicate()).flip();
     for (int node : others) {
@@ -193,10 +216,10 @@ final class Survey {
               Service.STATUS,
               request.duplicate(),
               timeoutNanos,
-              Survey::requireWhole,
-              echo::add);
+              ClusterQuery::checkFraming,
+              collector::add);
     }
-    whenReady.execute(() -> echo.add(withLength(answer.get())));
+    whenReady.execute(() -> collector.add(withLength(answer.get())));
   }
 
   private static @Nullable ByteBuffer withLength(ByteBuffer answer) {
@@ -204,13 +227,15 @@ final class Survey {
     return bytes == 0 ? null : ByteBuffer.allocate(4 + bytes).putInt(bytes).put(answer).flip();
   }
 
-  /** The answers on their way back through this node. */
-  private static final class Echo {
+  /**
+   * Collects this node's answer and those of its neighbours, and passes them on when all are in.
+   */
+  private static final class AnswerCollector {
     private final Consumer<ByteBuffer> done;
     private ByteBuffer answers = ByteBuffer.allocate(0);
     private int awaited;
 
-    Echo(int awaited, Consumer<ByteBuffer> done) {
+    AnswerCollector(int awaited, Consumer<ByteBuffer> done) {
       this.awaited = awaited;
       this.done = done;
     }

@@ -5,9 +5,11 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 
-/** Counts what both doors publish: since the start, and in the last whole second. */
-public final class Publishes {
-  /** In lower case, these label a metric. */
+/**
+ * Counts the publishes over Kafka and HTTP together: since the start, and in the last whole second.
+ */
+public final class PublishStats {
+  /** In lower case, these are the values of the {@code outcome} label of a metric. */
   private enum Kind {
     SAVED,
     DUPLICATE,
@@ -17,21 +19,21 @@ public final class Publishes {
   }
 
   private final long[] outcomes = new long[Kind.values().length];
-  private final Latencies earlier = new Latencies();
+  private final LatencyHistogram earlier = new LatencyHistogram();
   private long messages;
   private long bytes;
 
-  private Latencies thisSecond = new Latencies();
+  private LatencyHistogram thisSecond = new LatencyHistogram();
   private long messagesBefore;
   private long bytesBefore;
   private long failuresThisSecond;
 
-  private Latencies lastSecond = new Latencies();
+  private LatencyHistogram lastSecond = new LatencyHistogram();
   private Traffic traffic = Traffic.of(0, 0, 0, lastSecond);
 
   /**
-   * A publish that failed counts in the latencies too, since its client waited as long. One that
-   * skipped a sequence number does not: the leader held it on purpose, in case the gap was filled.
+   * A failed publish counts in the latencies too, since its client waited just as long. A publish
+   * that was out of sequence does not: the leader held it on purpose, in case the gap was filled.
    */
   void record(Outcome outcome, int batchMessages, int batchBytes, long latencyNanos) {
     if (!(outcome instanceof Outcome.OutOfSequence)) {
@@ -66,7 +68,7 @@ public final class Publishes {
             thisSecond);
     earlier.add(thisSecond);
     lastSecond = thisSecond;
-    thisSecond = new Latencies();
+    thisSecond = new LatencyHistogram();
     messagesBefore = messages;
     bytesBefore = bytes;
     failuresThisSecond = 0;
@@ -76,13 +78,15 @@ public final class Publishes {
     return traffic;
   }
 
-  /** It is no longer written to. */
-  Latencies lastSecond() {
+  /**
+   * The histogram of the last whole second. It no longer changes, so another thread may read it.
+   */
+  LatencyHistogram lastSecond() {
     return lastSecond;
   }
 
-  public Latencies sinceStart() {
-    Latencies all = earlier.copy();
+  public LatencyHistogram sinceStart() {
+    LatencyHistogram all = earlier.copy();
     all.add(thisSecond);
     return all;
   }

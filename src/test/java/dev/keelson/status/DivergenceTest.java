@@ -1,4 +1,4 @@
-package dev.keelson.http;
+package dev.keelson.status;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.http.SimHttp;
 import dev.keelson.raft.Message;
 import dev.keelson.raft.Raft;
 import dev.keelson.sim.SimNode;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** What an operator sees when a leader contradicts a follower's committed entry. */
 class DivergenceTest {
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
-  private final SimDoors doors = new SimDoors(cluster);
+  private final SimHttp http = new SimHttp(cluster);
   private final SimNode leader = cluster.leaderOf("scans");
   private final SimNode follower = cluster.followersOf("scans").getFirst();
 
@@ -37,12 +38,12 @@ class DivergenceTest {
         .isEqualTo(
             "the replicas of partition 0 of scans disagree on what is saved: node %d differs from the leader, node %d",
             follower.id(), leader.id());
-    assertThat(doors.metric(follower, "streams_diverged")).isEqualTo(1);
-    assertThat(doors.metric(follower, "commit_conflicts_total")).isEqualTo(1);
+    assertThat(http.metric(follower, "partitions_diverged")).isEqualTo(1);
+    assertThat(http.metric(follower, "commit_conflicts_total")).isEqualTo(1);
 
     leader.restart();
     cluster.runFor(seconds(10));
-    assertThat(doors.metric(follower, "streams_diverged")).isZero();
+    assertThat(http.metric(follower, "partitions_diverged")).isZero();
   }
 
   @Test
@@ -58,14 +59,14 @@ class DivergenceTest {
 
     for (int second = 0; second <= 31; second++) {
       if (second == 29) {
-        assertThat(doors.metric(follower, "commit_conflicts_total")).isEqualTo(1);
-        assertThat(doors.metric(follower, "streams_diverged")).isZero();
+        assertThat(http.metric(follower, "commit_conflicts_total")).isEqualTo(1);
+        assertThat(http.metric(follower, "partitions_diverged")).isZero();
       }
       follower.loop().deliver(() -> raft.receive(from, probe));
       cluster.runFor(seconds(1));
     }
 
-    assertThat(doors.metric(follower, "streams_diverged")).isEqualTo(1);
+    assertThat(http.metric(follower, "partitions_diverged")).isEqualTo(1);
   }
 
   @Test
@@ -92,6 +93,6 @@ class DivergenceTest {
   }
 
   private String reason() {
-    return doors.connect(leader).get("/v1/status").text("/reason");
+    return http.connect(leader).get("/v1/status").text("/reason");
   }
 }

@@ -4,10 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * A histogram of durations. Its buckets are fixed, so that Prometheus and a survey can both add up
- * those of many nodes, and are finest below the 20 ms that Keelson promises.
+ * A histogram of durations. The buckets are fixed, so that Prometheus and a {@link ClusterQuery}
+ * can both add up the histograms of many nodes. They are finest below the 20 ms that Keelson
+ * promises.
  */
-public final class Latencies {
+public final class LatencyHistogram {
   private static final long[] BOUNDS_MICROS = {
     250,
     500,
@@ -35,7 +36,7 @@ public final class Latencies {
     30_000_000
   };
 
-  /** The last counts what is beyond every bound. */
+  /** One count for each bound, and a last one for durations beyond every bound. */
   private final long[] counts = new long[BOUNDS_MICROS.length + 1];
 
   private long sumNanos;
@@ -46,15 +47,15 @@ public final class Latencies {
     sumNanos += nanos;
   }
 
-  void add(Latencies other) {
+  void add(LatencyHistogram other) {
     for (int i = 0; i < counts.length; i++) {
       counts[i] += other.counts[i];
     }
     sumNanos += other.sumNanos;
   }
 
-  Latencies copy() {
-    var copy = new Latencies();
+  LatencyHistogram copy() {
+    var copy = new LatencyHistogram();
     copy.add(this);
     return copy;
   }
@@ -92,15 +93,15 @@ public final class Latencies {
     return sumNanos / 1e9;
   }
 
-  /** For a second's worth, whose counts fit in an int. */
+  /** Writes each count as an int, so use this only for a histogram of about one second. */
   void writeTo(ByteBuffer out) {
     for (long count : counts) {
       out.putInt((int) count);
     }
   }
 
-  static Latencies readFrom(ByteBuffer in) {
-    var latencies = new Latencies();
+  static LatencyHistogram readFrom(ByteBuffer in) {
+    var latencies = new LatencyHistogram();
     Arrays.setAll(latencies.counts, _ -> in.getInt());
     return latencies;
   }

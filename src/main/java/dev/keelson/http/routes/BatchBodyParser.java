@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Reads the batch form, {@code {"messages":[{"value":"..."}, ...]}}. It goes token by token, so
  * that a body of millions of empty objects is refused before it has become millions of objects.
  */
-final class Upload {
+final class BatchBodyParser {
   private static final int MAX_MESSAGES = 10_000;
 
-  private Upload() {}
+  private BatchBodyParser() {}
 
   static List<SimpleRecord> parse(byte[] body, long nowMillis) {
     try (JsonParser json = Json.MAPPER.createParser(body)) {

@@ -12,19 +12,19 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /** Made-up clusters too large to start, in which node 17 has a slow disk and node 101 is down. */
-final class Fleets {
-  private Fleets() {}
+final class FakeClusterStatus {
+  private FakeClusterStatus() {}
 
   static ClusterStatus of(int size, int racks) {
     var random = new Random(size);
     return new ClusterStatus(
         ClusterStatus.Health.DEGRADED,
-        "node 101 is down; 32 streams have too few replicas; node 17's disk is slow, 2.0 s a sync;"
-            + " its 16 streams moved 3 minutes ago",
+        "node 101 is down; 32 partitions have too few replicas; node 17's disk is slow, 2.0 s a sync;"
+            + " its 16 partitions moved 3 minutes ago",
         1,
         true,
         1,
-        new ClusterStatus.StreamCounts(16 * size, 0, 32, 0, 0, 0, 0),
+        new ClusterStatus.PartitionCounts(16 * size, 0, 32, 0, 0, 0, 0),
         new Traffic(2_900L * size, 2_900_000L * size, 0, 3.1, 6.2),
         IntStream.rangeClosed(1, size).mapToObj(id -> node(id, racks, random)).toList(),
         List.of(

@@ -1,19 +1,21 @@
-package dev.keelson.http;
+package dev.keelson.status;
 
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.ReceivedResponse;
+import dev.keelson.http.SimHttp;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A view of a large cluster. {@code -Dnodes=1000} tries one of full size. */
-class SurveyTest {
+class ClusterQueryTest {
   private static final int NODES = Integer.getInteger("nodes", 40);
 
   private final Simulation cluster = Simulation.ofNodes(NODES);
-  private final SimDoors doors = new SimDoors(cluster);
+  private final SimHttp http = new SimHttp(cluster);
   private final SimNode asked = cluster.node(NODES);
 
   @Test
@@ -22,7 +24,7 @@ class SurveyTest {
     List<Integer> before = asked.core().peers().up();
     long beganNanos = cluster.nanos();
 
-    Answer status = doors.connect(asked).get("/v1/status");
+    ReceivedResponse status = http.connect(asked).get("/v1/status");
 
     assertThat(status.json().findValues("latencyMillis")).hasSize(NODES);
     assertThat(asked.core().peers().up()).isEqualTo(before).hasSizeLessThan(NODES / 2);
@@ -37,7 +39,7 @@ class SurveyTest {
     SimNode hung = cluster.node(asked.core().cluster().neighbours().getLast());
     hung.pause();
 
-    Answer status = doors.connect(asked).get("/v1/status");
+    ReceivedResponse status = http.connect(asked).get("/v1/status");
 
     assertThat(status.json().findValues("latencyMillis")).hasSize(NODES - 1);
     assertThat(status.text("/reason")).contains("node " + hung.id());

@@ -1,44 +1,48 @@
-package dev.keelson.http;
+package dev.keelson.status;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.ReceivedResponse;
+import dev.keelson.http.SimHttp;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What an operator is told when one stream has two bad disks, and most of the cluster is well. */
-class HoldupTest {
+/**
+ * What an operator is told when one partition has two bad disks, and most of the cluster is well.
+ */
+class WaitingPartitionsTest {
   private final Simulation cluster = Simulation.ofNodes(5).withStream("scans");
-  private final SimDoors doors = new SimDoors(cluster);
+  private final SimHttp http = new SimHttp(cluster);
   private final SimNode leader = cluster.leaderOf("scans");
   private final List<SimNode> followers = cluster.followersOf("scans");
 
   @Test
-  void aStreamThatSavesNothingIsUnavailableUntilOneOfItsDisksThaws() {
+  void aPartitionThatSavesNothingIsUnavailableUntilOneOfItsDisksThaws() {
     followers.forEach(node -> node.disk().freeze());
     cluster.publish("scans", "parcel 7");
     cluster.runFor(seconds(7));
 
     assertThat(verdict())
-        .startsWith("unavailable: 1 stream is saving nothing; ")
-        .contains("1 stream depends on the slow disks of " + named(followers));
-    assertThat(doors.metric(leader, "streams_stuck")).isEqualTo(1);
+        .startsWith("unavailable: 1 partition is saving nothing; ")
+        .contains("1 partition depends on the slow disks of " + named(followers));
+    assertThat(http.metric(leader, "partitions_stuck")).isEqualTo(1);
 
     cluster.runFor(seconds(60));
-    assertThat(verdict()).startsWith("unavailable: 1 stream is saving nothing; ");
+    assertThat(verdict()).startsWith("unavailable: 1 partition is saving nothing; ");
 
     followers.getFirst().disk().thaw();
     cluster.runFor(seconds(10));
 
     assertThat(verdict()).startsWith("healthy: node " + followers.getLast().id() + "'s disk");
-    assertThat(doors.metric(leader, "streams_stuck")).isZero();
+    assertThat(http.metric(leader, "partitions_stuck")).isZero();
   }
 
   @Test
-  void soItIsWhenOneOfTheFrozenDisksIsTheLeaders() {
+  void aPartitionIsUnavailableTooWhenOneOfTheFrozenDisksIsTheLeaders() {
     leader.disk().freeze();
     followers.getFirst().disk().freeze();
     cluster.publish("scans", "parcel 7");
@@ -53,15 +57,15 @@ class HoldupTest {
   }
 
   @Test
-  void aStreamThatGoesAtTheSpeedOfASlowDiskIsDegraded() {
+  void aPartitionThatGoesAtTheSpeedOfASlowDiskIsDegraded() {
     followers.forEach(node -> node.disk().setSyncNanos(millis(100)));
     cluster.producer("scans").sendSteadily(20, 100);
     cluster.runFor(seconds(10));
 
     assertThat(verdict())
-        .startsWith("degraded: 1 stream depends on the slow disks of " + named(followers));
-    assertThat(doors.metric(leader, "streams_slowed")).isEqualTo(1);
-    assertThat(doors.metric(leader, "streams_stuck")).isZero();
+        .startsWith("degraded: 1 partition depends on the slow disks of " + named(followers));
+    assertThat(http.metric(leader, "partitions_slowed")).isEqualTo(1);
+    assertThat(http.metric(leader, "partitions_stuck")).isZero();
   }
 
   private static String named(List<SimNode> two) {
@@ -69,7 +73,7 @@ class HoldupTest {
   }
 
   private String verdict() {
-    Answer status = doors.connect(cluster.node(1)).get("/v1/status");
+    ReceivedResponse status = http.connect(cluster.node(1)).get("/v1/status");
     return status.text("/health") + ": " + status.text("/reason");
   }
 }

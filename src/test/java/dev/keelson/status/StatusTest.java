@@ -1,9 +1,12 @@
-package dev.keelson.http;
+package dev.keelson.status;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.ReceivedResponse;
+import dev.keelson.http.SimHttp;
+import dev.keelson.http.SimHttpClient;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.store.disk.SimDisk.Kind;
@@ -14,12 +17,12 @@ import org.junit.jupiter.api.Test;
 /** What an operator is told. */
 class StatusTest {
   private final Simulation cluster = Simulation.ofNodes(3).withStreams("s", 6);
-  private final SimDoors doors = new SimDoors(cluster);
+  private final SimHttp http = new SimHttp(cluster);
 
   @Test
   void aSlowDiskIsNamedAndTheClusterIsStillHealthy() {
     cluster.runFor(seconds(5));
-    assertThat(verdict()).isEqualTo("healthy: 3 nodes, 6 streams, all is well");
+    assertThat(verdict()).isEqualTo("healthy: 3 nodes, 6 partitions, all is well");
 
     cluster.node(2).disk().setSyncNanos(seconds(2));
     for (int i = 0; i < 200; i++) {
@@ -29,10 +32,10 @@ class StatusTest {
 
     assertThat(verdict())
         .matches(
-            "healthy: node 2's disk is slow, 2.0 s a sync; its 2 streams moved \\d seconds ago");
-    assertThat(doors.metric(cluster.node(2), "leader_changes_total{cause=\"hand_off\"}"))
+            "healthy: node 2's disk is slow, 2.0 s a sync; its 2 partitions moved \\d seconds ago");
+    assertThat(http.metric(cluster.node(2), "leader_changes_total{cause=\"hand_off\"}"))
         .isEqualTo(2);
-    assertThat(doors.metric(cluster.node(1), "replica_lag_entries{follower=\"2\"}")).isPositive();
+    assertThat(http.metric(cluster.node(1), "replica_lag_entries{follower=\"2\"}")).isPositive();
   }
 
   @Test
@@ -54,7 +57,7 @@ class StatusTest {
     cluster.node(2).core().replicaManager().leave(() -> {});
     cluster.runFor(seconds(2));
 
-    assertThat(doors.connect(cluster.node(2)).get("/v1/node").json().findValuesAsText("kind"))
+    assertThat(http.connect(cluster.node(2)).get("/v1/node").json().findValuesAsText("kind"))
         .contains("disk_slow")
         .doesNotContain("disk_recovered");
   }
@@ -65,10 +68,10 @@ class StatusTest {
     cluster.node(3).cutPower();
     cluster.runFor(seconds(5));
 
-    assertThat(doors.connect(cluster.node(1)).get("/v1/status").body())
+    assertThat(http.connect(cluster.node(1)).get("/v1/status").body())
         .contains("{\"kind\":\"lost_contact\",\"node\":2,\"other\":3");
-    assertThat(verdict()).isEqualTo("degraded: node 3 is down; 6 streams have too few replicas");
-    assertThat(doors.connect(cluster.node(1)).get("/v1/streams/s0").body())
+    assertThat(verdict()).isEqualTo("degraded: node 3 is down; 6 partitions have too few replicas");
+    assertThat(http.connect(cluster.node(1)).get("/v1/streams/s0").body())
         .contains("{\"node\":3,\"role\":\"down\"");
   }
 
@@ -97,19 +100,19 @@ class StatusTest {
   }
 
   @Test
-  void aStreamWhoseOnlyReplicaIsDownMakesItUnavailable() {
+  void aPartitionWhoseOnlyReplicaIsDownMakesItUnavailable() {
     SimNode holder = cluster.withStream("single", 1).leaderOf("single");
     holder.cutPower();
     cluster.runFor(seconds(5));
 
     assertThat(verdict(cluster.node(holder.id() % 3 + 1)))
-        .startsWith("unavailable: 1 stream has no leader; node " + holder.id() + " is down");
+        .startsWith("unavailable: 1 partition has no leader; node " + holder.id() + " is down");
     assertThat(
             cluster.nodes().stream()
                 .filter(SimNode::isRunning)
-                .map(node -> doors.metric(node, "streams_offline")))
+                .map(node -> http.metric(node, "partitions_offline")))
         .containsExactlyInAnyOrder(0.0, 1.0);
-    assertThat(doors.connect(cluster.node(holder.id() % 3 + 1)).get("/v1/streams/single").body())
+    assertThat(http.connect(cluster.node(holder.id() % 3 + 1)).get("/v1/streams/single").body())
         .contains("\"log\":null", "{\"node\":" + holder.id() + ",\"role\":\"down\"");
   }
 
@@ -119,8 +122,8 @@ class StatusTest {
     cluster.runFor(seconds(5));
 
     assertThat(verdict()).isEqualTo("unknown: node 1 can reach none of its peers");
-    assertThat(doors.connect(cluster.node(1)).get("/readyz").status()).isEqualTo(503);
-    assertThat(doors.connect(cluster.node(1)).get("/healthz").status()).isEqualTo(200);
+    assertThat(http.connect(cluster.node(1)).get("/readyz").status()).isEqualTo(503);
+    assertThat(http.connect(cluster.node(1)).get("/healthz").status()).isEqualTo(200);
   }
 
   @Test
@@ -129,23 +132,23 @@ class StatusTest {
     cluster.publish("s0", "scan");
     cluster.runFor(seconds(5));
 
-    SimClient operator = doors.connect(cluster.node(1));
+    SimHttpClient operator = http.connect(cluster.node(1));
     for (String path : List.of("/healthz", "/readyz", "/metrics", "/v1/node", "/v1/streams", "/")) {
       assertThat(operator.get(path).status()).as(path).isEqualTo(200);
     }
-    assertThat(doors.metric(cluster.node(1), "disk_pending_seconds")).isGreaterThan(4);
+    assertThat(http.metric(cluster.node(1), "disk_pending_seconds")).isGreaterThan(4);
     cluster.runFor(seconds(1));
     assertThat(verdict())
         .startsWith(
-            "unavailable: 1 stream is saving nothing; 6 streams depend on the slow disks of nodes 1, 2 and 3; nodes 1, 2 and 3 have slow disks");
+            "unavailable: 1 partition is saving nothing; 6 partitions depend on the slow disks of nodes 1, 2 and 3; nodes 1, 2 and 3 have slow disks");
   }
 
   @Test
   void streamsAreListedInPages() {
-    SimClient operator = doors.connect(cluster.node(1));
+    SimHttpClient operator = http.connect(cluster.node(1));
 
-    Answer first = operator.get("/v1/streams?limit=4");
-    Answer last = operator.get("/v1/streams?limit=4&after=" + first.text("/next"));
+    ReceivedResponse first = operator.get("/v1/streams?limit=4");
+    ReceivedResponse last = operator.get("/v1/streams?limit=4&after=" + first.text("/next"));
 
     assertThat(first.json().findValuesAsText("name")).containsExactly("s0", "s1", "s2", "s3");
     assertThat(last.json().findValuesAsText("name")).containsExactly("s4", "s5");
@@ -157,7 +160,7 @@ class StatusTest {
   }
 
   private String verdict(SimNode asked) {
-    Answer status = doors.connect(asked).get("/v1/status");
+    ReceivedResponse status = http.connect(asked).get("/v1/status");
     return status.text("/health") + ": " + status.text("/reason");
   }
 }

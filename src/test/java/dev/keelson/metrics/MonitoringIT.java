@@ -1,4 +1,4 @@
-package dev.keelson.http;
+package dev.keelson.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,7 +48,7 @@ class MonitoringIT {
       assertThat(metricsIn(all.toString()))
           .containsAll(metricsIn(Files.readString(RULES) + Files.readString(DASHBOARD)));
       assertThat(all)
-          .contains("keelson_stream_end_offset{partition=\"0\",stream=\"scans\"} 3.0")
+          .contains("keelson_partition_end_offset{partition=\"0\",stream=\"scans\"} 3.0")
           .contains("_committed_offset{group=\"dispatch\",partition=\"0\",stream=\"scans\"} 3.0");
     }
   }

@@ -1,4 +1,4 @@
-package dev.keelson.http;
+package dev.keelson.status;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.http.ReceivedResponse;
+import dev.keelson.http.SimHttp;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +20,7 @@ class RackStatusTest {
 
   private final Simulation cluster =
       Simulation.setup(4).racks(id -> racks.get(id - 1)).start().withStreams("s", 40);
-  private final SimDoors doors = new SimDoors(cluster);
+  private final SimHttp http = new SimHttp(cluster);
 
   @Test
   void twoRacksAreHealthyButAreNotSaidToSurviveTheLossOfOne() {
@@ -26,24 +28,24 @@ class RackStatusTest {
 
     assertThat(verdict())
         .isEqualTo(
-            "healthy: 40 streams and the controller would not survive the loss of rack a or b,"
+            "healthy: 40 partitions and the controller would not survive the loss of rack a or b,"
                 + " as there are too few nodes in other racks");
-    assertThat(metric("streams_misplaced")).isZero();
-    assertThat(metric("streams_exposed_to_rack_loss")).isEqualTo(41);
+    assertThat(metric("partitions_misplaced")).isZero();
+    assertThat(metric("partitions_exposed_to_rack_loss")).isEqualTo(41);
   }
 
   @Test
-  void aShortfallIsReportedUntilTheLastStreamHasArrived() {
+  void aShortfallIsReportedUntilTheLastPartitionHasArrived() {
     racks.add("c");
     cluster.addNode();
     cluster.awaitReady().runFor(seconds(1));
 
     assertThat(verdict())
         .isEqualTo(
-            "degraded: 40 streams and the controller are yet to be spread over the racks;"
-                + " 40 streams and the controller would not survive the loss of rack a or b");
-    assertThat(status().json().at("/streams/misplaced").asInt()).isEqualTo(40);
-    assertThat(metric("streams_misplaced")).isEqualTo(41);
+            "degraded: 40 partitions and the controller are yet to be spread over the racks;"
+                + " 40 partitions and the controller would not survive the loss of rack a or b");
+    assertThat(status().json().at("/partitions/misplaced").asInt()).isEqualTo(40);
+    assertThat(metric("partitions_misplaced")).isEqualTo(41);
 
     for (int polls = 0; !verdict().startsWith("healthy"); polls++) {
       assertThat(polls).isLessThan(1_000);
@@ -52,9 +54,9 @@ class RackStatusTest {
     for (Placement placement : cluster.metadata().placements()) {
       assertThat(cluster.votersOf(placement.partitionId())).allMatch(voters -> voters.contains(5));
     }
-    assertThat(verdict()).isEqualTo("healthy: 5 nodes, 40 streams, all is well");
-    assertThat(metric("streams_misplaced")).isZero();
-    assertThat(metric("streams_exposed_to_rack_loss")).isZero();
+    assertThat(verdict()).isEqualTo("healthy: 5 nodes, 40 partitions, all is well");
+    assertThat(metric("partitions_misplaced")).isZero();
+    assertThat(metric("partitions_exposed_to_rack_loss")).isZero();
   }
 
   @Test
@@ -67,15 +69,15 @@ class RackStatusTest {
   }
 
   private double metric(String name) {
-    return doors.metric(cluster.leaderOf(Cluster.CONTROLLER_PARTITION), name);
+    return http.metric(cluster.leaderOf(Cluster.CONTROLLER_PARTITION), name);
   }
 
-  private Answer status() {
-    return doors.connect(cluster.node(1)).get("/v1/status");
+  private ReceivedResponse status() {
+    return http.connect(cluster.node(1)).get("/v1/status");
   }
 
   private String verdict() {
-    Answer status = status();
+    ReceivedResponse status = status();
     return status.text("/health") + ": " + status.text("/reason");
   }
 }

@@ -9,6 +9,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionEvent;
+import dev.keelson.partition.PartitionEvent.Kind;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaStatus;
@@ -27,38 +28,45 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Watches this node. While nobody asks, it only counts, and logs what has happened. */
-public final class Monitor {
-  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
+/**
+ * Owns this node's statistics and timeline, and builds its {@link NodeStatus} on demand. While
+ * nobody asks for the status, the monitor only counts and logs events.
+ */
+public final class NodeMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeMonitor.class);
 
-  /** However many ask, the replicas are walked no more often than this. */
+  /**
+   * A report is reused for this long, so that many readers cause only one walk over the replicas.
+   */
   private static final long FRESH_NANOS = Nanos.millis(200);
 
-  /** On a crowded node the gap is longer, so that the walks take a few percent of the time. */
+  /**
+   * With many replicas a report is reused for longer, so that the walks take only a few percent of
+   * the loop's time.
+   */
   private static final long FRESH_NANOS_PER_REPLICA = Nanos.micros(20);
 
-  private static final long BELIEF_NANOS = Nanos.seconds(10);
+  private static final long FAILURE_DETECTION_NANOS = Nanos.seconds(10);
 
   private final Loop loop;
   private final Store store;
   private final Partitions partitions;
   private final ReplicaManager replicaManager;
   private final Cluster cluster;
-  private final Publishes publishes = new Publishes();
-  private final SyncTimes syncs = new SyncTimes();
+  private final PublishStats publishes = new PublishStats();
+  private final FsyncStats syncs = new FsyncStats();
   private final Timeline timeline;
-  private final Map<PartitionEvent.Kind, Integer> unlogged =
-      new EnumMap<>(PartitionEvent.Kind.class);
+  private final Map<Kind, Integer> unlogged = new EnumMap<>(Kind.class);
   private final TreeMap<Integer, Long> neighbourSeenNanos = new TreeMap<>();
   private final List<Runnable> awaitingFresh = new ArrayList<>();
-  private Event.OfNode diskState = Event.OfNode.DISK_RECOVERED;
+  private Kind diskState = Kind.DISK_RECOVERED;
   private long secondBeganNanos;
 
   private List<ReplicaStatus> replicas = List.of();
   private @Nullable NodeReport report;
   private long staleAtNanos;
 
-  public Monitor(
+  public NodeMonitor(
       Loop loop,
       Store store,
       Partitions partitions,
@@ -70,14 +78,14 @@ public final class Monitor {
     this.replicaManager = replicaManager;
     this.cluster = cluster;
     timeline = new Timeline(cluster.self());
-    timeline.add(Event.OfNode.STARTED, -1, loop.nanos());
+    timeline.add(Kind.STARTED, -1, loop.nanos());
     secondBeganNanos = loop.nanos();
     store.onSync(durationNanos -> syncs.record(durationNanos, loop.nanos()));
     replicaManager.onEvent(this::note);
     loop.every(Nanos.seconds(1), this::endSecond);
   }
 
-  /** Each door reports here what became of each batch. */
+  /** The Kafka and HTTP listeners report the outcome of each published batch here. */
   public void published(Outcome outcome, int messages, int bytes, long latencyNanos) {
     publishes.record(outcome, messages, bytes, latencyNanos);
   }
@@ -86,7 +94,10 @@ public final class Monitor {
     return report().status();
   }
 
-  /** Null if clients may be sent here. A slow or full disk is no reason not to: it forwards. */
+  /**
+   * Why clients should not be sent to this node, or null if it is ready. A node with a slow or full
+   * disk is still ready, because it forwards publishes to the leaders.
+   */
   public @Nullable String whyNotReady() {
     if (replicaManager.disk().fitness() == DiskReport.Fitness.LEAVING) {
       return "This node is shutting down.";
@@ -97,7 +108,10 @@ public final class Monitor {
     return cluster.isReady() ? null : "This node has not yet joined the cluster and caught up.";
   }
 
-  /** Runs {@code reader}, at once or soon, at a moment when reading the status is little work. */
+  /**
+   * Runs {@code reader} once the cached report is fresh, at once or in a later cycle. The reader
+   * can then call {@link #status} without causing a walk over all replicas.
+   */
   public void whenFresh(Runnable reader) {
     if (report != null && loop.nanos() < staleAtNanos) {
       reader.run();
@@ -140,8 +154,11 @@ public final class Monitor {
         .collect(Collectors.toSet());
   }
 
-  /** No replica of such a stream is left to say that it has no leader, so the controller does. */
-  public long offlineStreams() {
+  /**
+   * Counts the partitions whose replicas are all down. No replica is left to report such a
+   * partition, so the controller's leader counts them; on any other node this is 0.
+   */
+  public long offlinePartitions() {
     Set<Integer> down = status().leadsController() ? nodesDown() : Set.of();
     return down.isEmpty()
         ? 0
@@ -151,7 +168,7 @@ public final class Monitor {
             .count();
   }
 
-  public int divergedStreams() {
+  public int divergedReplicas() {
     return replicaManager.divergences().size();
   }
 
@@ -176,18 +193,21 @@ public final class Monitor {
     return partitionId == Cluster.CONTROLLER_PARTITION ? "the controller" : "a deleted stream";
   }
 
-  /** To be finished off the loop. It is empty unless this node leads the controller. */
+  /**
+   * The supplier does the work, so call it off the loop. The audit is empty unless this node leads
+   * the controller.
+   */
   public Supplier<RackAudit> rackAudit() {
     var racks = new Racks(cluster.metadata().nodes());
     List<Placement> all = status().leadsController() ? cluster.metadata().placements() : List.of();
     return () -> RackAudit.of(racks, all);
   }
 
-  public Publishes publishes() {
+  public PublishStats publishes() {
     return publishes;
   }
 
-  public Latencies syncs() {
+  public LatencyHistogram syncs() {
     return syncs.sinceStart();
   }
 
@@ -204,12 +224,16 @@ public final class Monitor {
     if (!unlogged.isEmpty()) {
       var line = new StringJoiner(", ");
       unlogged.forEach((kind, count) -> line.add(Event.nameOf(kind) + "=" + count));
-      LOG.info("Streams, in the last second: {}", line);
+      LOG.info("Partitions, in the last second: {}", line);
       unlogged.clear();
     }
   }
 
-  /** A neighbour may also just have been replaced, and its death takes a while to be believed. */
+  /**
+   * Notes each former gossip neighbour that is now believed to be down. A node also stops being a
+   * neighbour when another takes its place, and a failure takes a while to be confirmed, so a
+   * former neighbour is watched for {@link #FAILURE_DETECTION_NANOS}.
+   */
   private void noteLostNeighbours() {
     cluster.neighbours().forEach(node -> neighbourSeenNanos.put(node, loop.nanos()));
     for (var seen = neighbourSeenNanos.entrySet().iterator(); seen.hasNext(); ) {
@@ -217,20 +241,22 @@ public final class Monitor {
       long goneNanos = loop.nanos() - neighbour.getValue();
       if (goneNanos > 0 && !cluster.isUp(neighbour.getKey())) {
         LOG.warn("Lost contact with node {}", neighbour.getKey());
-        timeline.add(Event.OfNode.LOST_CONTACT, neighbour.getKey(), neighbour.getValue());
+        timeline.add(Kind.LOST_CONTACT, neighbour.getKey(), neighbour.getValue());
         seen.remove();
-      } else if (goneNanos > BELIEF_NANOS) {
+      } else if (goneNanos > FAILURE_DETECTION_NANOS) {
         seen.remove();
       }
     }
   }
 
-  /** The controller's stream is in no count of streams, but damage to it matters like any other. */
+  /**
+   * Adds an event to the timeline. The controller's partition is left out, as it is from all counts
+   * of partitions, except for damage and conflicts.
+   */
   private void note(PartitionEvent event) {
-    PartitionEvent.Kind kind = event.kind();
-    boolean damage =
-        kind == PartitionEvent.Kind.DAMAGE_FOUND || kind == PartitionEvent.Kind.REPAIRED;
-    boolean conflict = kind == PartitionEvent.Kind.CONFLICT || kind == PartitionEvent.Kind.DIVERGED;
+    Kind kind = event.kind();
+    boolean damage = kind == Kind.DAMAGE_FOUND || kind == Kind.REPAIRED;
+    boolean conflict = kind == Kind.CONFLICT || kind == Kind.DIVERGED;
     if (event.partitionId() != Cluster.CONTROLLER_PARTITION || damage || conflict) {
       noteDisk();
       timeline.add(kind, event.node(), loop.nanos());
@@ -238,19 +264,22 @@ public final class Monitor {
     }
   }
 
-  /** Also before each event, so that a cause is never shown after its effect. */
+  /**
+   * Notes a change in the disk's state. Runs each second, and also before each partition event, so
+   * that the timeline never shows a hand-off before the slow disk that caused it.
+   */
   private void noteDisk() {
-    Event.OfNode now =
+    Kind now =
         switch (replicaManager.disk().fitness()) {
-          case SLOW -> Event.OfNode.DISK_SLOW;
-          case FULL -> Event.OfNode.DISK_FULL;
-          case FIT, RECOVERING -> Event.OfNode.DISK_RECOVERED;
+          case SLOW -> Kind.DISK_SLOW;
+          case FULL -> Kind.DISK_FULL;
+          case FIT, RECOVERING -> Kind.DISK_RECOVERED;
           case LEAVING -> diskState;
         };
     if (now != diskState) {
       diskState = now;
       timeline.add(now, -1, loop.nanos());
-      if (now == Event.OfNode.DISK_FULL) {
+      if (now == Kind.DISK_FULL) {
         LOG.warn(
             "With {} free, this disk is down to its reserve and takes no more messages. It resumes"
                 + " at a quarter more than the reserve: shorten retention, or delete streams.",
@@ -304,7 +333,10 @@ public final class Monitor {
         store.freeBytes());
   }
 
-  /** Whether it lacks a voter, though no node that is down would tell an operator so. */
+  /**
+   * Whether the partition lacks a voter although all its nodes are up, so that nothing else in the
+   * status would show it.
+   */
   private boolean isBeingRebuilt(ReplicaStatus led) {
     return isUnderReplicated(led) && led.followers().stream().allMatch(f -> cluster.isUp(f.node()));
   }

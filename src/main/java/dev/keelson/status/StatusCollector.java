@@ -18,26 +18,34 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.collections.LongHashSet;
 
-/** Views of the whole cluster, gathered when somebody asks. One who has gone may get none. */
-public final class Overview {
-  // The first byte of a question. A node says nothing to one that it does not know.
+/**
+ * Gathers views of the whole cluster on demand, by a {@link ClusterQuery}, and answers the queries
+ * of other nodes. A caller that has abandoned its request may never be called back.
+ */
+public final class StatusCollector {
+  // The first byte of a question. A node gives an empty answer to a kind that it does not know.
   private static final byte STATUS = 0;
-  private static final byte STREAMS = 1;
+  private static final byte PARTITIONS = 1;
 
   private final Cluster cluster;
-  private final Monitor monitor;
-  private final Survey survey;
+  private final NodeMonitor monitor;
+  private final ClusterQuery query;
   private final boolean faults;
   private List<Topic> topics = List.of();
   private List<Placement> placements = List.of();
   private long copiedVersion = -1;
 
-  /** {@code faults} says whether this node has the fault endpoint, and nothing of its state. */
-  public Overview(Loop loop, Peers peers, Cluster cluster, Monitor monitor, boolean faults) {
+  /**
+   * {@code faults} says whether this node was started with {@code --faults}, not whether a fault is
+   * switched on.
+   */
+  public StatusCollector(
+      Loop loop, Peers peers, Cluster cluster, NodeMonitor monitor, boolean faults) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.faults = faults;
-    this.survey = new Survey(loop, peers, cluster::neighbours, this::decode, monitor::whenFresh);
+    this.query =
+        new ClusterQuery(loop, peers, cluster::neighbours, this::decode, monitor::whenFresh);
   }
 
   public List<Topic> topics() {
@@ -70,11 +78,12 @@ public final class Overview {
   }
 
   public void status(BooleanSupplier abandoned, Consumer<Supplier<ClusterStatus>> done) {
-    survey.ask(
+    query.ask(
         ByteBuffer.wrap(new byte[] {STATUS}),
         abandoned,
         answers -> {
-          var asker = new ClusterStatus.Asker(cluster.self(), monitor.whyNotReady(), faults);
+          var askedNode =
+              new ClusterStatus.AskedNode(cluster.self(), monitor.whyNotReady(), faults);
           List<NodeSummary> members = members();
           copyMetadata();
           List<Placement> all = placements;
@@ -82,13 +91,13 @@ public final class Overview {
           done.accept(
               () ->
                   ClusterStatus.of(
-                      asker,
+                      askedNode,
                       members,
                       all.stream()
                           .filter(p -> p.partitionId() != Cluster.CONTROLLER_PARTITION)
                           .toList(),
                       RackAudit.of(racks, all),
-                      Survey.split(answers).stream().map(NodeReport::decode).toList()));
+                      ClusterQuery.split(answers).stream().map(NodeReport::decode).toList()));
         });
   }
 
@@ -96,7 +105,7 @@ public final class Overview {
       List<Topic> wanted, BooleanSupplier abandoned, Consumer<Supplier<List<StreamView>>> done) {
     var placed = new HashMap<Long, Placement>();
     var question = ByteBuffer.allocate(1 + 8 * wanted.stream().mapToInt(Topic::partitions).sum());
-    question.put(STREAMS);
+    question.put(PARTITIONS);
     for (Topic topic : wanted) {
       for (long partitionId : topic.partitionIds()) {
         question.putLong(partitionId);
@@ -104,13 +113,13 @@ public final class Overview {
       }
     }
     Set<Integer> down = monitor.nodesDown();
-    survey.ask(
+    query.ask(
         question.flip(),
         abandoned,
         answers ->
             done.accept(
                 () -> {
-                  var led = LedPartitions.decode(Survey.split(answers));
+                  var led = LedPartitions.decode(ClusterQuery.split(answers));
                   return wanted.stream()
                       .map(each -> StreamView.of(each, placed, down, led))
                       .toList();
@@ -120,7 +129,7 @@ public final class Overview {
   private Supplier<ByteBuffer> decode(ByteBuffer question) {
     return switch (question.get()) {
       case STATUS -> () -> monitor.report().encode();
-      case STREAMS -> {
+      case PARTITIONS -> {
         var wanted = new LongHashSet(question.remaining() / 4);
         while (question.hasRemaining()) {
           wanted.add(question.getLong());

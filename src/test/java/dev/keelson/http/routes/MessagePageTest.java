@@ -1,11 +1,11 @@
-package dev.keelson.http;
+package dev.keelson.http.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.network.Problem;
-import dev.keelson.http.routes.Page;
 import dev.keelson.partition.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What Kafka's clients stored, as an HTTP client gets it. */
-class PageTest {
+class MessagePageTest {
   @ParameterizedTest
   @EnumSource
   void aPageCanBeginInTheMiddleOfABatchOfAnyCodec(CompressionType codec) {
@@ -37,7 +37,7 @@ class PageTest {
     var tombstone = new SimpleRecord(8, null, (byte[]) null);
     ByteBuffer batch = batch(CompressionType.NONE, binary, tombstone, text("\"é\"\n🚚"));
 
-    Answer page = json(page(batch, 10));
+    ReceivedResponse page = json(page(batch, 10));
 
     assertThat(page.json().at("/messages/0"))
         .hasToString(
@@ -78,21 +78,21 @@ class PageTest {
     String large = "\"".repeat(3 << 20);
     ByteBuffer batch = batch(codec, text("a"), text(large));
 
-    Page cramped = page(batch, 10, 1000);
+    MessagePage cramped = page(batch, 10, 1000);
     assertThat(cramped.heldBytes()).isLessThanOrEqualTo(1000);
 
-    Page roomy = page(batch, 10, cramped.neededBytes());
+    MessagePage roomy = page(batch, 10, cramped.neededBytes());
     assertThat(roomy.neededBytes()).isLessThanOrEqualTo(cramped.neededBytes());
     assertThat(json(roomy).values()).containsExactly("a", large);
   }
 
-  private static Page page(ByteBuffer batch, long fromOffset) {
+  private static MessagePage page(ByteBuffer batch, long fromOffset) {
     return page(batch, fromOffset, 64 << 20);
   }
 
-  private static Page page(ByteBuffer batch, long fromOffset, long roomBytes) {
+  private static MessagePage page(ByteBuffer batch, long fromOffset, long roomBytes) {
     var copy = new ReadResult.Batches(List.of(batch), 0, 0);
-    return Page.of(copy, fromOffset, 10_000, false, roomBytes);
+    return MessagePage.of(copy, fromOffset, 10_000, false, roomBytes);
   }
 
   private static SimpleRecord text(String value) {
@@ -103,7 +103,7 @@ class PageTest {
     return MemoryRecords.withRecords(10L, Compression.of(codec).build(), records).buffer();
   }
 
-  private static Answer json(Page page) {
-    return new Answer(200, "", page.text().toString(UTF_8));
+  private static ReceivedResponse json(MessagePage page) {
+    return new ReceivedResponse(200, "", page.text().toString(UTF_8));
   }
 }

@@ -1,11 +1,13 @@
-package dev.keelson.http;
+package dev.keelson.http.routes;
 
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.ReceivedResponse;
+import dev.keelson.http.SimHttp;
+import dev.keelson.http.SimHttpClient;
 import dev.keelson.http.network.HttpAuthorizer;
-import dev.keelson.http.routes.HttpProducer;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -15,13 +17,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a device can rely on. */
-class PublishingTest {
+class PublishRoutesTest {
   private static final String ONE = "POST /v1/streams/scans/messages";
   private static final String MANY = "POST /v1/streams/scans/batches";
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
-  private final SimDoors doors = new SimDoors(cluster);
-  private final SimClient device = doors.connect(cluster.followersOf("scans").getFirst());
+  private final SimHttp http = new SimHttp(cluster);
+  private final SimHttpClient device = http.connect(cluster.followersOf("scans").getFirst());
 
   @Test
   void aRetryIsStoredOnce() {
@@ -34,8 +36,8 @@ class PublishingTest {
 
   @Test
   void aClientThatHangsUpWhileItsStreamIsLookedForStopsNothing() {
-    SimClient impatient = doors.connect(cluster.followersOf("scans").getFirst());
-    impatient.send(SimClient.request("POST /v1/streams/missing/messages", "a"));
+    SimHttpClient impatient = http.connect(cluster.followersOf("scans").getFirst());
+    impatient.send(SimHttpClient.request("POST /v1/streams/missing/messages", "a"));
     cluster.runFor(Nanos.millis(100));
     impatient.hangUp();
     cluster.runFor(Nanos.seconds(2));
@@ -48,7 +50,7 @@ class PublishingTest {
     var leader = cluster.leaderOf("scans");
     leader.host().cutTo(cluster.followersOf("scans").getFirst().host());
 
-    device.send(SimClient.request(ONE, "a", "Producer-Id: scanner-7", "Sequence: 0"));
+    device.send(SimHttpClient.request(ONE, "a", "Producer-Id: scanner-7", "Sequence: 0"));
     cluster.runFor(Nanos.millis(100));
     leader.crash();
 
@@ -70,7 +72,7 @@ class PublishingTest {
   void aGapIsRefusedWithTheSequenceExpected(int sequence) {
     scan(device, 0, "a");
 
-    Answer gap = scan(device, sequence, "c");
+    ReceivedResponse gap = scan(device, sequence, "c");
 
     assertThat(gap.status()).isEqualTo(409);
     assertThat(gap.head()).contains("application/problem+json");
@@ -83,13 +85,13 @@ class PublishingTest {
     scan(device, 0, "a");
 
     cluster.leaderOf("scans").crash();
-    assertThat(scan(doors.connect(cluster.leaderOf("scans")), 0, "a").text("/duplicate"))
+    assertThat(scan(http.connect(cluster.leaderOf("scans")), 0, "a").text("/duplicate"))
         .isEqualTo("true");
 
     cluster.nodes().stream().filter(SimNode::isRunning).forEach(SimNode::cutPower);
     cluster.nodes().forEach(SimNode::start);
     cluster.awaitReady();
-    assertThat(scan(doors.connect(cluster.node(2)), 0, "a").text("/duplicate")).isEqualTo("true");
+    assertThat(scan(http.connect(cluster.node(2)), 0, "a").text("/duplicate")).isEqualTo("true");
     assertThat(cluster.readAll("scans")).containsExactly("a");
   }
 
@@ -124,7 +126,7 @@ class PublishingTest {
   void oneUserCannotTakeOverAnothersProducerId() {
     HttpAuthorizer byHeader =
         (name, _, done) -> done.accept(new HttpAuthorizer.Admitted(String.valueOf(name)));
-    SimClient shared = doors.connect(cluster.node(1), byHeader);
+    SimHttpClient shared = http.connect(cluster.node(1), byHeader);
 
     shared.call(ONE, "ours", "Authorization: ab", "Producer-Id: c", "Sequence: 0");
     shared.call(ONE, "theirs", "Authorization: x", "Producer-Id: c", "Sequence: 0");
@@ -169,14 +171,14 @@ class PublishingTest {
   void fullDisksRefusePlainlyAndTakeMessagesAgainOnceRetentionHasMadeRoom() {
     cluster.nodes().forEach(node -> node.disk().setCapacityBytes(8 << 20));
     int sequence = 0;
-    Answer last = scan(device, sequence, "a");
+    ReceivedResponse last = scan(device, sequence, "a");
     while (last.status() == 200) {
       sequence++;
       last = scan(device, sequence, "x".repeat(8000));
     }
     assertThat(last.status()).isEqualTo(507);
     cluster.runFor(seconds(2));
-    Answer status = device.get("/v1/status");
+    ReceivedResponse status = device.get("/v1/status");
     assertThat(status.text("/health")).isEqualTo("unavailable");
     assertThat(status.text("/reason")).contains("no room for messages", "full disk");
 
@@ -184,7 +186,7 @@ class PublishingTest {
         .isEqualTo(204);
     cluster.runFor(seconds(90));
 
-    assertThat(scan(doors.connect(cluster.node(1)), sequence, "a").status()).isEqualTo(200);
+    assertThat(scan(http.connect(cluster.node(1)), sequence, "a").status()).isEqualTo(200);
   }
 
   @Test
@@ -210,11 +212,11 @@ class PublishingTest {
     assertThat(cluster.readAll("scans")).isEmpty();
   }
 
-  private static Answer scan(SimClient via, int sequence, String text) {
+  private static ReceivedResponse scan(SimHttpClient via, int sequence, String text) {
     return via.call(ONE, text, "Producer-Id: scanner-7", "Sequence: " + sequence);
   }
 
-  private Answer upload(int sequence, String... texts) {
+  private ReceivedResponse upload(int sequence, String... texts) {
     String body =
         Arrays.stream(texts)
             .map(text -> "{\"value\":\"" + text + "\"}")

@@ -1,12 +1,12 @@
 package dev.keelson.status;
 
 /**
- * How long the disk's syncs take. That is less than the wait of a write, which may queue behind
- * another sync, and it is the figure that an operator can check against the device.
+ * How long the disk's fsyncs take. A write may wait longer, since it can queue behind another
+ * fsync, but this is the figure that an operator can check against the device.
  */
-final class SyncTimes {
-  private final Latencies earlier = new Latencies();
-  private Latencies thisSecond = new Latencies();
+final class FsyncStats {
+  private final LatencyHistogram earlier = new LatencyHistogram();
+  private LatencyHistogram thisSecond = new LatencyHistogram();
   private double lastMeanSeconds;
   private long lastEndedNanos;
 
@@ -18,7 +18,7 @@ final class SyncTimes {
   void endSecond() {
     lastMeanSeconds = meanSeconds();
     earlier.add(thisSecond);
-    thisSecond = new Latencies();
+    thisSecond = new LatencyHistogram();
   }
 
   /** The mean of the latest second in which any sync ended. */
@@ -27,14 +27,15 @@ final class SyncTimes {
   }
 
   /**
-   * A sync that has not ended began no sooner than its oldest write, or the end of the last one.
+   * The age of the fsync that is still running. It began no sooner than the oldest pending write,
+   * and no sooner than the previous fsync ended.
    */
   long runningNanos(long oldestPendingWriteNanos, long nowNanos) {
     return Math.min(oldestPendingWriteNanos, nowNanos - lastEndedNanos);
   }
 
-  Latencies sinceStart() {
-    Latencies all = earlier.copy();
+  LatencyHistogram sinceStart() {
+    LatencyHistogram all = earlier.copy();
     all.add(thisSecond);
     return all;
   }

@@ -29,12 +29,13 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive messages from stored batches, each as one line of JSON. Batches may be compressed by
- * any ratio, so they are unpacked a message at a time, and only until the page is full. A page
- * allocates no more than the room that it is given. If that is too little, it says what it needs.
+ * A page of consecutive messages from stored batches, rendered as JSON or as server-sent events.
+ * Batches may be compressed by any ratio, so they are decompressed a message at a time, and only
+ * until the page is full. A page allocates no more memory than it is given. If that is too little,
+ * {@link #neededBytes} says how much to give a second attempt.
  */
-public final class Page {
-  /** The message that passes this is the last. */
+public final class MessagePage {
+  /** The message that takes a page past this size is the page's last. */
   private static final int FULL_BYTES = 1 << 20;
 
   private static final int MAX_HEADERS = 10_000;
@@ -51,7 +52,7 @@ public final class Page {
   private long unpackedBytes;
   private int longestUnpackedBytes;
 
-  private Page(long fromOffset, int limit, boolean events, long roomBytes) {
+  private MessagePage(long fromOffset, int limit, boolean events, long roomBytes) {
     this.fromOffset = fromOffset;
     this.limit = limit;
     this.events = events;
@@ -59,7 +60,10 @@ public final class Page {
     out = new PageBuffer(roomBytes);
   }
 
-  /** Enough unless the batches are compressed, or their messages are tiny. */
+  /**
+   * The memory to try first. It is enough unless the batches are compressed, or their messages are
+   * tiny.
+   */
   static long usualRoomFor(int storedBytes) {
     return 2L * storedBytes + 4 * FRAMING_BYTES;
   }
@@ -67,9 +71,9 @@ public final class Page {
   /**
    * {@code copy} has its batches in one heap buffer. {@code events} asks for server-sent events.
    */
-  public static Page of(
+  public static MessagePage of(
       ReadResult.Batches copy, long fromOffset, int limit, boolean events, long roomBytes) {
-    var page = new Page(fromOffset, limit, events, roomBytes);
+    var page = new MessagePage(fromOffset, limit, events, roomBytes);
     page.write(events ? "" : "{\"messages\":[");
     ByteBuffer batches = copy.batches().getFirst().slice();
     int at = 0;
@@ -84,13 +88,13 @@ public final class Page {
       page.write("],\"next\":" + page.nextOffset() + ",\"startOffset\":" + copy.startOffset());
       page.write(",\"endOffset\":" + copy.endOffset() + "}");
     } else if (page.messages == 0) {
-      // It still names a position, for a client that reconnects to resume from.
+      // An empty page still sends an event id, from which a client that reconnects can resume.
       page.write("id: " + (fromOffset - 1) + "\n\n");
     }
     return page;
   }
 
-  /** Offsets have no gaps. */
+  /** The offset after the page's last message. Offsets have no gaps. */
   public long nextOffset() {
     return fromOffset + messages;
   }
@@ -112,7 +116,10 @@ public final class Page {
     return messages >= limit || out.writtenBytes() >= FULL_BYTES;
   }
 
-  /** False if the batch cannot be read: the page ends there, and the next one reports it. */
+  /**
+   * Adds a batch's messages. Returns false if the batch cannot be read: the page then ends, and the
+   * request for the next page gets the error.
+   */
   private boolean add(DefaultRecordBatch batch, ByteBuffer stored) {
     unpackedBytes = 0;
     ByteBuffer plain =
@@ -143,7 +150,7 @@ public final class Page {
       }
       throw new Problem(
               Problem.Kind.UNREADABLE_BATCH,
-              "The batch at offset %d unpacks to more than this door handles. Read it with a Kafka"
+              "The batch at offset %d unpacks to more than HTTP can serve. Read it with a Kafka"
                       .formatted(batch.baseOffset())
                   + " client, or go on from the offset after it.")
           .with("next", batch.nextOffset());
@@ -177,7 +184,10 @@ public final class Page {
     render(parse(record.clear(), batch));
   }
 
-  /** A header can be two bytes stored and hundreds parsed, so they are counted beforehand. */
+  /**
+   * Parses one record. A header can take two bytes stored and hundreds parsed, so the number of
+   * headers is checked first.
+   */
   private static Record parse(ByteBuffer record, DefaultRecordBatch batch) throws IOException {
     ByteBuffer fields = record.duplicate();
     ByteUtils.readVarint(fields); // The length,

@@ -9,13 +9,13 @@ import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Response;
 import java.util.function.Consumer;
 
-/** Has the controller carry out a request's command, and says in HTTP's terms if it did not. */
-public record Commands(Cluster cluster) {
+/** Submits a request's command to the controller, and turns a failure into an HTTP problem. */
+public record ControllerCommands(Cluster cluster) {
   void submit(Exchange exchange, Command command, Consumer<Verdict> decided) {
     cluster.submit(command, result -> exchange.attempt(() -> decided.accept(verdictOf(result))));
   }
 
-  /** Answers 204 once it is done. */
+  /** Submits the command, and answers 204 once it has been carried out. */
   void carryOut(Exchange exchange, Command command, Problem missing) {
     submit(
         exchange,

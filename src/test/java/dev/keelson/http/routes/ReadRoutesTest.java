@@ -1,9 +1,12 @@
-package dev.keelson.http;
+package dev.keelson.http.routes;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.ReceivedResponse;
+import dev.keelson.http.SimHttp;
+import dev.keelson.http.SimHttpClient;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.sim.SimNode;
@@ -14,15 +17,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Reads through a node that does not lead the stream. */
-class ReadingTest {
+/** Reads through a node that does not lead the partition. */
+class ReadRoutesTest {
   private static final String MESSAGES = "/v1/streams/scans/messages";
   private static final String EVENTS = "Accept: text/event-stream";
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
-  private final SimDoors doors = new SimDoors(cluster);
+  private final SimHttp http = new SimHttp(cluster);
   private final SimNode follower = cluster.followersOf("scans").getFirst();
-  private final SimClient reader = doors.connect(follower);
+  private final SimHttpClient reader = http.connect(follower);
 
   @Test
   void aPageCanBeginAnywhere() {
@@ -32,7 +35,7 @@ class ReadingTest {
     assertThat(reader.get(MESSAGES + "?from=-2").values()).containsExactly("b", "c");
     assertThat(reader.get(MESSAGES + "?from=-9").values()).containsExactly("a", "b", "c");
     assertThat(reader.get(MESSAGES + "?from=end&wait=0").text("/next")).isEqualTo("3");
-    Answer middle = reader.get(MESSAGES + "?from=1&limit=1");
+    ReceivedResponse middle = reader.get(MESSAGES + "?from=1&limit=1");
     assertThat(middle.values()).containsExactly("b");
     assertThat(middle.text("/next")).isEqualTo("2");
   }
@@ -43,7 +46,7 @@ class ReadingTest {
     cluster.trimBefore(cluster.partitionOf("scans"), 2);
     cluster.runFor(millis(100));
 
-    Answer gone = reader.get(MESSAGES + "?from=1");
+    ReceivedResponse gone = reader.get(MESSAGES + "?from=1");
 
     assertThat(gone.status()).isEqualTo(416);
     assertThat(gone.text("/startOffset")).isEqualTo("2");
@@ -53,7 +56,7 @@ class ReadingTest {
 
   @Test
   void aLongPollWaitsForTheNextMessage() {
-    reader.send(SimClient.request("GET " + MESSAGES + "?from=0&wait=60", ""));
+    reader.send(SimHttpClient.request("GET " + MESSAGES + "?from=0&wait=60", ""));
     cluster.runFor(seconds(45));
     assertThat(reader.received()).isEmpty();
 
@@ -64,7 +67,7 @@ class ReadingTest {
 
   @Test
   void aLongPollEndsWhenItsOwnWaitDoes() {
-    doors.connect(follower).send(SimClient.request("GET " + MESSAGES + "?wait=60", ""));
+    http.connect(follower).send(SimHttpClient.request("GET " + MESSAGES + "?wait=60", ""));
     long beganNanos = cluster.nanos();
 
     assertThat(reader.get(MESSAGES + "?wait=2").values()).isEmpty();
@@ -74,7 +77,7 @@ class ReadingTest {
   @Test
   void eventsGoOnThroughAFailoverWithNoGapAndNoRepeat() {
     save("a");
-    reader.send(SimClient.request("GET " + MESSAGES, "", EVENTS)).awaitText("\"a\"");
+    reader.send(SimHttpClient.request("GET " + MESSAGES, "", EVENTS)).awaitText("\"a\"");
 
     cluster.leaderOf("scans").cutPower();
     cluster.runFor(seconds(1));
@@ -98,13 +101,14 @@ class ReadingTest {
   @Test
   void aClientThatReconnectsResumesAfterItsLastEventEvenIfItHadNoMessage() {
     save("a");
-    reader.send(SimClient.request("GET " + MESSAGES + "?from=end", "", EVENTS));
+    reader.send(SimHttpClient.request("GET " + MESSAGES + "?from=end", "", EVENTS));
     reader.awaitText("id: 0\n\n");
     reader.hangUp();
     save("b");
 
-    SimClient again = doors.connect(follower);
-    again.send(SimClient.request("GET " + MESSAGES + "?from=end", "", EVENTS, "Last-Event-ID: 0"));
+    SimHttpClient again = http.connect(follower);
+    again.send(
+        SimHttpClient.request("GET " + MESSAGES + "?from=end", "", EVENTS, "Last-Event-ID: 0"));
 
     again.awaitText("\"b\"");
     assertThat(again.received()).doesNotContain("\"a\"");
@@ -119,8 +123,8 @@ class ReadingTest {
                 allowed.get()
                     ? new HttpAuthorizer.Admitted("ada")
                     : new HttpAuthorizer.Forbidden("ada"));
-    SimClient ada = doors.connect(follower, authorizer);
-    ada.send(SimClient.request("GET " + MESSAGES, "", EVENTS)).awaitText("id: -1");
+    SimHttpClient ada = http.connect(follower, authorizer);
+    ada.send(SimHttpClient.request("GET " + MESSAGES, "", EVENTS)).awaitText("id: -1");
 
     allowed.set(false);
     save("a secret");
@@ -132,17 +136,17 @@ class ReadingTest {
 
   @Test
   void eventsEndWhenTheStreamIsDeleted() {
-    reader.send(SimClient.request("GET " + MESSAGES, "", EVENTS)).awaitText("id: -1");
+    reader.send(SimHttpClient.request("GET " + MESSAGES, "", EVENTS)).awaitText("id: -1");
 
-    doors.connect(follower).call("DELETE /v1/streams/scans", "");
+    http.connect(follower).call("DELETE /v1/streams/scans", "");
 
     reader.awaitText("urn:keelson:no-such-stream");
   }
 
   @Test
-  void aCrowdOfListenersCostsTheLeaderOneCopyOfAMessage() {
-    List<SimClient> crowd = Stream.generate(() -> doors.connect(follower)).limit(200).toList();
-    crowd.forEach(each -> each.send(SimClient.request("GET " + MESSAGES, "", EVENTS)));
+  void aCrowdOfReadersCostsTheLeaderOneCopyOfAMessage() {
+    List<SimHttpClient> crowd = Stream.generate(() -> http.connect(follower)).limit(200).toList();
+    crowd.forEach(each -> each.send(SimHttpClient.request("GET " + MESSAGES, "", EVENTS)));
     cluster.runFor(seconds(1));
     long sentBefore = cluster.leaderOf("scans").host().sentBytes();
 

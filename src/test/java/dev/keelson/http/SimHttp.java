@@ -1,0 +1,69 @@
+package dev.keelson.http;
+
+import dev.keelson.core.Core;
+import dev.keelson.http.network.HttpAuthorizer;
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.metrics.Metrics;
+import dev.keelson.metrics.NodeMetrics;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import dev.keelson.status.NodeMonitor;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** The real HTTP listener, on every node of a simulation. The loop stands in for the workers. */
+public final class SimHttp {
+  static final int BUFFER_BYTES = 256 << 10;
+
+  /** One heap account for the listeners of all nodes. */
+  final HeapAccount heap = HeapAccount.unlimited();
+
+  private final Simulation cluster;
+  private final Map<Integer, HttpListener> listeners = new HashMap<>();
+
+  public SimHttp(Simulation cluster) {
+    this.cluster = cluster;
+    cluster.onEachProcess(this::open);
+  }
+
+  HttpListener listenerOf(SimNode node) {
+    return Objects.requireNonNull(listeners.get(node.id()));
+  }
+
+  public SimHttpClient connect(SimNode node) {
+    return connect(node, HttpAuthorizer.OPEN);
+  }
+
+  public SimHttpClient connect(SimNode node, HttpAuthorizer authorizer) {
+    return new SimHttpClient(cluster, node.loop(), listenerOf(node), authorizer);
+  }
+
+  /**
+   * The value of a series on a node's /metrics. {@code series} lacks the prefix {@code keelson_}.
+   */
+  public double metric(SimNode node, String series) {
+    return connect(node)
+        .get("/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith("keelson_" + series + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void open(SimNode node) {
+    Core core = node.core();
+    var monitor =
+        new NodeMonitor(
+            node.loop(), node.store(), core.partitions(), core.replicaManager(), core.cluster());
+    var metrics = new Metrics();
+    NodeMetrics.register(metrics, monitor);
+    var parts =
+        new HttpListener.Parts(
+            node.loop(), core.peers(), core.partitions(), core.cluster(), monitor, metrics);
+    listeners.put(
+        node.id(), new HttpListener(parts, BUFFER_BYTES, heap, null, node.loop(), node.loop()));
+  }
+}
