@@ -16,26 +16,29 @@ public interface Cluster {
   /** This node's id. */
   int self();
 
-  /** This node's copy, which may lag. Ask again in each cycle rather than keeping it. */
+  /**
+   * This node's copy of the metadata, which may lag behind the controller's. A snapshot replaces
+   * the object, so ask again in each cycle of the loop rather than keeping it.
+   */
   Metadata metadata();
 
   /**
-   * True once the metadata shows this node as it now is, and it has heard who leads what. It also
-   * waits until {@link #isSyncedWithController}, but only for a few seconds: partitions work with
-   * no controller.
+   * True once the metadata has this node's current registration, and gossip has told it the
+   * partitions' leaders. It also waits for {@link #isSyncedWithController}, but only for a few
+   * seconds, because partitions work without a controller.
    */
   boolean isReady();
 
   /**
-   * True once the metadata holds all that the controller had decided when this process started.
-   * Until then a power cut may have taken the newest changes from it and from all its neighbours,
-   * so nothing may be said not to exist.
+   * True once the metadata holds everything that the controller had committed when this process
+   * started. Until then, a power cut may have taken the newest changes from this node and all its
+   * neighbours, so a client must not be told that a topic does not exist.
    */
   boolean isSyncedWithController();
 
   /**
-   * The newest leader heard of, which may since have died; before any, the preferred one at epoch
-   * 0. Null if there is no such partition.
+   * The partition's newest known leader, which may have died since. If none has been announced, the
+   * preferred leader at epoch 0. Null if there is no such partition.
    */
   @Nullable LeaderAndEpoch leaderOf(long partitionId);
 
@@ -45,7 +48,10 @@ public interface Cluster {
    */
   boolean isUp(int node);
 
-  /** The few nodes that this one gossips with, while their links are up. Together they span all. */
+  /**
+   * The few nodes that this one gossips with, while their links are up. These links, taken over all
+   * nodes, connect the whole cluster.
+   */
   List<Integer> neighbours();
 
   /** Runs {@code listener} after each change to the metadata. */

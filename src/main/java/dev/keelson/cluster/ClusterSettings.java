@@ -4,10 +4,12 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 
 /**
- * What a node is told at start.
+ * The settings with which a node joins the cluster.
  *
  * @param rack empty if there is none
- * @param kafka where clients reach this node; so too {@code http}, and {@code peer} for nodes
+ * @param kafka where Kafka clients reach this node
+ * @param http where HTTP clients reach this node
+ * @param peer where other nodes reach this node
  * @param maxReplicas how many replicas the controller may give this node
  * @param rebuildAfterNanos how long a node may be down before its replicas are rebuilt elsewhere.
  *     The value that counts is that of the node which leads the controller.

@@ -23,7 +23,7 @@ public sealed interface Command {
   /**
    * A topic to create.
    *
-   * @param replicas or {@link #DEFAULT_REPLICAS}
+   * @param replicas the replication factor, or {@link #DEFAULT_REPLICAS}
    */
   record NewTopic(String name, int partitions, int replicas, TopicSettings settings) {
     /** Three, or as many as there are nodes if that is fewer. */
@@ -35,7 +35,7 @@ public sealed interface Command {
     }
   }
 
-  /** Each topic is judged by itself. With {@code validateOnly}, none is created. */
+  /** Each topic succeeds or fails separately. With {@code validateOnly}, none is created. */
   record CreateTopics(List<NewTopic> topics, boolean validateOnly) implements Command {
     public CreateTopics(List<NewTopic> topics) {
       this(topics, false);
@@ -66,7 +66,9 @@ public sealed interface Command {
       @Nullable Integer maxMessageBytes)
       implements Command {}
 
-  /** Starts to move a node's replicas elsewhere. {@link Metadata#streamsOn} shows the progress. */
+  /**
+   * Starts to move a node's replicas elsewhere. {@link Metadata#partitionsOn} shows the progress.
+   */
   record DrainNode(int node) implements Command {}
 
   /** Undoes a drain: the node takes its share again. */
@@ -75,12 +77,15 @@ public sealed interface Command {
   /** Forgets a node that has been drained. */
   record RemoveNode(int node) implements Command {}
 
-  /** Keeps a small value, from position to limit, on every node. */
+  /** Stores a small value in the metadata, and so on every node. */
   record PutValue(String key, ByteBuffer value, boolean onlyIfAbsent) implements Command {}
 
   record DeleteValue(String key) implements Command {}
 
-  /** Only {@link Recoveries} makes one. An order whose placement has changed is not found. */
+  /**
+   * Submitted only by {@link Recoveries}. An order is refused as not found if its partition's
+   * placement has changed since the plan was made.
+   */
   record Recover(List<RecoveryOrder> orders) implements Command {
     @Override
     public int items() {

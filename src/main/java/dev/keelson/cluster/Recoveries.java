@@ -4,8 +4,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets an operator go on with partitions that have lost their majority. Any node can do it, with or
- * without a controller. Each call is answered once, later.
+ * Lets an operator bring back partitions that have lost their majority. Any node can run a
+ * recovery, with or without a controller. Each call is answered once, later.
  */
 public interface Recoveries {
   /** All partitions, those of one topic, or one partition of a topic. */

@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a recovery would do, for an operator to confirm.
  *
- * @param id changes if the partitions, their survivors or what they may lose do
+ * @param id a hash of the partitions, their survivors and what they may lose
  * @param unreachable the nodes that did not answer
- * @param partitions the controller's first, if it is among them
+ * @param partitions those to recover, with the controller partition first if it is among them
  * @param skipped the partitions that have no leader, and would not be recovered
  */
 public record RecoveryPlan(
@@ -17,12 +17,12 @@ public record RecoveryPlan(
   /** What becomes of messages that were acknowledged and are not in the survivor's log. */
   public enum Loss {
     /**
-     * Every majority includes a folder that answered with its log. So nothing is lost, unless those
-     * folders are old copies or were damaged, which nobody can rule out.
+     * Every majority includes a replica that answered with its log. So nothing is lost, unless
+     * those replicas' data folders are old copies or were damaged, which cannot be ruled out.
      */
     NONE_KNOWN,
 
-    /** A majority may have saved messages that no folder within reach has. */
+    /** A majority may have saved messages that no reachable replica has. */
     UNKNOWN,
 
     /** A replica knows that messages were saved beyond the survivor's end, and lacks them too. */
@@ -44,8 +44,8 @@ public record RecoveryPlan(
   /**
    * One partition that would be recovered.
    *
-   * @param partition the topic's name, or null for the controller
-   * @param survivor the node whose log goes on
+   * @param stream the topic's name, or null for the controller
+   * @param survivor the node whose log is kept
    * @param savedOffset every saved message below this offset is kept. From here to {@code
    *     endOffset} the survivor has messages that it does not know to be saved, and the missing
    *     replicas may have saved others in their place.
@@ -53,7 +53,7 @@ public record RecoveryPlan(
    * @param unreachable the nodes whose replicas are given up because they did not answer
    * @param empty the nodes that answered, but no longer have the logs with which they voted
    * @param replicas the nodes that are assigned to it afterwards
-   * @param minCopies it takes messages again once this many replicas vote
+   * @param minCopies the partition takes messages again once this many replicas vote
    */
   public record Partition(
       @Nullable String stream,
@@ -67,6 +67,8 @@ public record RecoveryPlan(
       List<Integer> replicas,
       int minCopies) {}
 
-  /** {@code partition} is the topic's name, or null for the controller. */
+  /**
+   * A partition that is left alone. {@code stream} is the topic's name, or null for the controller.
+   */
   public record Skipped(@Nullable String stream, int partition, Obstacle why) {}
 }

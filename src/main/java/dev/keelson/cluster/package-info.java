@@ -1,22 +1,25 @@
 /**
- * What the cluster consists of and who does what. Runs on the loop. Others use {@code Cluster} and
- * {@code Metadata}; {@code ClusterMember} wires up the rest:
+ * The cluster as the rest of a node sees it: {@code Cluster}, the {@code Command}s that change the
+ * metadata, and {@code Recoveries}. This package holds only interfaces and values. Everything here
+ * and in the sub-packages runs on the node's event loop.
+ *
+ * <p>The sub-packages, each of which imports only those before it:
  *
  * <ul>
- *   <li>A command goes from {@code ControllerClient} to the {@code Controller}, whose {@code
- *       ControllerLogic} turns it into changes in a {@code MetadataDelta}, which {@code
- *       ControllerLog} saves.
- *   <li>{@code Gossip} takes each saved {@code MetadataUpdate} to every node's {@code
- *       MetadataCache}, which {@code ReplicaReconciler} turns into replicas. It also spreads {@code
- *       LeaderGossip} and {@code NodeHealth}, which are never stored and need no controller.
- *   <li>{@code PendingDeletions} hold a deleted topic's name until its replicas are known to be
- *       gone.
- *   <li>A node joins by its {@code Registration}, which a seed's {@code RegistrationForwarder} pass
- *       on.
- *   <li>Placement is pure: {@code CopysetDesign} groups the nodes, {@code Layout} puts a new
- *       partition on a group, and {@code Rebalance} plans the moves that {@code ReplicaMover} then
- *       paces. {@code Racks} has the rule that all of them obey first.
+ *   <li>{@code metadata}: nodes, topics and placements, and how changes to them are encoded and
+ *       applied.
+ *   <li>{@code placement}: which nodes a partition's replicas should be on.
+ *   <li>{@code gossip}: spreads metadata, partition leaders and node health to every node.
+ *   <li>{@code controller}: the one writer of the metadata, and its client.
+ *   <li>{@code recovery}: an operator's unclean recovery of partitions that have lost their
+ *       majority.
+ *   <li>{@code member}: wires all of these together on one node, and implements {@code Cluster}.
  * </ul>
+ *
+ * <p>To follow a new topic: {@code ControllerClient} sends the command to the {@code Controller}.
+ * {@code ControllerLogic} turns it into a {@code MetadataDelta}, which {@code ControllerLog}
+ * commits. {@code MetadataGossip} carries the update to each node's {@code MetadataCache}, and
+ * {@code ReplicaReconciler} creates the replicas that the node was assigned.
  */
 @NullMarked
 package dev.keelson.cluster;

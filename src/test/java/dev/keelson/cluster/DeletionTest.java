@@ -157,39 +157,38 @@ class DeletionTest {
   /** A snapshot must fit in one batch, and a deletion is never refused for want of room. */
   @Test
   void deletionNeverMakesTheMetadataLarger() {
-    var desk = new ControllerRig(20);
+    var rig = new ControllerRig(20);
     String name = "x".repeat(249);
-    desk.submit(
+    rig.submit(
         new Command.CreateTopics(
             List.of(new Command.NewTopic(name, 20, 1, TopicSettings.DEFAULT))));
-    long beforeBytes = desk.metadata().sizeBytes();
-    int snapshotBytes = desk.cache.snapshot().remaining();
+    long beforeBytes = rig.metadata().sizeBytes();
+    int snapshotBytes = rig.cache.snapshot().remaining();
 
-    desk.submit(
-        new Command.DeleteTopics(List.of(requireNonNull(desk.metadata().topic(name)).id())));
+    rig.submit(new Command.DeleteTopics(List.of(requireNonNull(rig.metadata().topic(name)).id())));
 
-    assertThat(desk.metadata().sizeBytes()).isLessThan(beforeBytes);
-    assertThat(desk.cache.snapshot().remaining()).isLessThan(snapshotBytes);
+    assertThat(rig.metadata().sizeBytes()).isLessThan(beforeBytes);
+    assertThat(rig.cache.snapshot().remaining()).isLessThan(snapshotBytes);
   }
 
   @Test
   void onlyReplicaHoldsTheNameByItselfAndASnapshotSaysSo() {
-    var desk = new ControllerRig(3);
-    desk.submit(
+    var rig = new ControllerRig(3);
+    rig.submit(
         new Command.CreateTopics(
             List.of(new Command.NewTopic("one", 1, 1, TopicSettings.DEFAULT))));
-    Topic one = requireNonNull(desk.metadata().topic("one"));
-    int holder = requireNonNull(desk.metadata().placement(one.partitionId(0))).preferredLeader();
-    long before = desk.cache.version();
-    desk.submit(new Command.DeleteTopics(List.of(one.id())));
-    desk.cache.replace(
-        ((MetadataUpdate.Snapshot) MetadataUpdate.decode(desk.cache.snapshot())).toMetadata());
+    Topic one = requireNonNull(rig.metadata().topic("one"));
+    int holder = requireNonNull(rig.metadata().placement(one.partitionId(0))).preferredLeader();
+    long before = rig.cache.version();
+    rig.submit(new Command.DeleteTopics(List.of(one.id())));
+    rig.cache.replace(
+        ((MetadataUpdate.Snapshot) MetadataUpdate.decode(rig.cache.snapshot())).toMetadata());
 
-    desk.decide(new ControllerRequest.Checkpointed(holder, before));
-    assertThat(desk.decide(desk.firstSending(createTopic("one"))))
+    rig.decide(new ControllerRequest.Checkpointed(holder, before));
+    assertThat(rig.decide(rig.firstSending(createTopic("one"))))
         .containsExactly(new ControllerReply.NotNow());
 
-    desk.decide(new ControllerRequest.Checkpointed(holder, desk.cache.version()));
-    assertThat(desk.submit(createTopic("one"))).containsExactly(Verdict.DONE);
+    rig.decide(new ControllerRequest.Checkpointed(holder, rig.cache.version()));
+    assertThat(rig.submit(createTopic("one"))).containsExactly(Verdict.DONE);
   }
 }

@@ -3,7 +3,7 @@ package dev.keelson.cluster;
 import dev.keelson.cluster.metadata.Metadata;
 import java.util.Set;
 
-/** Shows the simulator a copy's {@link PendingDeletions}. */
+/** Tells the simulator which deleted topics' names a node's metadata still reserves. */
 public final class HeldNames {
   private HeldNames() {}
 

@@ -1,7 +1,7 @@
 package dev.keelson.cluster;
 
 import static dev.keelson.cluster.Stories.DONE;
-import static dev.keelson.cluster.Stories.awaitCalm;
+import static dev.keelson.cluster.Stories.awaitNoMoves;
 import static dev.keelson.cluster.Stories.load;
 import static dev.keelson.cluster.Stories.stopAndExpectAllSaved;
 import static dev.keelson.loop.Nanos.millis;
@@ -20,7 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whole clusters in racks. {@code RackPlacementTest} tries far more shapes, on paper. */
+/**
+ * Whole clusters in racks. {@code RackPlacementTest} tries far more shapes, without a simulated
+ * cluster.
+ */
 class RackTest {
   /** The rack of each node, from node 1 on. A node reads its own when it starts. */
   private final List<String> racks = new ArrayList<>();
@@ -30,7 +33,7 @@ class RackTest {
   @ValueSource(strings = {"a,b,c,a,b,a", "a,a,a,b,b,c"})
   void everyStreamAndTheControllerOutliveRackA(String layout) {
     var cluster = start(layout).withStreams("s", 60);
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
     var producers = load(cluster, 3);
     cluster.runFor(seconds(1));
 
@@ -51,7 +54,7 @@ class RackTest {
       node.restart();
       cluster.runFor(seconds(5));
     }
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
 
     expectOneReplicaInEachRack(cluster);
   }
@@ -63,7 +66,7 @@ class RackTest {
 
     racks.add("c");
     cluster.addNode();
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
 
     expectOneReplicaInEachRack(cluster);
     stopAndExpectAllSaved(cluster, producers);
@@ -79,7 +82,7 @@ class RackTest {
     assertThat(cluster.metadata().partitionsOn(3)).as("only the controller").isOne();
 
     cluster.node(3).start();
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
 
     expectOneReplicaInEachRack(cluster);
   }
@@ -91,16 +94,18 @@ class RackTest {
     var cluster = setup.start().withStreams("s", 18);
     cluster.node(3).cutPower();
     cluster.runFor(seconds(10));
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
     assertThat(cluster.metadata().partitionsOn(3)).isZero();
 
     cluster.node(3).start();
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
 
     expectOneReplicaInEachRack(cluster);
   }
 
-  /** A leader that is given two newcomers may pair either with either of the replicas that go. */
+  /**
+   * A leader that is given two new replicas may pair either with either of the replicas that go.
+   */
   @Test
   void noMoveLetsTwoVotersShareARackOnItsWay() {
     var cluster = start("a,b,c").withStreams("s", 36);
@@ -128,7 +133,7 @@ class RackTest {
     cluster.runFor(seconds(5));
 
     assertThat(cluster.submit(new Command.DrainNode(4))).isEqualTo(DONE);
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
 
     assertThat(cluster.metadata().partitionsOn(4)).isZero();
     expectOneReplicaInEachRack(cluster);

@@ -1,7 +1,7 @@
 package dev.keelson.cluster;
 
 import static dev.keelson.cluster.Stories.DONE;
-import static dev.keelson.cluster.Stories.awaitCalm;
+import static dev.keelson.cluster.Stories.awaitNoMoves;
 import static dev.keelson.cluster.Stories.ledBy;
 import static dev.keelson.cluster.Stories.load;
 import static dev.keelson.cluster.Stories.stopAndExpectAllSaved;
@@ -31,7 +31,7 @@ class ReassignmentTest {
       node.start();
       cluster.runFor(seconds(5));
     }
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
 
     assertThat(cluster.metadata().placements()).isEqualTo(before);
   }
@@ -43,7 +43,7 @@ class ReassignmentTest {
     cluster.runFor(seconds(2));
 
     SimNode newcomer = cluster.addNode();
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
 
     assertThat(cluster.metadata().partitionsOn(newcomer.id())).isEqualTo(30);
     assertThat(ledBy(cluster, newcomer)).isBetween(9L, 11L);
@@ -59,7 +59,7 @@ class ReassignmentTest {
     SimNode leaver = Stories.controllerOf(cluster);
 
     assertThat(cluster.submit(new Command.DrainNode(leaver.id()))).isEqualTo(DONE);
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
 
     assertThat(leaver.store().logs()).isEmpty();
     assertThat(cluster.submit(new Command.RemoveNode(leaver.id()))).isEqualTo(DONE);
@@ -95,11 +95,11 @@ class ReassignmentTest {
     absentee.cutPower();
     cluster.runFor(seconds(8));
     assertThat(cluster.metadata().placements()).noneMatch(Placement::isMoving);
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
     assertThat(cluster.metadata().partitionsOn(absentee.id())).isZero();
 
     absentee.start();
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
     assertThat(absentee.store().logs()).hasSize(30);
     stopAndExpectAllSaved(cluster, producers);
   }
@@ -112,7 +112,7 @@ class ReassignmentTest {
     cluster.await("a move", () -> cluster.metadata().partitionsOn(newcomer.id()) > 0);
 
     newcomer.cutPower();
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
 
     assertThat(cluster.metadata().partitionsOn(newcomer.id())).isZero();
     stopAndExpectAllSaved(cluster, producers);
@@ -131,7 +131,7 @@ class ReassignmentTest {
     cluster.node(4).cutPower();
     cluster.node(4).disk().thaw();
     cluster.node(4).start();
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
 
     assertThat(cluster.node(4).store().logs()).hasSize(18);
     stopAndExpectAllSaved(cluster, producers);
@@ -140,7 +140,7 @@ class ReassignmentTest {
   @Test
   void aClusterFoundedByOneNodeGrowsAControllerThatSurvivesIt() {
     var cluster = Simulation.setup(4).seedNodes(1).start();
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
     assertThat(requireNonNull(cluster.metadata().placement(0)).slots()).hasSize(3);
 
     cluster.node(1).cutPower();
@@ -154,7 +154,7 @@ class ReassignmentTest {
     var producers = load(cluster, 5);
     List<SimNode> founders = List.copyOf(cluster.nodes().subList(0, 3));
     founders.forEach(node -> cluster.submit(new Command.DrainNode(node.id())));
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
     for (SimNode node : founders) {
       assertThat(cluster.submit(new Command.RemoveNode(node.id()))).isEqualTo(DONE);
       node.cutPower();
@@ -177,7 +177,7 @@ class ReassignmentTest {
     cluster.runFor(seconds(10));
 
     assertThat(cluster.submit(new Command.DrainNode(newcomer.id()))).isEqualTo(DONE);
-    awaitCalm(cluster);
+    awaitNoMoves(cluster);
 
     assertThat(cluster.metadata().partitionsOn(newcomer.id())).isZero();
     stopAndExpectAllSaved(cluster, producers);

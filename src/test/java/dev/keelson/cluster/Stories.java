@@ -67,7 +67,7 @@ public final class Stories {
   }
 
   /** Runs until the metadata has stood still for ten seconds, with no move under way. */
-  static void awaitCalm(Simulation cluster) {
+  static void awaitNoMoves(Simulation cluster) {
     awaitCoarsely(
         cluster,
         "the moves to end",

@@ -17,9 +17,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * One leadership as the controller. It reads its partition to the end, then decides all waiting
- * requests together, saves the result as one delta, answers, and starts again. With one delta under
- * way at a time, every decision rests on committed metadata.
+ * The active controller, for as long as this node leads the controller partition in one term. It
+ * reads the log to the end, then decides all waiting requests together, commits the result as one
+ * delta, answers, and starts again. Only one delta is in flight at a time, so every decision rests
+ * on committed metadata.
  */
 public final class Controller {
   /** Every node in the cluster handles every delta, so under load they are made few and large. */
@@ -51,13 +52,13 @@ public final class Controller {
       LeaderHandle leadership,
       MetadataCache cache,
       NodeHealth health,
-      IdClaims takeovers,
+      IdClaims idClaims,
       long rebuildAfterNanos) {
     this.loop = loop;
     this.leadership = leadership;
     this.cache = cache;
     this.health = health;
-    this.idClaims = takeovers;
+    this.idClaims = idClaims;
     log = new ControllerLog(loop, leadership, cache);
     placer = new Placer(health::canTakeReplicas);
     mover = new ReplicaMover(loop, health, placer, rebuildAfterNanos);
@@ -79,7 +80,9 @@ public final class Controller {
     }
   }
 
-  /** Called a few times a second, for the work that nobody asks for. */
+  /**
+   * Called a few times a second, so that {@link ReplicaMover} runs even when there are no requests.
+   */
   public void check() {
     step.ask();
   }
@@ -105,7 +108,7 @@ public final class Controller {
 
   private void decide() {
     var delta = new MetadataDelta(cache.metadata(), log.nextVersion());
-    var decider = new ControllerLogic(delta, placer, health::isUp, loop.random());
+    var logic = new ControllerLogic(delta, placer, health::isUp, loop.random());
     var answers = new ArrayList<Answer>();
     while (!waiting.isEmpty() && !delta.isLarge()) {
       Waiting next = waiting.remove();
@@ -114,14 +117,15 @@ public final class Controller {
           && nodes.stream().anyMatch(node -> IdClaims.isTakeover(node, delta))) {
         idClaims.check(nodes, delta, verdicts -> registerChecked(nodes, verdicts, next.reply()));
       } else {
-        answers.add(new Answer(decider.decide(next.request()), next.reply()));
+        answers.add(new Answer(logic.decide(next.request()), next.reply()));
       }
     }
     mover.contribute(delta);
     if (!delta.changes().isEmpty()) {
       log.append(delta.changes(), saved -> answer(answers, saved, delta));
     } else if (!answers.isEmpty()) {
-      // A deposed controller must not say "no such topic" of one that its successor has created.
+      // Even an answer that changes nothing needs confirmed leadership. A deposed controller must
+      // not say "no such topic" of a topic that its successor has created.
       leadership.confirm(leads -> answer(answers, leads, delta));
     } else {
       busy = false;
@@ -145,17 +149,17 @@ public final class Controller {
     step.ask();
   }
 
-  private void answer(List<Answer> answers, boolean stands, MetadataDelta delta) {
-    if (!stands || delta.invalidatesLayouts()) {
+  private void answer(List<Answer> answers, boolean succeeded, MetadataDelta delta) {
+    if (!succeeded || delta.invalidatesLayouts()) {
       placer.invalidateLayouts();
     }
-    if (!stands) {
+    if (!succeeded) {
       mover.replanSoon();
     }
     for (Answer answer : answers) {
-      answer.to().accept(stands ? answer.reply() : new ControllerReply.Interrupted());
+      answer.to().accept(succeeded ? answer.reply() : new ControllerReply.Interrupted());
     }
-    finished(stands);
+    finished(succeeded);
   }
 
   private void finished(boolean succeeded) {

@@ -30,7 +30,7 @@ public final class ControllerClient {
   private static final int MAX_UNANSWERED = 10_000;
   private static final int NOBODY = -1;
 
-  private record Awaited(long version, Errand errand, CommandResult result) {}
+  private record Awaited(long version, PendingRequest pending, CommandResult result) {}
 
   private final Loop loop;
   private final Peers peers;
@@ -38,7 +38,7 @@ public final class ControllerClient {
   private final LeaderGossip leaders;
   private final PriorityQueue<Awaited> awaited =
       new PriorityQueue<>(Comparator.comparingLong(Awaited::version));
-  private final Set<Errand> errands = new LinkedHashSet<>();
+  private final Set<PendingRequest> inProgress = new LinkedHashSet<>();
 
   public ControllerClient(Loop loop, Peers peers, MetadataCache cache, LeaderGossip leaders) {
     this.loop = loop;
@@ -47,9 +47,11 @@ public final class ControllerClient {
     this.leaders = leaders;
     var release = new CoalescedTask(loop, 0, this::release);
     cache.onChange(_ -> release.ask());
-    // A call to a controller that has died would otherwise wait out its time.
+    // Resend as soon as there is a new controller. A call to a dead one would otherwise wait for
+    // its timeout.
     var redirect =
-        new CoalescedTask(loop, 0, () -> List.copyOf(errands).forEach(Errand::callAfresh));
+        new CoalescedTask(
+            loop, 0, () -> List.copyOf(inProgress).forEach(PendingRequest::callAfresh));
     leaders.onChange(
         partitionId -> {
           if (partitionId == Cluster.CONTROLLER_PARTITION) {
@@ -70,23 +72,25 @@ public final class ControllerClient {
   }
 
   private void start(Function<Boolean, ControllerRequest> request, Consumer<CommandResult> done) {
-    if (errands.size() >= MAX_UNANSWERED) {
+    if (inProgress.size() >= MAX_UNANSWERED) {
       loop.schedule(0, () -> done.accept(new CommandResult.Unavailable()));
     } else {
-      var errand = new Errand(request, done);
-      errands.add(errand);
-      errand.callAfresh();
+      var pending = new PendingRequest(request, done);
+      inProgress.add(pending);
+      pending.callAfresh();
     }
   }
 
   private void release() {
     while (!awaited.isEmpty() && awaited.element().version() <= cache.version()) {
       Awaited next = awaited.remove();
-      next.errand().finish(next.result());
+      next.pending().finish(next.result());
     }
   }
 
-  /** The leader heard of, or else any node that may know better. */
+  /**
+   * The controller according to gossip, or else any node that may be able to redirect the request.
+   */
   private int whomToAsk(int justFailed) {
     LeaderAndEpoch leader = leaders.announced(Cluster.CONTROLLER_PARTITION);
     if (leader != null && leader.node() != justFailed) {
@@ -96,15 +100,15 @@ public final class ControllerClient {
     if (controller == null) {
       return NOBODY;
     }
-    // The slots in an old copy of the metadata may all be gone.
+    // If this node's metadata is old, all the controller replicas that it names may be gone.
     List<Integer> living = peers.up();
-    boolean askSlot = living.isEmpty() || (justFailed != NOBODY && loop.random().nextBoolean());
-    List<Integer> nodes = askSlot ? controller.replicas() : living;
+    boolean askReplica = living.isEmpty() || (justFailed != NOBODY && loop.random().nextBoolean());
+    List<Integer> nodes = askReplica ? controller.replicas() : living;
     return nodes.get(loop.random().nextInt(nodes.size()));
   }
 
-  /** One request, through all its sendings. */
-  private final class Errand {
+  /** One request, through all its retries. */
+  private final class PendingRequest {
     private final Function<Boolean, ControllerRequest> request;
     private final Consumer<CommandResult> done;
     private final Loop.Timer deadline = loop.schedule(GIVE_UP_NANOS, this::giveUp);
@@ -116,7 +120,7 @@ public final class ControllerClient {
     /** A reply or a timer from an earlier round is ignored. */
     private int round;
 
-    Errand(Function<Boolean, ControllerRequest> request, Consumer<CommandResult> done) {
+    PendingRequest(Function<Boolean, ControllerRequest> request, Consumer<CommandResult> done) {
       this.request = request;
       this.done = done;
     }
@@ -192,7 +196,7 @@ public final class ControllerClient {
     }
 
     private void giveUp() {
-      awaited.removeIf(entry -> entry.errand() == this);
+      awaited.removeIf(entry -> entry.pending() == this);
       boolean inDoubt = decided || mayBeCarriedOut || calling;
       finish(inDoubt ? new CommandResult.Unknown() : new CommandResult.Unavailable());
     }
@@ -200,7 +204,7 @@ public final class ControllerClient {
     void finish(CommandResult result) {
       decided = true;
       round++;
-      errands.remove(this);
+      inProgress.remove(this);
       deadline.cancel();
       done.accept(result);
     }

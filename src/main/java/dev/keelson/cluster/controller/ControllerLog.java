@@ -19,8 +19,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
- * The controller's partition during one leadership, with one update in each message. The caller
- * does one thing with it at a time.
+ * Reads and appends to the controller partition during one leadership. Each message is one {@link
+ * MetadataUpdate}. The caller starts only one operation at a time.
  */
 public final class ControllerLog {
   private static final int READ_BYTES = 1 << 20;
@@ -42,11 +42,12 @@ public final class ControllerLog {
     this.loop = loop;
     this.leadership = leadership;
     this.cache = cache;
-    // A version is an offset, so a node that gossip has kept up to date reads nothing, and can take
-    // over with a frozen disk.
+    // A metadata version maps to an offset in the log, so a node that gossip has kept up to date
+    // reads nothing, and can take over with a frozen disk.
     nextOffset = offsetAfter(cache.metadata());
     baseVersion = cache.version() - nextOffset;
-    // A guess, so that short leaderships do not put compaction off for ever.
+    // An estimate. If each leader counted from zero, a series of short leaderships would never
+    // compact.
     bytesSinceSnapshot = 64 * (leadership.endOffset() - leadership.startOffset());
   }
 
@@ -97,7 +98,7 @@ public final class ControllerLog {
     return bytesSinceSnapshot > MIN_BYTES_BETWEEN_SNAPSHOTS + 2 * cache.metadata().sizeBytes();
   }
 
-  /** Appends the whole metadata, and lets go of all before it. */
+  /** Appends a snapshot of the metadata, and trims the log before it. */
   void compact(Consumer<Boolean> done) {
     long offset = nextOffset;
     append(
@@ -112,8 +113,9 @@ public final class ControllerLog {
   }
 
   /**
-   * An append whose outcome was unknown may turn up ahead of this one, which was then decided
-   * without it. Reading the log shows which of the two counts.
+   * Succeeds only if the update lands at the expected offset. An earlier append whose outcome was
+   * unknown may turn up ahead of this one, which was decided without it. The controller then reads
+   * the log to learn which of the two took effect.
    */
   private void append(ByteBuffer update, Consumer<Boolean> done) {
     var message = new SimpleRecord(loop.wallMillis(), null, update.duplicate());

@@ -29,14 +29,18 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The controller's rules: what each request comes to, given the draft so far. */
+/**
+ * The controller's rules. Validates each request against the delta so far, and adds the request's
+ * changes to that delta. One instance serves one delta.
+ */
 final class ControllerLogic {
   private static final int USUAL_REPLICAS = 3;
   private static final int MAX_REPLICAS = 7;
   private static final int UNCOUNTED = -1;
 
   /**
-   * A snapshot is one batch of the controller's partition, with room left for nodes and receipts.
+   * A snapshot must fit in one record batch. This limit leaves room for nodes and receipts, which
+   * are not counted.
    */
   private static final long MAX_METADATA_BYTES = 6 << 20;
 
@@ -64,7 +68,7 @@ final class ControllerLogic {
         return new ControllerReply.Decided(
             delta.versionSoFar(), nodes.stream().map(_ -> Verdict.DONE).toList());
       }
-      case ControllerRequest.Settled(var arrivals) -> arrivals.forEach(this::settle);
+      case ControllerRequest.Settled(var moves) -> moves.forEach(this::settle);
       case ControllerRequest.Checkpointed(int node, long version) -> {
         if (delta.committed().pendingDeletions().awaits(node, version)) {
           delta.add(new Change.Checkpointed(node, version));
@@ -89,14 +93,18 @@ final class ControllerLogic {
     }
     int changesBefore = delta.changes().size();
     List<Verdict> verdicts = carryOut(submit.command());
-    // A refusal needs a receipt only if an earlier sending may still arrive, and fare better.
+    // A refusal needs a receipt only if an earlier attempt may still arrive. That attempt could
+    // otherwise succeed after the client was told that the command had failed.
     if (delta.changes().size() > changesBefore || submit.repeated()) {
       delta.add(new Receipt(submit.id(), delta.version(), verdicts));
     }
     return new ControllerReply.Decided(delta.versionSoFar(), verdicts);
   }
 
-  /** In a cluster's first moments, a topic must not get fewer replicas than it would just after. */
+  /**
+   * Whether topic creation should wait for the founding nodes to register. A topic created before
+   * then would get fewer replicas by default than one created a moment later.
+   */
   private boolean awaitsFounders() {
     Placement controller = requireNonNull(delta.placement(Cluster.CONTROLLER_PARTITION));
     Metadata committed = delta.committed();
@@ -109,7 +117,10 @@ final class ControllerLogic {
         && (delta.committed().topic(name) != null || !pendingDeletionsOf(name).isEmpty());
   }
 
-  /** Nodes that are up will soon say that they have dropped their replicas. */
+  /**
+   * Whether a deleted topic's name is reserved only because of nodes that are up. They will soon
+   * report that they have dropped their replicas, so the request is retried rather than refused.
+   */
   private boolean isAboutToBeFree(String name) {
     return isReserved(name)
         && pendingDeletionsOf(name).stream()
@@ -272,11 +283,11 @@ final class ControllerLogic {
             .filter(other -> other.id() != id && other.state() == State.ACTIVE)
             .count();
     // Even a node that holds nothing may be where an earlier drain has to move its replicas.
-    boolean stranded =
+    boolean tooFewNodes =
         widestCreated > others
             || delta.committed().placements().stream().anyMatch(p -> p.slots().size() > others);
     nodesInService = UNCOUNTED;
-    if (stranded) {
+    if (tooFewNodes) {
       return Verdict.NOT_ENOUGH_NODES;
     }
     return new Capacity(delta, isUp).canDoWithout(id)
@@ -299,8 +310,8 @@ final class ControllerLogic {
     if (node == null || node.state() == State.REMOVED) {
       return Verdict.NOT_FOUND;
     }
-    // Placement goes by the committed state, so only that keeps this draft's partitions off the
-    // node.
+    // The drain must be committed. New partitions are placed by the nodes' committed states, so
+    // this delta could otherwise still put one on the node.
     boolean drained =
         node.state() == State.DRAINING
             && node.equals(delta.committed().node(id))
@@ -310,14 +321,14 @@ final class ControllerLogic {
 
   private Verdict recover(RecoveryOrder order) {
     Placement old = delta.placement(order.partitionId());
-    boolean stands =
+    boolean isValid =
         old != null
             && old.partitionId() != Cluster.CONTROLLER_PARTITION
             && old.allSlots().equals(order.expectedSlots())
             && order.nodes().stream()
                 .map(delta::node)
                 .allMatch(node -> node != null && node.state() != State.REMOVED);
-    return old != null && stands
+    return old != null && isValid
         ? done(new Change.Placed(order.placementAt(delta.version(), old.recovery().version())))
         : Verdict.NOT_FOUND;
   }
@@ -348,9 +359,9 @@ final class ControllerLogic {
     }
   }
 
-  private void settle(ControllerRequest.SettledMove arrival) {
-    Placement placement = delta.placement(arrival.partitionId());
-    if (placement != null && placement.isMoving() && placement.version() == arrival.version()) {
+  private void settle(ControllerRequest.SettledMove move) {
+    Placement placement = delta.placement(move.partitionId());
+    if (placement != null && placement.isMoving() && placement.version() == move.version()) {
       delta.add(new Change.Placed(placement.settled()));
     }
   }

@@ -8,21 +8,26 @@ import dev.keelson.peer.Address;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** The answer to one sending of a {@link ControllerRequest}. */
+/** The answer to one attempt at a {@link ControllerRequest}. */
 public sealed interface ControllerReply {
   /** The outcome shows in the metadata from {@code version} on. */
   record Decided(long version, List<Verdict> verdicts) implements ControllerReply {}
 
-  /** Not taken up. The controller is thought to be on this node, which the caller may not know. */
+  /**
+   * Not carried out. The controller is thought to be on {@code node}. The address is included
+   * because the caller's metadata may not have that node.
+   */
   record Elsewhere(int node, Address address) implements ControllerReply {}
 
-  /** Not taken up. Try again later. */
+  /** Not carried out. Try again later. */
   record NotNow() implements ControllerReply {}
 
   /** It may or may not be carried out. Sending it again will tell. */
   record Interrupted() implements ControllerReply {}
 
-  /** So much has happened since it was first sent that nobody can tell what became of it. */
+  /**
+   * The request is so old that its receipt may have been evicted, so its outcome cannot be known.
+   */
   record Forgotten() implements ControllerReply {}
 
   /** Told to a node that registers: the process at {@code holder} is running under its id. */

@@ -18,8 +18,9 @@ public sealed interface ControllerRequest {
    * A command, which must not be carried out twice.
    *
    * @param id random, and the same each time that it is sent
-   * @param sinceVersion a version from before it was first sent
-   * @param repeated whether an earlier sending may have been carried out
+   * @param sinceVersion the sender's metadata version before the first attempt. Any receipt is
+   *     newer.
+   * @param repeated whether an earlier attempt may have been carried out
    */
   record Submit(long id, long sinceVersion, boolean repeated, Command command)
       implements ControllerRequest {}
@@ -64,9 +65,9 @@ public sealed interface ControllerRequest {
           write(out.constant(Kind.SUBMIT).bits(id).number(sinceVersion).flag(repeated), command);
       case Register(var nodes) ->
           out.constant(Kind.REGISTER).list(nodes, node -> ChangeFormat.write(out, node));
-      case Settled(var arrivals) ->
+      case Settled(var moves) ->
           out.constant(Kind.SETTLED)
-              .list(arrivals, a -> out.number(a.partitionId).number(a.version));
+              .list(moves, move -> out.number(move.partitionId).number(move.version));
       case Checkpointed(int node, long version) ->
           out.constant(Kind.CHECKPOINTED).number(node).number(version);
     }

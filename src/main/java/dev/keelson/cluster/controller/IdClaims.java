@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The controller's check on a registration that gives a known id another disk or address. It stands
- * only if the registered process no longer answers.
+ * The controller's check on a registration that gives a known id another incarnation or address.
+ * The registration is accepted only if the registered process no longer answers.
  */
 public final class IdClaims {
   private final DuplicateIds duplicateIds;

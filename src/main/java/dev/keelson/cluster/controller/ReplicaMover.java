@@ -27,11 +27,14 @@ import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The controller's background work: it gives up on nodes that stay down, plans when something has
- * changed, and starts the planned moves a few at a time.
+ * The controller's background work: it marks nodes that stay down as away, plans reassignments when
+ * something has changed, and starts the planned moves a few at a time.
  */
 final class ReplicaMover {
-  /** Nodes come and go in groups, and one plan for the lot moves less than one for each. */
+  /**
+   * How long to wait after a change before planning. Nodes come and go in groups, and one plan for
+   * the whole group moves fewer replicas than a plan for each node.
+   */
   private static final long QUIET_NANOS = Nanos.seconds(3);
 
   private static final long CHECK_GAP_NANOS = Nanos.millis(200);
@@ -58,15 +61,18 @@ final class ReplicaMover {
     planAtNanos = loop.nanos() + QUIET_NANOS;
   }
 
-  /** Plans again soon. */
+  /** Makes a new plan within {@link #QUIET_NANOS}. */
   void replanSoon() {
     planAtNanos = Math.min(planAtNanos, loop.nanos() + QUIET_NANOS);
   }
 
-  /** Adds what is due to a draft, after the requests. */
+  /**
+   * Adds to the delta any changes of node state and any moves that are due. Called after the
+   * requests have been decided.
+   */
   void contribute(MetadataDelta delta) {
-    boolean looks = loop.nanos() >= checkAtNanos;
-    if (looks) {
+    boolean checkIsDue = loop.nanos() >= checkAtNanos;
+    if (checkIsDue) {
       checkAtNanos = loop.nanos() + CHECK_GAP_NANOS;
       watchNodes(delta);
     }
@@ -76,13 +82,13 @@ final class ReplicaMover {
     } else if (delta.deletesTopics()) {
       replanSoon();
     }
-    if (looks && loop.nanos() >= planAtNanos) {
+    if (checkIsDue && loop.nanos() >= planAtNanos) {
       plan(delta);
     }
     if (placer.placedOffCopysetsIn(delta)) {
       replanSoon();
     }
-    if (looks && !(planned.isEmpty() && moving.isEmpty())) {
+    if (checkIsDue && !(planned.isEmpty() && moving.isEmpty())) {
       startMoves(delta);
       if (planned.isEmpty()) {
         replanSoon();
@@ -93,8 +99,8 @@ final class ReplicaMover {
   private void watchNodes(MetadataDelta delta) {
     List<Integer> unfitNow =
         delta.committed().nodes().stream().map(Node::id).filter(id -> !health.keepsUp(id)).toList();
-    // A node that is up and well again may be owed partitions. One that is not can only spoil a
-    // plan.
+    // A node that is healthy again may need its share of partitions back. A node that has become
+    // unhealthy matters only if there are planned moves, which may involve it.
     if (!unfitNow.containsAll(unfit) || (!unfitNow.equals(unfit) && !planned.isEmpty())) {
       replanSoon();
     }
@@ -103,8 +109,9 @@ final class ReplicaMover {
   }
 
   /**
-   * A node that has registered again is still suspected until a neighbour calls it, and none calls
-   * one that is away. So its time starts anew.
+   * Marks nodes as away once they have been down for {@link #rebuildAfterNanos}. An away node that
+   * registers again stays suspected until a neighbour connects to it, and neighbours do not connect
+   * to away nodes. So it gets a new grace period, or it would be marked away again at once.
    */
   private void markLongDownNodesAway(MetadataDelta delta) {
     List<Integer> absent = health.downFor(rebuildAfterNanos);
@@ -142,29 +149,30 @@ final class ReplicaMover {
   }
 
   /**
-   * Replaces slots that are out of service, adds some if the cluster began with too few, and
-   * spreads them over the racks: the founders may all have been in one.
+   * Plans the move of the controller partition. Replaces slots on nodes that are out of service,
+   * adds some if the cluster began with too few, and spreads them over the racks: the founders may
+   * all have been in one.
    */
   private void planController(Placement placement, Metadata metadata) {
     List<Integer> active = Placer.active(metadata).stream().map(Node::id).toList();
-    List<Integer> seated = placement.replicas();
-    if (seated.stream().anyMatch(id -> metadata.node(id) == null)
+    List<Integer> current = placement.replicas();
+    if (current.stream().anyMatch(id -> metadata.node(id) == null)
         || (placement.isMoving() && canFinish(placement))) {
       return;
     }
-    var candidates = new ArrayList<>(seated);
+    var candidates = new ArrayList<>(current);
     candidates.retainAll(active);
     active.stream()
-        .filter(id -> !seated.contains(id) && health.keepsUp(id))
+        .filter(id -> !current.contains(id) && health.keepsUp(id))
         .forEach(candidates::add);
     int wanted =
         candidates.size() >= CONTROLLER_REPLICAS
-            ? Math.max(seated.size(), CONTROLLER_REPLICAS)
-            : seated.size();
+            ? Math.max(current.size(), CONTROLLER_REPLICAS)
+            : current.size();
     if (candidates.size() >= wanted) {
       // The present slots are the first candidates, so one is given up only for a better spread.
       List<Integer> to = new Racks(metadata.nodes()).spread(candidates, wanted);
-      if (!Set.copyOf(to).equals(Set.copyOf(seated))) {
+      if (!Set.copyOf(to).equals(Set.copyOf(current))) {
         planned.add(new Move(placement, to));
       }
     }

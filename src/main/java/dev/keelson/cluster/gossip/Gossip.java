@@ -11,16 +11,16 @@ import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
 
 /**
- * Carries three kinds of news between neighbours: metadata, leaders and health. Each is pushed when
- * it changes and compared when a link comes up. Links lose nothing while they are up, so no round
- * is ever repeated, and a quiet cluster sends no gossip at all.
+ * Carries three kinds of state between neighbours: metadata, partition leaders and node health.
+ * Each is pushed when it changes, and compared in full when a link comes up. A link loses nothing
+ * while it is up, so there are no periodic rounds, and a quiet cluster sends no gossip at all.
  */
 public final class Gossip implements Peers.Listener {
   private static final Kind[] KINDS = Kind.values();
 
-  public final GossipPeers gossipPeers;
-  public final LeaderGossip leaders;
-  public final NodeHealth health;
+  private final GossipPeers gossipPeers;
+  private final LeaderGossip leaders;
+  private final NodeHealth health;
   private final MetadataGossip metadata;
 
   public Gossip(Loop loop, Peers peers, MetadataCache cache) {
@@ -38,6 +38,19 @@ public final class Gossip implements Peers.Listener {
             (_, version, reply) -> reply.accept(metadata.answerFetch(version)));
   }
 
+  public GossipPeers gossipPeers() {
+    return gossipPeers;
+  }
+
+  public LeaderGossip leaders() {
+    return leaders;
+  }
+
+  public NodeHealth health() {
+    return health;
+  }
+
+  /** Whether this node has a neighbour's table of leaders, and no neighbour has newer metadata. */
   public boolean hasCaughtUp() {
     return leaders.isInformed() && !metadata.isBehind();
   }
@@ -69,7 +82,7 @@ public final class Gossip implements Peers.Listener {
       case LEADERS_WANTED -> leaders::sendAll;
       case ALL_LEADERS -> handle(LeaderGossip.decode(in), leaders::receivedAll);
       case NEW_LEADERS -> handle(LeaderGossip.decode(in), leaders::received);
-      case HEALTH -> handle(NodeHealth.decode(in), (_, news) -> health.received(news));
+      case HEALTH -> handle(NodeHealth.decode(in), (_, statuses) -> health.received(statuses));
     };
   }
 

@@ -11,20 +11,22 @@ import java.util.TreeSet;
 import java.util.function.IntConsumer;
 
 /**
- * The nodes to which this one pushes its news: the neighbours that it has chosen, and those that
- * have chosen it, while their links are up.
+ * The nodes to which this one pushes gossip: the neighbours that it has chosen, and those that have
+ * chosen it, while their links are up.
  */
 public final class GossipPeers implements Peers.Listener {
   /** The kinds of gossip. The ordinal is sent. */
   enum Kind {
-    /** The sender starts or stops asking for the receiver's news. */
+    /** The sender starts or stops asking for the receiver's gossip. */
     SUBSCRIBE,
     /** The version of the sender's metadata. */
     VERSION,
     DELTA,
-    /** The sender pushes all news of leaders from now on, and this sums up what it knew before. */
+    /**
+     * A hash of the sender's table of leaders. From now on it pushes every change to that table.
+     */
     LEADERS_DIGEST,
-    /** The digest differed. */
+    /** The digests differed, so the sender asks for the whole table. */
     LEADERS_WANTED,
     ALL_LEADERS,
     NEW_LEADERS,
@@ -47,9 +49,12 @@ public final class GossipPeers implements Peers.Listener {
     return new Encoder().number(FORMAT).constant(kind);
   }
 
-  /** {@code greeter} tells each newcomer enough for it to find out what it has missed. */
-  void onJoin(IntConsumer greeter) {
-    joinListeners.add(greeter);
+  /**
+   * {@code listener} is called with each node that becomes a gossip peer, and should send that node
+   * enough to find out what it has missed.
+   */
+  void onJoin(IntConsumer listener) {
+    joinListeners.add(listener);
   }
 
   public Set<Integer> chosen() {
@@ -85,7 +90,10 @@ public final class GossipPeers implements Peers.Listener {
     updateMembership(node);
   }
 
-  /** Nothing is sent on a link that is down: the greeting makes up for it when it returns. */
+  /**
+   * Drops the message if the link is down. The {@link #onJoin} listeners make up for that when it
+   * returns.
+   */
   void send(int node, ByteBuffer message) {
     if (peers.isUp(node)) {
       peers.rpc().send(node, Service.GOSSIP, message.duplicate());
@@ -122,7 +130,7 @@ public final class GossipPeers implements Peers.Listener {
     if (!peers.isUp(node) || !(chosen.contains(node) || subscribers.contains(node))) {
       members.remove(node);
     } else if (members.add(node)) {
-      joinListeners.forEach(greeter -> greeter.accept(node));
+      joinListeners.forEach(listener -> listener.accept(node));
     }
   }
 }

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderGossip {
   private static final long FLOOD_GAP_NANOS = Nanos.millis(4);
 
-  /** News of a partition may outrun its creation, but only by so much. */
+  /**
+   * A leader may be announced before this node's metadata has the partition, so unknown ids are
+   * accepted. This bounds the table.
+   */
   private static final int MAX_PARTITIONS = 250_000;
 
   private static final int SEVERAL_SOURCES = -1;
@@ -41,7 +44,10 @@ public final class LeaderGossip {
   private final Set<Long> unsent = new LinkedHashSet<>();
   private int unsentSource;
 
-  /** Equal on two nodes if their tables are, so a new link seldom has to carry a whole table. */
+  /**
+   * A hash of {@link #leaders}. Nodes compare it first, so a new link seldom has to carry a whole
+   * table.
+   */
   private long digest;
 
   private boolean informed;
@@ -54,10 +60,10 @@ public final class LeaderGossip {
         node ->
             gossipPeers.send(
                 node, GossipPeers.message(Kind.LEADERS_DIGEST).bits(digest).written()));
-    cache.onChange(touched -> touched.partitionIds().forEach(this::forgetIfDeleted));
+    cache.onChange(changed -> changed.partitionIds().forEach(this::forgetIfDeleted));
   }
 
-  /** Whether this node has yet known all that some neighbour knew. */
+  /** Whether this node has received some neighbour's whole table, or found it equal to its own. */
   boolean isInformed() {
     return informed;
   }

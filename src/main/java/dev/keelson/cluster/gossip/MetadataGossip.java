@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads the metadata. A small delta is pushed to every neighbour. Anything larger is only
- * announced, and a node that is behind fetches it from one neighbour, so it crosses once.
+ * announced, and a node that is behind fetches it from one neighbour, so each node receives it only
+ * once.
  */
 final class MetadataGossip {
   private static final int MAX_PUSHED_BYTES = 8 << 10;
@@ -31,11 +32,12 @@ final class MetadataGossip {
   private final MetadataCache cache;
   private final CoalescedTask fetchIfBehind;
 
-  /** What each node has said that it has, since its link came up. */
+  /** The latest metadata version that each node has announced since its link came up. */
   private final Map<Integer, Long> versions = new TreeMap<>();
 
   /**
-   * The least that each node has said it has, since this process started. It may have lost some.
+   * The lowest version that each node has announced since this process started. A node's version
+   * can go back, if it restarts from an older checkpoint.
    */
   private final Map<Integer, Long> lowestVersions = new TreeMap<>();
 
@@ -48,7 +50,7 @@ final class MetadataGossip {
     this.cache = cache;
     fetchIfBehind = new CoalescedTask(loop, 0, this::fetch);
     gossipPeers.onJoin(node -> gossipPeers.send(node, announcement()));
-    cache.onChange(touched -> push(touched.delta()));
+    cache.onChange(changed -> push(changed.delta()));
   }
 
   boolean isBehind() {
@@ -67,7 +69,10 @@ final class MetadataGossip {
     }
   }
 
-  /** A pushed delta. Its {@code update} is null if it is old news, which is not worth decoding. */
+  /**
+   * A pushed delta. Its {@code update} is null if this node already has that version, and so did
+   * not decode it.
+   */
   record Push(long version, @Nullable MetadataUpdate update, ByteBuffer bytes) {}
 
   Push decodePush(ByteBuffer delta) {

@@ -32,19 +32,23 @@ public final class NodeHealth {
   private static final long BELIEVE_AFTER_NANOS = Nanos.millis(750);
 
   /**
-   * A first link may be slow to open, and a node that is joining has no other over which to answer
-   * a suspicion. Each one that is believed makes its neighbours open yet more links.
+   * How long a new neighbour has before it is suspected. A first link may be slow to open, and a
+   * joining node has no other link over which to refute a suspicion. Each suspicion that is
+   * believed makes the node's neighbours open yet more links.
    */
   private static final long FIRST_CONTACT_NANOS = Nanos.seconds(5);
 
-  /** A suspect that has answered is alive, though this node cannot reach it. It may yet die. */
+  /**
+   * A node that has refuted a suspicion is alive, though this node cannot reach it. It may die
+   * later, so it is suspected again after this long.
+   */
   private static final long SUSPECT_AGAIN_NANOS = Nanos.seconds(30);
 
   private static final long FLOOD_GAP_NANOS = Nanos.millis(10);
   private static final int MAX_NODES = 100_000;
   private static final Fitness[] FITNESSES = Fitness.values();
 
-  /** Only its subject raises the sequence number. */
+  /** What is known of one node. Only that node itself raises the sequence number. */
   record Status(long sequence, boolean suspected, Fitness fitness) {
     static final Status UNHEARD = new Status(0, false, Fitness.FIT);
 
@@ -96,7 +100,10 @@ public final class NodeHealth {
     return statusOf(node).fitness();
   }
 
-  /** A slow disk is no bar: it passes, and meanwhile the partition layer leads from elsewhere. */
+  /**
+   * Whether new partitions may be placed on the node. A slow disk does not prevent that: slowness
+   * passes, and meanwhile the partition layer moves leadership elsewhere.
+   */
   public boolean canTakeReplicas(int node) {
     return isUp(node) && fitnessOf(node) != Fitness.FULL;
   }
@@ -161,7 +168,7 @@ public final class NodeHealth {
   private void learn(int node, Status heard) {
     Status known = statusOf(node);
     if (node == peers.self()) {
-      // Besides suspicions, this answers what the node itself said before it restarted.
+      // Refutes a suspicion of this node, or overrides a status that it sent before it restarted.
       if (heard.sequence() >= known.sequence() && !heard.equals(known)) {
         put(node, new Status(heard.sequence() + 1, false, known.fitness()));
       }
@@ -190,7 +197,10 @@ public final class NodeHealth {
     return sinceNanos != null && awakeNanos() - sinceNanos >= nanos;
   }
 
-  /** A clock that stops while a check is overdue, since answers are then lying unread. */
+  /**
+   * A clock that stops while a check is overdue. The process was then paused, and a refutation may
+   * be waiting unread.
+   */
   private long awakeNanos() {
     return awakeAtCheckNanos + Math.min(loop.nanos() - checkedAtNanos, CHECK_NANOS);
   }

@@ -1,4 +1,10 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * Spreads the metadata ({@code MetadataGossip}), each partition's leader ({@code LeaderGossip}) and
+ * the health of nodes ({@code NodeHealth}) to every node, without the controller.
+ *
+ * <p>It owns the set of neighbours ({@code GossipPeers}) and the tables of leaders and health, none
+ * of which is stored on disk. {@code Gossip} is the entry point. Runs on the node's event loop.
+ */
 @NullMarked
 package dev.keelson.cluster.gossip;
 

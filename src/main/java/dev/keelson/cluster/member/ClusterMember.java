@@ -45,12 +45,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One node's part in the cluster. It connects this package's pieces to the layers below. */
+/**
+ * One node's part in the cluster. It creates the metadata cache, gossip, the controller and its
+ * client, and connects them to the peer, partition and store layers.
+ */
 public final class ClusterMember implements Cluster {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
   private static final long RELINK_GAP_NANOS = Nanos.millis(20);
 
-  /** Ample for a controller that started at the same time to be elected. */
+  /**
+   * How long {@link #isReady} waits for the controller. It is ample for an election after the whole
+   * cluster has started at once.
+   */
   private static final long CONTROLLER_PATIENCE_NANOS = Nanos.seconds(5);
 
   private final Loop loop;
@@ -83,20 +89,20 @@ public final class ClusterMember implements Cluster {
     this.replicaManager = replicaManager;
     this.settings = settings;
     relink = new CoalescedTask(loop, RELINK_GAP_NANOS, this::chooseNeighbours);
-    cache.onChange(touched -> touched.nodes().forEach(this::locate));
+    cache.onChange(changed -> changed.nodes().forEach(this::locate));
     gossip = new Gossip(loop, peers, cache);
-    client = new ControllerClient(loop, peers, cache, gossip.leaders);
+    client = new ControllerClient(loop, peers, cache, gossip.leaders());
     reconciler =
         new ReplicaReconciler(
             peers.self(), loop, store, replicaManager, cache, client, relink::ask);
-    registration = new Registration(loop, peers, settings, cache, gossip.leaders);
-    var introductions = new RegistrationForwarder(loop, cache, client);
+    registration = new Registration(loop, peers, settings, cache, gossip.leaders());
+    var forwarder = new RegistrationForwarder(loop, cache, client);
     peers
         .bootstrapRpc()
-        .respond(
-            RegistrationForwarder::decode, (_, node, reply) -> introductions.handle(node, reply));
+        .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
     replicaManager.consult(new PartitionDirectory(loop, this, gossip, client, registration));
-    // After the holdings, which stop the replicas that a recovery has replaced.
+    // This listener must be added after the reconciler's, which stops the replicas that a recovery
+    // has replaced.
     cache.onChange(
         _ -> peers.recoveryFence().onMetadata(cache.version(), metadata().lastRecoveryVersion()));
     var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.salvage());
@@ -140,23 +146,23 @@ public final class ClusterMember implements Cluster {
     if (placement == null) {
       return null;
     }
-    LeaderAndEpoch leader = gossip.leaders.announced(partitionId);
+    LeaderAndEpoch leader = gossip.leaders().announced(partitionId);
     return leader != null ? leader : new LeaderAndEpoch(placement.preferredLeader(), 0);
   }
 
   @Override
   public boolean isUp(int node) {
-    return gossip.health.isUp(node);
+    return gossip.health().isUp(node);
   }
 
   /** What the node last said of its disk. */
   public Fitness fitnessOf(int node) {
-    return gossip.health.fitnessOf(node);
+    return gossip.health().fitnessOf(node);
   }
 
   @Override
   public List<Integer> neighbours() {
-    return gossip.gossipPeers.members();
+    return gossip.gossipPeers().members();
   }
 
   @Override
@@ -166,7 +172,7 @@ public final class ClusterMember implements Cluster {
 
   @Override
   public void onLeaderChange(LongConsumer listener) {
-    gossip.leaders.onChange(listener);
+    gossip.leaders().onChange(listener);
   }
 
   @Override
@@ -219,10 +225,10 @@ public final class ClusterMember implements Cluster {
   }
 
   private void check() {
-    gossip.health.check(replicaManager.disk().fitness());
+    gossip.health().check(replicaManager.disk().fitness());
     registration.check();
-    List<Integer> downNow = gossip.health.downFor(0);
-    if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers.chosen())) {
+    List<Integer> downNow = gossip.health().downFor(0);
+    if (!downNow.equals(down) || isCutOff || isCutOffFrom(gossip.gossipPeers().chosen())) {
       down = downNow;
       relink.ask();
     }
@@ -238,7 +244,10 @@ public final class ClusterMember implements Cluster {
     relink.ask();
   }
 
-  /** Links to co-replicas exist anyway, and shorten the way for news. */
+  /**
+   * Gossips with the neighbours on the rings, and with nodes that share a partition with this one.
+   * Links to the latter exist anyway, and shorten the paths that gossip takes.
+   */
   private void chooseNeighbours() {
     Set<Integer> neighbours = reconciler.coReplicas();
     neighbours.addAll(Rings.neighbours(self(), metadata().nodes(), this::isUp));
@@ -246,7 +255,7 @@ public final class ClusterMember implements Cluster {
     if (isCutOff) {
       neighbours.addAll(peers.up()); // Any of these may be the only way to the rest of the cluster.
     }
-    gossip.gossipPeers.choose(neighbours);
+    gossip.gossipPeers().choose(neighbours);
   }
 
   private boolean isCutOffFrom(Set<Integer> nodes) {
@@ -254,12 +263,12 @@ public final class ClusterMember implements Cluster {
   }
 
   private void leadershipBegan(LeaderHandle leadership) {
-    gossip.leaders.learn(self(), leadership.partitionId(), self(), leadership.epoch());
+    gossip.leaders().learn(self(), leadership.partitionId(), self(), leadership.epoch());
     if (leadership.partitionId() == CONTROLLER_PARTITION) {
-      var takeovers = new IdClaims(peers.duplicateIds(), gossip.health);
+      var idClaims = new IdClaims(peers.duplicateIds(), gossip.health());
       controller =
           new Controller(
-              loop, leadership, cache, gossip.health, takeovers, settings.rebuildAfterNanos());
+              loop, leadership, cache, gossip.health(), idClaims, settings.rebuildAfterNanos());
     }
   }
 
@@ -268,7 +277,7 @@ public final class ClusterMember implements Cluster {
       controller.handle(request, answer -> reply.accept(answer.encode()));
       return;
     }
-    LeaderAndEpoch leader = gossip.leaders.announced(CONTROLLER_PARTITION);
+    LeaderAndEpoch leader = gossip.leaders().announced(CONTROLLER_PARTITION);
     Node node = leader == null || leader.node() == self() ? null : metadata().node(leader.node());
     ControllerReply answer =
         node == null

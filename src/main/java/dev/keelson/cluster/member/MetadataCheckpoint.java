@@ -55,9 +55,9 @@ final class MetadataCheckpoint {
   }
 
   /**
-   * Writes one note at a time, and only if there is room, so a stalled disk is not flooded. It must
-   * not wait for half of the store: entries that cannot commit may hold that much until this very
-   * note lets their partitions be deleted.
+   * Writes one checkpoint at a time, and only if the store has room, so that a stalled disk is not
+   * flooded. It never waits for more than a quarter of the store to be free: entries that cannot
+   * commit may fill half of it until this very checkpoint lets their partitions be deleted.
    */
   void save() {
     if (saving || cache.version() == savedVersion) {
@@ -86,12 +86,12 @@ final class MetadataCheckpoint {
     byte[] note = new byte[written.remaining()];
     written.get(note);
     long gapNanos = MIN_GAP_NANOS + Nanos.seconds(note.length) / BYTES_PER_SECOND;
-    Runnable sequel = whenDurable.get();
+    Runnable onDurable = whenDurable.get();
     store.putNote(
         key,
         note,
         () -> {
-          sequel.run();
+          onDurable.run();
           loop.schedule(gapNanos, this::saveAgain);
         });
   }

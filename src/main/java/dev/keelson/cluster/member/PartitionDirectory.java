@@ -6,28 +6,22 @@ import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.gossip.Gossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Placement;
-import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
-/**
- * Answers the partition layer's questions, and takes its news of finished moves to the controller.
- */
+/** Answers the partition layer's questions, and reports its finished moves to the controller. */
 final class PartitionDirectory implements ReplicaManager.Directory {
-  private static final long REPORT_GAP_NANOS = Nanos.millis(20);
 
   private final Cluster cluster;
   private final Gossip gossip;
   private final Registration registration;
-  private final ControllerClient client;
-  private final CoalescedTask report;
-  private final Set<ControllerRequest.SettledMove> arrivals = new LinkedHashSet<>();
-  private boolean reporting;
+  private final ControllerReporter reporter;
+  private final Set<ControllerRequest.SettledMove> unreported = new LinkedHashSet<>();
 
   PartitionDirectory(
       Loop loop,
@@ -38,8 +32,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     this.registration = registration;
     this.gossip = gossip;
     this.cluster = cluster;
-    this.client = client;
-    report = new CoalescedTask(loop, REPORT_GAP_NANOS, this::report);
+    reporter = new ControllerReporter(loop, client, this::nextReport);
   }
 
   @Override
@@ -75,7 +68,8 @@ final class PartitionDirectory implements ReplicaManager.Directory {
     }
     for (ReplicaSlot slot : placement.slots()) {
       if (cluster.isUp(slot.node())) {
-        // This node's own replica has been asked already. The leader may only be out of its sight.
+        // The caller has already tried this node's own replica, so name the announced leader
+        // instead. That leader may be alive, and merely unreachable from here.
         boolean isOwn = slot.node() == cluster.self() && placement.slotOf(leader.node()) != null;
         return isOwn ? leader.node() : slot.node();
       }
@@ -85,22 +79,20 @@ final class PartitionDirectory implements ReplicaManager.Directory {
 
   @Override
   public void settled(long partitionId, long version) {
-    arrivals.add(new ControllerRequest.SettledMove(partitionId, version));
-    report.ask();
+    unreported.add(new ControllerRequest.SettledMove(partitionId, version));
+    reporter.reportSoon();
   }
 
-  /** A report that fails is not kept, as the partition's leader repeats it. */
-  private void report() {
-    if (!reporting && !arrivals.isEmpty()) {
-      reporting = true;
-      var request = new ControllerRequest.Settled(List.copyOf(arrivals));
-      arrivals.clear();
-      client.send(
-          request,
-          _ -> {
-            reporting = false;
-            report.ask();
-          });
+  /**
+   * A move is reported once, even if the request fails, because the partition's leader keeps
+   * calling {@link #settled} until the placement changes.
+   */
+  private Optional<ControllerRequest> nextReport() {
+    if (unreported.isEmpty()) {
+      return Optional.empty();
     }
+    var request = new ControllerRequest.Settled(List.copyOf(unreported));
+    unreported.clear();
+    return Optional.of(request);
   }
 }

@@ -25,21 +25,30 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the controller of this node at each start, when it has no link, and whenever the metadata
- * has it wrong. It does so by a visit, to a seed if it knows no better, and opens no link. Its
- * neighbours then find it in the metadata, call it, and bring it up to date.
+ * Registers this node with the controller: at each start, when the node has no peer link, and
+ * whenever the metadata describes it wrongly. The request is a bootstrap RPC, which opens no link,
+ * and goes to a seed if the controller is unknown. The node's neighbours then find it in the
+ * metadata, connect to it, and bring it up to date.
  */
 final class Registration {
   private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
   private static final long WARNING_GAP_NANOS = Nanos.seconds(60);
 
-  /** If no neighbour has called by then, the node may have been given up for lost meanwhile. */
+  /**
+   * How long to wait for the metadata that shows the registration. If no neighbour has brought it
+   * by then, the node may have been marked away meanwhile, so it registers again.
+   */
   private static final long AWAIT_METADATA_NANOS = Nanos.seconds(25);
 
-  /** A node that has been replaced is given no link, and so no metadata that would tell it. */
+  /**
+   * A node with no link for this long registers again. If another process has taken its id, its
+   * peers refuse it, so only the controller's reply can tell it so.
+   */
   private static final long ALONE_NANOS = Nanos.seconds(2);
 
-  /** A whole cluster may hear of a new controller at once. */
+  /**
+   * Jitter for each node in the cluster, since all of them may hear of a new controller at once.
+   */
   private static final long SPREAD_PER_NODE_NANOS = Nanos.millis(5);
 
   private final Loop loop;
@@ -58,7 +67,7 @@ final class Registration {
   private boolean registering;
   private int nextAddress;
 
-  /** Counts visits. Only the failure of the latest leads to another. */
+  /** Numbers the attempts. Only the failure of the latest one is retried. */
   private int attempts;
 
   Registration(
@@ -83,7 +92,10 @@ final class Registration {
     return known != null && known.state() != State.AWAY && known.equals(self(known.state()));
   }
 
-  /** An answer comes only from a confirmed leader, and counts once the metadata has its version. */
+  /**
+   * Whether the metadata has reached the version in the controller's first reply. Only a confirmed
+   * leader replies, so that version includes all that was committed before this process started.
+   */
   boolean wasAnswered() {
     return cache.version() >= firstAnsweredVersion;
   }
@@ -118,7 +130,10 @@ final class Registration {
     return !isRemoved() && (isAlone || !wasAnswered() || !isCurrent());
   }
 
-  /** A visit to a node that has died would otherwise wait out its time. */
+  /**
+   * Retries soon when the controller changes. A request to a dead node would otherwise wait for its
+   * timeout.
+   */
   private void followController() {
     LeaderAndEpoch leader = leaders.announced(Cluster.CONTROLLER_PARTITION);
     Address address = leader == null ? null : addressOf(leader.node());
@@ -142,7 +157,7 @@ final class Registration {
   private void register() {
     registering = isNeeded();
     if (registering) {
-      int thisVisit = ++attempts;
+      int attempt = ++attempts;
       var request = new Encoder().number(ControllerRequest.FORMAT);
       Node claim = self(State.ACTIVE);
       ChangeFormat.write(request, claim);
@@ -153,11 +168,11 @@ final class Registration {
               hosts.get(nextAddress++ % hosts.size()),
               request.written(),
               ControllerReply::decode,
-              reply -> answered(thisVisit, claim, reply));
+              reply -> answered(attempt, claim, reply));
     }
   }
 
-  private void answered(int visit, Node claim, @Nullable ControllerReply reply) {
+  private void answered(int attempt, Node claim, @Nullable ControllerReply reply) {
     if (reply instanceof ControllerReply.Decided decided) {
       firstAnsweredVersion = Math.min(firstAnsweredVersion, decided.version());
       awaitedVersion = Math.max(awaitedVersion, decided.version());
@@ -167,24 +182,31 @@ final class Registration {
       attempts++;
       nextAttempt.cancel();
     } else if (reply instanceof ControllerReply.IdInUse(Address holder)
-        // If it has drawn a new incarnation meanwhile, the other process may be this very one.
+        // If this node has taken a new incarnation since it asked, the holder may be this very
+        // process.
         && claim.incarnation() == peers.incarnation()) {
       peers.duplicateIds().giveWayTo(holder);
-    } else if (visit == attempts) {
+    } else if (attempt == attempts) {
       registerAfter(pauses.nextNanos());
     }
   }
 
-  /** The seeds that a node was started with may all be gone, and so may the slots that it knows. */
+  /**
+   * The seeds that a node was started with may all be gone, and so may the controller replicas in
+   * its metadata.
+   */
   private List<Address> addressesToTry() {
     var hosts = new LinkedHashSet<Address>();
     if (controller != null) {
       hosts.add(controller);
     }
     hosts.addAll(peers.seeds());
-    Placement slots = cache.metadata().placement(Cluster.CONTROLLER_PARTITION);
-    if (slots != null) {
-      slots.replicas().stream().map(this::addressOf).filter(Objects::nonNull).forEach(hosts::add);
+    Placement placement = cache.metadata().placement(Cluster.CONTROLLER_PARTITION);
+    if (placement != null) {
+      placement.replicas().stream()
+          .map(this::addressOf)
+          .filter(Objects::nonNull)
+          .forEach(hosts::add);
     }
     return List.copyOf(hosts);
   }

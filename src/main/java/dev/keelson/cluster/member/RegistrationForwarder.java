@@ -19,8 +19,8 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * Takes to the controller the registrations of nodes that visit this one, which is a seed or the
- * controller's own. One request is under way at a time, however many are waiting.
+ * Forwards to the controller the registrations that other nodes send to this one, which is a seed
+ * or the controller itself. They are batched, with one request in flight at a time.
  */
 final class RegistrationForwarder {
   private static final int MAX_WAITING = 2_048;
@@ -61,37 +61,37 @@ final class RegistrationForwarder {
   }
 
   private void forward() {
-    var party = new ArrayList<Pending>();
-    while (!waiting.isEmpty() && party.size() < MAX_PER_REQUEST) {
-      party.add(waiting.pollFirstEntry().getValue());
+    var batch = new ArrayList<Pending>();
+    while (!waiting.isEmpty() && batch.size() < MAX_PER_REQUEST) {
+      batch.add(waiting.pollFirstEntry().getValue());
     }
-    busy = !party.isEmpty();
+    busy = !batch.isEmpty();
     if (busy) {
-      var request = new ControllerRequest.Register(party.stream().map(Pending::node).toList());
-      client.send(request, result -> answer(party, result));
+      var request = new ControllerRequest.Register(batch.stream().map(Pending::node).toList());
+      client.send(request, result -> answer(batch, result));
     }
   }
 
-  /** By now this node's copy has reached the version in which the request was decided. */
-  private void answer(List<Pending> party, CommandResult result) {
-    for (int i = 0; i < party.size(); i++) {
-      Pending visitor = party.get(i);
+  /** By now this node's metadata has reached the version in which the request was decided. */
+  private void answer(List<Pending> batch, CommandResult result) {
+    for (int i = 0; i < batch.size(); i++) {
+      Pending pending = batch.get(i);
       ControllerReply reply =
-          result instanceof CommandResult.Decided(var verdicts) && verdicts.size() == party.size()
-              ? replyTo(visitor.node(), verdicts.get(i))
+          result instanceof CommandResult.Decided(var verdicts) && verdicts.size() == batch.size()
+              ? replyTo(pending.node(), verdicts.get(i))
               : new ControllerReply.NotNow();
-      visitor.reply().accept(reply.encode());
+      pending.reply().accept(reply.encode());
     }
     long gapNanos = GAP_PER_NODE_NANOS * cache.metadata().nodes().size();
     loop.schedule(Math.min(gapNanos, LONGEST_GAP_NANOS), this::forward);
   }
 
-  private ControllerReply replyTo(Node visitor, Verdict verdict) {
+  private ControllerReply replyTo(Node claimant, Verdict verdict) {
     if (verdict == Verdict.DONE) {
       return new ControllerReply.Decided(cache.version(), List.of(verdict));
     }
-    Node holder = cache.metadata().node(visitor.id());
-    holder = holder != null ? holder : cache.metadata().removedNode(visitor.id());
+    Node holder = cache.metadata().node(claimant.id());
+    holder = holder != null ? holder : cache.metadata().removedNode(claimant.id());
     return holder == null
         ? new ControllerReply.NotNow()
         : new ControllerReply.IdInUse(holder.peer());

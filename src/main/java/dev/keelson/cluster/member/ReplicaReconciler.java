@@ -7,9 +7,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager;
@@ -17,6 +15,7 @@ import dev.keelson.store.Store;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,24 +25,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this node's replicas, and the note from which it restarts, in step with its metadata. A
- * replica is created at once, but deleted only when a restart could no longer bring its slot back.
+ * Keeps this node's replicas, and the checkpoint from which it restarts, in step with its metadata.
+ * A replica is created at once, but deleted only once a checkpoint without its slot is durable.
+ * Otherwise a restart could bring the slot back with an empty log.
  */
 final class ReplicaReconciler {
   private record WantedReplica(Assignment assignment, long generation) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
-  private static final long REPORT_GAP_NANOS = Nanos.millis(20);
 
   private final int self;
   private final MetadataCheckpoint checkpoint;
   private final ReplicaManager replicaManager;
   private final MetadataCache cache;
-  private final ControllerClient client;
-  private final CoalescedTask report;
+  private final ControllerReporter reporter;
   private final Runnable coReplicasChanged;
 
-  /** What the metadata gives this node. */
+  /** The replicas that the metadata assigns to this node, by partition id. */
   private final Map<Long, WantedReplica> wanted = new TreeMap<>();
 
   /** How many slots of those partitions each node has. */
@@ -53,7 +51,6 @@ final class ReplicaReconciler {
   private long wantedVersion = -1;
 
   private long savedVersion;
-  private boolean reporting;
 
   ReplicaReconciler(
       int self,
@@ -66,25 +63,24 @@ final class ReplicaReconciler {
     this.self = self;
     this.replicaManager = replicaManager;
     this.cache = cache;
-    this.client = client;
     this.coReplicasChanged = coReplicasChanged;
-    report = new CoalescedTask(loop, REPORT_GAP_NANOS, this::reportDeletions);
+    reporter = new ControllerReporter(loop, client, this::nextDeletionReport);
     checkpoint = new MetadataCheckpoint(loop, store, cache, this::deletionAsOfNow);
     cache.onChange(
-        touched -> {
-          if (touched.partitionIds().stream().anyMatch(this::returnsOldSlot)) {
+        changed -> {
+          if (changed.partitionIds().stream().anyMatch(this::returnsOldSlot)) {
             LOG.warn(
                 "A recovery of the controller has undone changes that this node had acted on."
-                    + " It keeps its data, and rejoins every stream as a learner.");
+                    + " It keeps its data, and rejoins every partition as a learner.");
             replicaManager.salvage().renewIncarnation();
           }
-          touched.partitionIds().forEach(this::refresh);
+          changed.partitionIds().forEach(this::refresh);
           wantedVersion = cache.version();
           checkpoint.save();
         });
   }
 
-  /** Starts from the note, or from the cluster's first metadata if there is none. */
+  /** Starts from the checkpoint, or from the cluster's first metadata if there is none. */
   void recover(Metadata first) {
     cache.replace(checkpoint.recover(first));
     deletionAsOfNow().run();
@@ -99,9 +95,9 @@ final class ReplicaReconciler {
   }
 
   /**
-   * Whether the node is given a slot that it had lost, by a change that a recovery of the
-   * controller has undone. The replica may have been deleted, and an empty one must not vote under
-   * its name.
+   * Whether this node is given back a slot that it had lost. That happens when a recovery of the
+   * controller undoes a move. The replica may have been deleted meanwhile, and an empty replica
+   * must not vote under the old one's member id.
    */
   private boolean returnsOldSlot(long partitionId) {
     Placement placement = cache.metadata().placement(partitionId);
@@ -117,32 +113,33 @@ final class ReplicaReconciler {
     if (placement != null) {
       replicaManager.salvage().fence(partitionId, placement.recovery().version());
     }
-    WantedReplica holding = wantedReplicaOf(partitionId);
+    WantedReplica replica = wantedReplicaOf(partitionId);
     WantedReplica before = wanted.get(partitionId);
-    if (Objects.equals(holding, before)) {
+    if (Objects.equals(replica, before)) {
       return;
     }
     countSlots(before, -1);
-    countSlots(holding, 1);
-    if (holding == null) {
+    countSlots(replica, 1);
+    if (replica == null) {
       wanted.remove(partitionId);
     } else {
-      wanted.put(partitionId, holding);
-      assign(holding.assignment());
+      wanted.put(partitionId, replica);
+      assign(replica.assignment());
     }
     coReplicasChanged.run();
   }
 
-  private void countSlots(@Nullable WantedReplica holding, int sign) {
-    if (holding != null) {
-      holding.assignment().slots().forEach(slot -> slotsByNode.addAndGet(slot.node(), sign));
-      holding.assignment().leaving().forEach(slot -> slotsByNode.addAndGet(slot.node(), sign));
+  private void countSlots(@Nullable WantedReplica replica, int sign) {
+    if (replica != null) {
+      replica.assignment().slots().forEach(slot -> slotsByNode.addAndGet(slot.node(), sign));
+      replica.assignment().leaving().forEach(slot -> slotsByNode.addAndGet(slot.node(), sign));
     }
   }
 
   /**
-   * A recovered controller's log holds only what follows the recovered metadata. So a node takes a
-   * slot there only once a restart could not leave it with the log and older metadata.
+   * A recovered controller's log holds only what follows the recovered metadata. So a node starts
+   * its replica of that log only once the recovered metadata is in its checkpoint. Otherwise a
+   * restart could pair the new log with older metadata.
    */
   private void assign(Assignment assignment) {
     if (assignment.partitionId() != Cluster.CONTROLLER_PARTITION
@@ -171,10 +168,13 @@ final class ReplicaReconciler {
     return new WantedReplica(assignment, slot.generation());
   }
 
-  /** To be run once the present version is durable, whatever has changed by then. */
+  /**
+   * Returns a task that deletes the replicas which the current version does not assign to this
+   * node. It is run once that version is durable, and ignores any later changes.
+   */
   private Runnable deletionAsOfNow() {
     var generations = new HashMap<Long, Long>();
-    wanted.forEach((partitionId, holding) -> generations.put(partitionId, holding.generation()));
+    wanted.forEach((partitionId, replica) -> generations.put(partitionId, replica.generation()));
     long version = cache.version();
     return () -> {
       long before = savedVersion;
@@ -184,30 +184,28 @@ final class ReplicaReconciler {
       if (controller != null && before < controller.assignment().recovery().version()) {
         assign(controller.assignment());
       }
-      report.ask();
+      reporter.reportSoon();
     };
   }
 
   /**
-   * Says so until the metadata shows that the controller has heard: see {@link PendingDeletions}.
+   * Reports this node's checkpoint again and again, until the metadata shows that no deletion is
+   * waiting for it: see {@link PendingDeletions}.
    */
-  private void reportDeletions() {
-    if (!reporting && cache.metadata().pendingDeletions().awaits(self, savedVersion)) {
-      reporting = true;
-      client.send(
-          new ControllerRequest.Checkpointed(self, savedVersion),
-          _ -> {
-            reporting = false;
-            report.ask();
-          });
-    }
+  private Optional<ControllerRequest> nextDeletionReport() {
+    return cache.metadata().pendingDeletions().awaits(self, savedVersion)
+        ? Optional.of(new ControllerRequest.Checkpointed(self, savedVersion))
+        : Optional.empty();
   }
 
-  /** A slot that was given while the replica of an earlier one was still here has had to wait. */
+  /**
+   * Called when a partition's old replica has been deleted. If this node has since been given a new
+   * slot in that partition, the new replica can now be created.
+   */
   private void takeNewSlot(long partitionId) {
-    WantedReplica holding = wanted.get(partitionId);
-    if (holding != null) {
-      assign(holding.assignment());
+    WantedReplica replica = wanted.get(partitionId);
+    if (replica != null) {
+      assign(replica.assignment());
     }
   }
 }

@@ -4,11 +4,14 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
 
-/** One step from a version of the metadata towards the next. Applying it takes no decision. */
+/**
+ * One change to the metadata. The controller has already validated it, so every node applies it
+ * unconditionally.
+ */
 public sealed interface Change {
   record NodePut(Node node) implements Change {}
 
-  /** Follows the placements of any partitions that it adds. */
+  /** Creates or replaces a topic. Any new partitions must have been {@link Placed} first. */
   record TopicPut(Topic topic) implements Change {}
 
   record TopicDeleted(UUID id) implements Change {}
@@ -22,21 +25,24 @@ public sealed interface Change {
   /**
    * The groups of nodes on which partitions with this many replicas are put.
    *
-   * @param fingerprint of the nodes and racks for which they were drawn up
+   * @param fingerprint of the nodes and racks for which the sets were chosen
    */
   record Copysets(int replicas, long fingerprint, List<List<Integer>> sets) implements Change {}
 
-  /** What was decided on a request, so that it gets the same answer if it is sent again. */
+  /**
+   * The outcome of a request, kept so that a retry gets the same answer and is not applied twice.
+   */
   record Receipt(long request, long version, List<Verdict> verdicts) implements Change {}
 
   /**
-   * One of the {@link PendingDeletions}. Only snapshots name it: in a delta it follows from the
-   * deletion.
+   * A deleted partition whose replicas may still be running: see {@link PendingDeletions}. It
+   * appears only in snapshots. In a delta, {@link TopicDeleted} implies it.
    *
-   * @param nameHash a long name in each would take more room than the deletion frees
+   * @param nameHash of the topic's name. Storing a long name for each partition would take more
+   *     room than the deletion frees.
    * @param version at which the topic was deleted
    * @param nodes that may still hold a replica
-   * @param quorum how many of them could save a message
+   * @param quorum how many of those nodes it takes to commit a message
    */
   record PendingDeletion(long nameHash, long version, List<Integer> nodes, int quorum)
       implements Change {

@@ -43,9 +43,9 @@ public final class ChangeFormat {
       }
       case Change.Receipt(long request, long version, var verdicts) ->
           out.constant(Kind.RECEIPT).bits(request).number(version).list(verdicts, out::constant);
-      case Change.PendingDeletion(long nameHash, long version, var nodes, int enough) -> {
+      case Change.PendingDeletion(long nameHash, long version, var nodes, int quorum) -> {
         out.constant(Kind.PENDING_DELETION).bits(nameHash).number(version);
-        out.list(nodes, node -> out.number(node)).number(enough);
+        out.list(nodes, node -> out.number(node)).number(quorum);
       }
       case Change.Checkpointed(int node, long version) ->
           out.constant(Kind.CHECKPOINTED).number(node).number(version);
@@ -147,7 +147,7 @@ public final class ChangeFormat {
             readSlots(in),
             in.shared(in.list(in::bits)),
             recovered ? readRecoveryPoint(in) : RecoveryPoint.NONE);
-    Decoder.require(!placement.slots().isEmpty(), "a stream has no seats");
+    Decoder.require(!placement.slots().isEmpty(), "a partition has no replica slots");
     return placement;
   }
 

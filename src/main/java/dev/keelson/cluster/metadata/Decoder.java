@@ -15,8 +15,9 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads bytes that may be anything. It throws only {@link IllegalArgumentException}, allocates in
- * proportion to the bytes that it has read, and returns nothing that refers to its input.
+ * Reads what {@link Encoder} wrote, from bytes that may be corrupt or hostile. It throws only
+ * {@link IllegalArgumentException}, allocates in proportion to the bytes that it has read, and
+ * returns nothing that refers to its input.
  */
 public final class Decoder {
   private final ByteBuffer in;
@@ -32,7 +33,10 @@ public final class Decoder {
     }
   }
 
-  /** Reads the number with which each stored or sent whole begins. */
+  /**
+   * Reads the format number that begins each message or stored value, and refuses any but {@code
+   * known}.
+   */
   public Decoder format(int known) {
     long format = number();
     if (format != known) {
@@ -105,15 +109,18 @@ public final class Decoder {
   }
 
   /**
-   * An equal list that has been read from these bytes before, or else {@code list}. Partitions that
-   * were created together have few different lists of replicas, and a node keeps them all.
+   * Interns a list: returns an equal one that this decoder has already read, or else {@code list}.
+   * This saves memory, since partitions created together have few different lists of replicas.
    */
   @SuppressWarnings("unchecked") // Equal lists have elements of the same type, or none.
   <T> List<T> shared(List<T> list) {
     return (List<T>) sharedLists.computeIfAbsent(list, _ -> list);
   }
 
-  /** The length of something whose parts take a byte each at least. */
+  /**
+   * Reads a count of elements. Each takes at least a byte, so the count cannot exceed the bytes
+   * left.
+   */
   int length() {
     int length = integer();
     require(length >= 0 && length <= in.remaining(), "a length runs past the end");

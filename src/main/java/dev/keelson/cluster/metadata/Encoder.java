@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Encoder {
   private ByteBuffer out = ByteBuffer.allocate(64);
 
-  /** Takes fewer bytes the nearer the value is to zero. */
+  /** Writes a varint, which takes fewer bytes the nearer the value is to zero. */
   public Encoder number(long value) {
     ByteUtils.writeVarlong(value, room(10));
     return this;
@@ -25,7 +25,7 @@ public final class Encoder {
     return value == null ? this : number(value.longValue());
   }
 
-  /** For values that are random. */
+  /** Writes all eight bytes, which suits hashes and random ids better than a varint. */
   public Encoder bits(long value) {
     room(Long.BYTES).putLong(value);
     return this;
@@ -35,9 +35,8 @@ public final class Encoder {
     return number(value ? 1 : 0);
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  public // Each enum that is sent says so, and grows only at its end.
-  Encoder constant(Enum<?> value) {
+  @SuppressWarnings("EnumOrdinal") // Each enum that is sent says so, and grows only at its end.
+  public Encoder constant(Enum<?> value) {
     return number(value.ordinal());
   }
 

@@ -2,10 +2,10 @@ package dev.keelson.cluster.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Change.Copysets;
 import dev.keelson.cluster.metadata.Change.Receipt;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.ReplicaManager;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class Metadata {
   private static final int MAX_RECEIPT_BYTES = 128 << 10;
 
-  /** One that is forgotten, and is then started with its old folder, joins as a new node would. */
+  /**
+   * How many removed nodes are remembered. If an older one is started with its data folder, it
+   * joins as a new node would.
+   */
   public static final int MAX_REMOVED_NODES = 4_096;
 
   private final long clusterId;
@@ -52,9 +55,9 @@ public final class Metadata {
   private int receiptBytes;
   private long receiptsForgottenUpTo;
 
-  public Metadata(long clusterId, long nextPartition, long receiptsForgottenUpTo) {
+  public Metadata(long clusterId, long nextPartitionId, long receiptsForgottenUpTo) {
     this.clusterId = clusterId;
-    this.nextPartitionId = nextPartition;
+    this.nextPartitionId = nextPartitionId;
     this.receiptsForgottenUpTo = receiptsForgottenUpTo;
   }
 
@@ -99,10 +102,12 @@ public final class Metadata {
     return placements.get(partitionId);
   }
 
-  /** Of every partition, the controller's first. The list is made for each call. */
+  /**
+   * The placement of every partition, the controller partition first. Each call builds a new list.
+   */
   public List<Placement> placements() {
     var all = new ArrayList<Placement>(placements.size());
-    Placement controller = placements.get(Cluster.CONTROLLER_PARTITION);
+    Placement controller = placements.get(ReplicaManager.CONTROLLER_PARTITION);
     if (controller != null) {
       all.add(controller);
     }
@@ -114,13 +119,14 @@ public final class Metadata {
     return all;
   }
 
-  /** Without the controller's. */
+  /** The number of partitions, not counting the controller partition. */
   public int partitionCount() {
     return topicsByPartition.size();
   }
 
   /**
-   * How many partitions have a replica on the node, counting the controller's and those leaving.
+   * How many replicas the node has, including the controller partition's and those that are being
+   * moved away.
    */
   public int partitionsOn(int node) {
     return replicasByNode.get(node);
@@ -206,7 +212,7 @@ public final class Metadata {
     changes.forEach(this::apply);
   }
 
-  /** The changes that lead from nothing to this version. */
+  /** The changes that turn empty metadata into this version: the content of a snapshot. */
   public List<Change> asChanges() {
     var changes = new ArrayList<Change>(copysets.values());
     nodes.values().forEach(node -> changes.add(new Change.NodePut(node)));
@@ -233,7 +239,7 @@ public final class Metadata {
       case Change.ValueDeleted(String key) -> delete(key);
       case Copysets table -> copysets.put(table.replicas(), table);
       case Receipt receipt -> put(receipt);
-      case Change.PendingDeletion remnant -> pendingDeletions.add(remnant);
+      case Change.PendingDeletion deletion -> pendingDeletions.add(deletion);
       case Change.Checkpointed(int node, long savedVersion) ->
           pendingDeletions.checkpointed(node, savedVersion);
     }

@@ -17,7 +17,7 @@ public final class MetadataCache {
    * What an update may have changed.
    *
    * @param partitionIds including those that it deleted
-   * @param delta its bytes, or null if it was a snapshot
+   * @param delta the encoded update, or null if it was a snapshot
    */
   public record Changed(List<Node> nodes, List<Long> partitionIds, @Nullable ByteBuffer delta) {}
 
@@ -41,7 +41,10 @@ public final class MetadataCache {
     listeners.add(listener);
   }
 
-  /** Applies an update if it is new and follows on. {@code bytes} must never change afterwards. */
+  /**
+   * Applies a newer snapshot, or a delta from the current version, and ignores any other update.
+   * {@code bytes} must never change afterwards.
+   */
   public void accept(MetadataUpdate update, ByteBuffer bytes) {
     if (update.version() <= version()) {
       return;
@@ -70,7 +73,7 @@ public final class MetadataCache {
     notifyListeners(new Changed(List.copyOf(newer.nodes()), partitionIds, null));
   }
 
-  /** The whole of the present version, encoded once however many ask for it. */
+  /** An encoded snapshot of the current version. It is cached until the next change. */
   public ByteBuffer snapshot() {
     if (snapshot == null) {
       snapshot = Snapshot.of(metadata).encode();
@@ -78,7 +81,10 @@ public final class MetadataCache {
     return snapshot.duplicate();
   }
 
-  /** What brings a copy at {@code version} up to this one: deltas if they are still here. */
+  /**
+   * The updates that bring a copy at {@code version} up to date: deltas if they are all still
+   * cached, or else a snapshot.
+   */
   public List<ByteBuffer> updatesAfter(long version) {
     if (version >= version()) {
       return List.of();
@@ -87,7 +93,7 @@ public final class MetadataCache {
     return deltas.isEmpty() ? List.of(snapshot()) : deltas;
   }
 
-  /** All the deltas since {@code version}, or none if some are no longer here. */
+  /** All the deltas since {@code version}, or none if some are no longer cached. */
   public List<ByteBuffer> deltasAfter(long version) {
     return recent.stream().dropWhile(r -> r.previous() != version).map(Recent::bytes).toList();
   }
@@ -119,11 +125,11 @@ public final class MetadataCache {
     return topic == null ? List.of() : topic.partitionIds();
   }
 
-  private void notifyListeners(Changed touched) {
+  private void notifyListeners(Changed changed) {
     snapshot = null;
     // By index, because a listener may add another.
     for (int i = 0; i < listeners.size(); i++) {
-      listeners.get(i).accept(touched);
+      listeners.get(i).accept(changed);
     }
   }
 }

@@ -11,9 +11,12 @@ import java.util.UUID;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
-/** The next delta while it is being decided: the committed metadata, seen through its changes. */
+/**
+ * The changes that the controller is collecting for its next update. Lookups show the committed
+ * metadata with these changes applied, so each request sees the effect of those before it.
+ */
 public final class MetadataDelta {
-  /** Keeps a delta well within one batch, and short work for each node that applies it. */
+  /** Keeps a delta well within one record batch, and quick for each node to apply. */
   private static final int LARGE_BYTES = 32 << 10;
 
   private final Metadata committed;
@@ -76,12 +79,15 @@ public final class MetadataDelta {
     return deletesTopics;
   }
 
-  /** Whether it does anything to nodes or placements but add partitions. */
+  /**
+   * Whether cached placement layouts are now stale. They keep track of new partitions that they
+   * placed themselves, but not of any other change to nodes or placements.
+   */
   public boolean invalidatesLayouts() {
     return changesNodes || deletesTopics || movesPartitions;
   }
 
-  /** A partition has been put on other nodes than its layout chose. */
+  /** Records that a partition has been put on other nodes than its layout chose. */
   public void invalidateLayouts() {
     movesPartitions = true;
   }
@@ -107,7 +113,7 @@ public final class MetadataDelta {
   }
 
   /**
-   * As {@link Metadata#partitionsOn}. The partitions of topics that this draft deletes still count.
+   * As {@link Metadata#partitionsOn}. The partitions of topics that this delta deletes still count.
    */
   public int partitionsOn(int node) {
     return committed.partitionsOn(node) + addedPartitionsByNode.get(node);

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * A way to reach a version of the metadata. The same checksummed bytes serve in the controller's
- * log, in gossip and in each node's note.
+ * A delta or a snapshot, which brings the metadata to a new version. The same checksummed bytes
+ * serve in the controller's log, in gossip and in each node's checkpoint.
  */
 public sealed interface MetadataUpdate {
   int FORMAT = 4;
@@ -19,7 +19,10 @@ public sealed interface MetadataUpdate {
 
   List<Change> changes();
 
-  /** Applies only to version {@code previous}. Of two that follow one version, the first counts. */
+  /**
+   * Applies only to version {@code previous}. If the log has two deltas from the same version, only
+   * the first takes effect.
+   */
   record Delta(long version, long previous, List<Change> changes) implements MetadataUpdate {}
 
   /** Replaces any older version. */
@@ -60,7 +63,10 @@ public sealed interface MetadataUpdate {
     return out.bits(checksum(out.written())).written();
   }
 
-  /** Most updates that a node hears are old news, which it can tell without decoding them. */
+  /**
+   * Reads only the version. Most updates that reach a node are ones it already has, and need not be
+   * decoded.
+   */
   static long versionOf(ByteBuffer bytes) {
     return new Decoder(bytes).format(FORMAT).number();
   }

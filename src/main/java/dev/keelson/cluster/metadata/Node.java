@@ -22,7 +22,10 @@ public record Node(
   public enum State {
     /** Holds its share of replicas, whether or not it is up just now. */
     ACTIVE,
-    /** Down for so long that its replicas are rebuilt elsewhere. It is active when it returns. */
+    /**
+     * Down for so long that its replicas are rebuilt elsewhere. It becomes active again when it
+     * returns.
+     */
     AWAY,
     /** An operator has asked for its replicas to be moved elsewhere. */
     DRAINING,

@@ -10,9 +10,10 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Deleted partitions that may still be alive. A partition needs no controller, so replicas that
- * have not heard of its deletion go on saving messages. Its name is held until they are too few for
- * that, or they would acknowledge what was meant for a new partition of the same name.
+ * Deleted partitions whose replicas may still be running. A partition needs no controller, so
+ * replicas that have not heard of its deletion go on committing messages. The topic's name stays
+ * reserved until too few of them are left to form a quorum. Otherwise they could acknowledge
+ * messages that were meant for a new topic of the same name.
  */
 public final class PendingDeletions {
   private final Map<Long, Set<PendingDeletion>> byName = new LinkedHashMap<>();
@@ -32,51 +33,55 @@ public final class PendingDeletions {
     return sizeBytes;
   }
 
-  /** Whether it would help to know that the node has saved this version of the metadata. */
+  /** Whether any deletion is waiting for the node to report a checkpoint at this version. */
   public boolean awaits(int node, long savedVersion) {
     return !droppedBy(node, savedVersion).isEmpty();
   }
 
-  /** Voters come and go in a move, but with three slots or more a majority is two at least. */
+  /**
+   * Records a deleted partition. The exact quorum is unknown, since voters change during a move, so
+   * this takes a lower bound: two if the partition has three slots or more, and otherwise one.
+   */
   public void deleted(String name, long version, Placement placement) {
     List<Integer> nodes = placement.allSlots().stream().map(ReplicaSlot::node).sorted().toList();
     add(new PendingDeletion(Hash.of(name), version, nodes, placement.slots().size() < 3 ? 1 : 2));
   }
 
-  void add(PendingDeletion remnant) {
-    if (remnant.nodes().size() >= remnant.quorum() && index(byName, remnant.nameHash(), remnant)) {
-      remnant.nodes().forEach(node -> index(byNode, node, remnant));
-      sizeBytes += sizeBytesOf(remnant);
+  void add(PendingDeletion deletion) {
+    if (deletion.nodes().size() >= deletion.quorum()
+        && index(byName, deletion.nameHash(), deletion)) {
+      deletion.nodes().forEach(node -> index(byNode, node, deletion));
+      sizeBytes += sizeBytesOf(deletion);
     }
   }
 
   /** The node has dropped, for good, every replica that was deleted up to that version. */
   public void checkpointed(int node, long savedVersion) {
-    for (PendingDeletion remnant : droppedBy(node, savedVersion)) {
-      unindex(byName, remnant.nameHash(), remnant);
-      remnant.nodes().forEach(holder -> unindex(byNode, holder, remnant));
-      sizeBytes -= sizeBytesOf(remnant);
-      add(remnant.without(node));
+    for (PendingDeletion deletion : droppedBy(node, savedVersion)) {
+      unindex(byName, deletion.nameHash(), deletion);
+      deletion.nodes().forEach(holder -> unindex(byNode, holder, deletion));
+      sizeBytes -= sizeBytesOf(deletion);
+      add(deletion.without(node));
     }
   }
 
   private List<PendingDeletion> droppedBy(int node, long savedVersion) {
     return byNode.getOrDefault(node, Set.of()).stream()
-        .filter(remnant -> remnant.version() <= savedVersion)
+        .filter(deletion -> deletion.version() <= savedVersion)
         .toList();
   }
 
-  private static long sizeBytesOf(PendingDeletion remnant) {
-    return 16 + 4L * remnant.nodes().size();
+  private static long sizeBytesOf(PendingDeletion deletion) {
+    return 16 + 4L * deletion.nodes().size();
   }
 
   private static <K> boolean index(
-      Map<K, Set<PendingDeletion>> map, K key, PendingDeletion remnant) {
-    return map.computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(remnant);
+      Map<K, Set<PendingDeletion>> map, K key, PendingDeletion deletion) {
+    return map.computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(deletion);
   }
 
   private static <K> void unindex(
-      Map<K, Set<PendingDeletion>> map, K key, PendingDeletion remnant) {
-    map.computeIfPresent(key, (_, set) -> set.remove(remnant) && set.isEmpty() ? null : set);
+      Map<K, Set<PendingDeletion>> map, K key, PendingDeletion deletion) {
+    map.computeIfPresent(key, (_, set) -> set.remove(deletion) && set.isEmpty() ? null : set);
   }
 }

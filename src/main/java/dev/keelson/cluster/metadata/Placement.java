@@ -36,7 +36,10 @@ public record Placement(
     return slots.getFirst().node();
   }
 
-  /** True from the start of a move until the partition's leader says that it has settled. */
+  /**
+   * True from the start of a move until the partition's leader reports that the new slots are its
+   * voters.
+   */
   public boolean isMoving() {
     return !leaving.isEmpty();
   }
@@ -47,8 +50,8 @@ public record Placement(
   }
 
   /**
-   * The nodes that the partition is moving from. If one move has overtaken another, these are more
-   * than its replicas, and any of them may have a vote.
+   * The nodes that the partition is moving from. If a move began before the previous one ended,
+   * there are more of them than the replication factor, and any of them may have a vote.
    */
   public List<Integer> replicasBeforeMove() {
     return allSlots().stream()
@@ -66,7 +69,10 @@ public record Placement(
     return null;
   }
 
-  /** A node that holds a replica keeps its slot, among the leaving if it is no longer wanted. */
+  /**
+   * The placement that starts a move to {@code nodes}. A node that already has a replica keeps its
+   * slot, which becomes a leaving slot if the node is not among {@code nodes}.
+   */
   public Placement movedTo(List<Integer> nodes, long newVersion) {
     var wanted = new ArrayList<ReplicaSlot>();
     for (int node : nodes) {

@@ -7,12 +7,12 @@ import java.util.List;
 /**
  * The change of placement that recovers one partition.
  *
- * @param expectedSlots the placement's when the plan was made. Every recovery changes them, so an
- *     order cannot be carried out twice, or after a rival.
+ * @param expectedSlots the partition's slots when the plan was made. Every recovery changes them,
+ *     so an order cannot be carried out twice, or after another operator's order.
  * @param nodes that get the new slots
- * @param founders the first voters from then on, named as in generation 0: the survivor alone or,
- *     for the controller, all of {@code nodes} that answered
- * @param point with no versions yet
+ * @param founders the member ids of the first voters, with generation 0 as a placeholder: the
+ *     survivor alone or, for the controller, all of {@code nodes} that answered
+ * @param point where the recovered log starts. {@link #placementAt} fills in its versions.
  */
 public record RecoveryOrder(
     long partitionId,
@@ -21,7 +21,10 @@ public record RecoveryOrder(
     List<Long> founders,
     RecoveryPoint point) {
 
-  /** Logs from before {@code previousVersion} will be deleted, whatever they hold. */
+  /**
+   * The recovered placement, as committed at {@code version}. Logs from before {@code
+   * previousVersion} will be deleted, whatever they hold.
+   */
   public Placement placementAt(long version, long previousVersion) {
     return new Placement(
         partitionId,
@@ -51,7 +54,7 @@ public record RecoveryOrder(
             in.list(in::integer),
             in.list(in::bits),
             ChangeFormat.readRecoveryPoint(in));
-    Decoder.require(!order.nodes.isEmpty(), "a stream has no seats");
+    Decoder.require(!order.nodes.isEmpty(), "a partition has no replica slots");
     return order;
   }
 }

@@ -16,18 +16,18 @@ import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each node within the number of replicas that it has said it can run, as of one draft.
- * Placement aims at even load and knows nothing of this. Where it chooses a node that is full,
- * another node stands in.
+ * Keeps each node within the number of replicas that it has said it can run, counting those that
+ * one delta adds. {@link Layout} aims at even load and knows nothing of these limits. Where it
+ * chooses a node that is full, this class substitutes another.
  */
 public final class Capacity {
   private final MetadataDelta delta;
   private final IntPredicate isAvailable;
 
-  /** Replicas that {@link #reserve} has promised, and that are not in the draft yet. */
+  /** Replicas that {@link #reserve} has promised, and that are not in the delta yet. */
   private final Int2IntCounterMap reserved = new Int2IntCounterMap(0);
 
-  /** {@code isAvailable} tells which nodes to prefer as stand-ins. */
+  /** {@code isAvailable} tells which nodes to prefer as substitutes. */
   public Capacity(MetadataDelta delta, IntPredicate isAvailable) {
     this.delta = delta;
     this.isAvailable = isAvailable;
@@ -68,7 +68,7 @@ public final class Capacity {
     return room >= wanted;
   }
 
-  /** Takes room for a new partition, on those nodes or on stand-ins. Null if there is none. */
+  /** Takes room for a new partition, on those nodes or on substitutes. Null if there is none. */
   public @Nullable List<Integer> reserve(List<Integer> chosen) {
     List<Integer> nodes = withSubstitutes(chosen, node -> roomOn(node) > 0);
     if (nodes != null) {
@@ -79,7 +79,7 @@ public final class Capacity {
 
   /**
    * The move as it can be made now, or null if it must wait for room. Only a partition that has to
-   * leave a node goes to a stand-in. The controller's is never held up.
+   * leave a node goes to a substitute. The controller partition is never held up.
    */
   public @Nullable Move fit(Move move) {
     Placement from = move.from();
@@ -93,7 +93,10 @@ public final class Capacity {
     return to == null ? null : new Move(from, to);
   }
 
-  /** A stand-in never brings two replicas into one rack: it is better to be refused. */
+  /**
+   * Replaces each full node, or returns null if one has no substitute. A substitute never adds a
+   * second replica to a rack: it is better to refuse the request.
+   */
   private @Nullable List<Integer> withSubstitutes(List<Integer> chosen, IntPredicate hasRoom) {
     var result = new ArrayList<>(chosen);
     for (int i = 0; i < result.size(); i++) {
@@ -102,7 +105,7 @@ public final class Capacity {
       }
       String rack = node(result.get(i)).rack();
       List<String> racks = result.stream().map(id -> node(id).rack()).toList();
-      Node standIn =
+      Node substitute =
           nodes().stream()
               .filter(node -> node.state() == State.ACTIVE && !result.contains(node.id()))
               .filter(node -> hasRoom.test(node.id()))
@@ -111,10 +114,10 @@ public final class Capacity {
                   Comparator.comparing((Node node) -> isAvailable.test(node.id()))
                       .thenComparingInt(node -> roomOn(node.id())))
               .orElse(null);
-      if (standIn == null) {
+      if (substitute == null) {
         return null;
       }
-      result.set(i, standIn.id());
+      result.set(i, substitute.id());
     }
     return List.copyOf(result);
   }

@@ -87,7 +87,10 @@ final class CopysetDesign {
     }
   }
 
-  /** The sets for these nodes, as like {@code previous} as may be; none if they are too few. */
+  /**
+   * The sets for these nodes, as close to {@code previous} as possible. Empty if there are fewer
+   * nodes than replicas.
+   */
   static List<List<Integer>> revise(List<List<Integer>> previous, List<Node> nodes, int replicas) {
     if (nodes.size() <= replicas) {
       return nodes.size() < replicas ? List.of() : List.of(nodes.stream().map(Node::id).toList());
@@ -114,12 +117,16 @@ final class CopysetDesign {
     }
   }
 
-  /** Enough for each node's share, and to give every node of the largest rack a place in one. */
+  /**
+   * The number of sets: enough for each node to be in its share of them, and to give every node of
+   * the largest rack a place in one.
+   */
   private int setsWanted() {
     int share = replicas <= 3 ? replicas : 2;
     var sizes = new Int2IntCounterMap(0);
     members.forEach(member -> sizes.incrementAndGet(member.rack));
-    // The last replica to be chosen finds this many in its rack, so the largest rack has as many.
+    // How many places the largest rack has in every well-spread set. That is the number of pairs
+    // that the set's last member adds, and at least one.
     int surePlaces = Math.max(1, racks.fewestPairs(replicas) - racks.fewestPairs(replicas - 1));
     return Math.max(
         Math.ceilDiv(members.size() * share, replicas), Math.ceilDiv(sizes.maxValue(), surePlaces));
@@ -170,10 +177,10 @@ final class CopysetDesign {
     int start = draw(sets.size());
     for (int i = 0; i < Math.min(SWAPS_TRIED, sets.size()); i++) {
       Copyset other = sets.get((start + i) % sets.size());
-      for (Member stranger : List.copyOf(other.members)) {
+      for (Member otherMember : List.copyOf(other.members)) {
         if (!other.members.contains(member)
-            && !set.members.contains(stranger)
-            && swapIfCheaper(set, member, other, stranger)) {
+            && !set.members.contains(otherMember)
+            && swapIfCheaper(set, member, other, otherMember)) {
           return true;
         }
       }
@@ -181,16 +188,16 @@ final class CopysetDesign {
     return false;
   }
 
-  private boolean swapIfCheaper(Copyset set, Member member, Copyset other, Member stranger) {
-    long change = exchange(set, member, stranger) + exchange(other, stranger, member);
+  private boolean swapIfCheaper(Copyset set, Member member, Copyset other, Member otherMember) {
+    long change = exchange(set, member, otherMember) + exchange(other, otherMember, member);
     if (change >= 0) {
-      exchange(other, member, stranger);
-      exchange(set, stranger, member);
+      exchange(other, member, otherMember);
+      exchange(set, otherMember, member);
     }
     return change < 0;
   }
 
-  /** Returns the change in friction. */
+  /** Returns the change in {@link #pairCost}. */
   private long exchange(Copyset set, Member out, Member in) {
     long before = pairCost(set, out);
     set.remove(out);
@@ -206,20 +213,20 @@ final class CopysetDesign {
     return members.get(at);
   }
 
-  /** Neither {@code favourite} nor the result is in the set. */
-  private Member cheapestFor(Copyset set, Member favourite) {
-    Member best = favourite;
-    long bestCost = loadCost(favourite) + pairCost(set, favourite);
-    long unavoidable = unavoidablePairCost(set, favourite);
+  /** Neither {@code incumbent} nor the result is in the set. */
+  private Member cheapestFor(Copyset set, Member incumbent) {
+    Member best = incumbent;
+    long bestCost = loadCost(incumbent) + pairCost(set, incumbent);
+    long unavoidable = unavoidablePairCost(set, incumbent);
     int start = draw(members.size());
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get((start + i) % members.size());
-      long burden = loadCost(member);
+      long loadCost = loadCost(member);
       // The cheaper tests come first, since this runs for every node and every place in a set.
-      if (burden + unavoidable < bestCost
-          && burden + rackCost(set, member) < bestCost
+      if (loadCost + unavoidable < bestCost
+          && loadCost + rackCost(set, member) < bestCost
           && !set.members.contains(member)) {
-        long cost = burden + pairCost(set, member);
+        long cost = loadCost + pairCost(set, member);
         if (cost < bestCost) {
           best = member;
           bestCost = cost;
@@ -233,14 +240,17 @@ final class CopysetDesign {
     return member.sets * COST_OF_EACH_SET;
   }
 
-  /** No node could be with the set's other members at less friction than this. */
+  /** A lower bound on the {@link #pairCost} of any node that took this member's place. */
   private long unavoidablePairCost(Copyset set, Member member) {
     List<Integer> others = set.members.stream().filter(m -> m != member).map(m -> m.id).toList();
     int pairs = racks.fewestPairs(others.size() + 1) - racks.sharedPairs(others);
     return Math.max(0, pairs) * COST_OF_SHARED_RACK;
   }
 
-  /** The cost of the member's being with the set's other members. */
+  /**
+   * The cost of the pairs that the member forms with the set's other members: shared racks, and
+   * pairs that other sets have too.
+   */
   private static long pairCost(Copyset set, Member member) {
     int here = set.members.contains(member) ? 1 : 0;
     long cost = rackCost(set, member);
@@ -296,7 +306,7 @@ final class CopysetDesign {
     return false;
   }
 
-  /** Spreads ties about, the same way every time. */
+  /** A pseudo-random number for breaking ties. The same inputs give the same sequence. */
   private int draw(int bound) {
     return Math.floorMod(Hash.of(members.size(), draws++), bound);
   }

@@ -14,10 +14,10 @@ import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the partitions that have one number of replicas lie on the copysets. Where every node is in
- * equally many sets, keeping the sets equally full keeps the nodes so, and spreads each node's
- * partitions over all its peers. Where racks rule that out, the sets are {@linkplain #weigh
- * weighted}. It depends on nothing but its arguments.
+ * How the partitions of one replication factor are distributed over the copysets. Where every node
+ * is in equally many sets, keeping the sets equally full keeps the nodes so, and spreads each
+ * node's partitions over all its peers. Where racks rule that out, the sets are {@linkplain #weigh
+ * weighted}. It is deterministic.
  */
 public final class Layout {
   /** Among equally empty sets, how many are compared by the load on their nodes. */
@@ -37,16 +37,28 @@ public final class Layout {
   /** A copyset and how full it is. */
   static final class CopysetLoad {
     final List<Integer> nodes;
-    int partitions;
+    private int partitions;
 
-    /** Its share of the partitions, relative to the other shelves'. */
-    double weight = 1;
+    /** Its share of the partitions, relative to the other copysets'. */
+    private double weight = 1;
 
     /** Whether all its nodes can take replicas now. */
-    boolean open;
+    private boolean open;
 
     CopysetLoad(List<Integer> nodes) {
       this.nodes = nodes;
+    }
+
+    int partitions() {
+      return partitions;
+    }
+
+    double weight() {
+      return weight;
+    }
+
+    boolean isOpen() {
+      return open;
     }
 
     /** How full the next partition would make it, for its weight (the Sainte-Laguë method). */
@@ -79,10 +91,10 @@ public final class Layout {
     this.partitions = partitions;
     racks = new Racks(nodes);
     for (List<Integer> set : copysets) {
-      var shelf = new CopysetLoad(set);
-      if (setsByNodes.putIfAbsent(sorted(set), shelf) == null) {
-        sets.add(shelf);
-        set.forEach(node -> setsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(shelf));
+      var copyset = new CopysetLoad(set);
+      if (setsByNodes.putIfAbsent(sorted(set), copyset) == null) {
+        sets.add(copyset);
+        set.forEach(node -> setsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(copyset));
       }
     }
     weigh();
@@ -107,21 +119,22 @@ public final class Layout {
         for (List<CopysetLoad> ofNode : rack) {
           double load = weightOf(ofNode);
           double scale = Math.clamp(load, fair * (1 - TOLERANCE), fair * (1 + TOLERANCE)) / load;
-          ofNode.forEach(shelf -> shelf.weight = Math.max(LEAST_WEIGHT, shelf.weight * scale));
+          ofNode.forEach(
+              copyset -> copyset.weight = Math.max(LEAST_WEIGHT, copyset.weight * scale));
         }
       }
     }
   }
 
-  static double weightOf(List<CopysetLoad> shelves) {
+  static double weightOf(List<CopysetLoad> copysets) {
     double weight = 0;
-    for (CopysetLoad shelf : shelves) {
-      weight += shelf.weight;
+    for (CopysetLoad copyset : copysets) {
+      weight += copyset.weight;
     }
     return weight;
   }
 
-  /** None for a node that is not active. */
+  /** The copysets that the node is in: none if it is not active. */
   List<CopysetLoad> setsOf(int node) {
     return setsByNode.getOrDefault(node, List.of());
   }
@@ -133,21 +146,21 @@ public final class Layout {
   /** Notes which nodes can take replicas now. */
   void updateAvailability(IntPredicate able) {
     canTakeReplicas = able;
-    for (CopysetLoad shelf : sets) {
-      shelf.open = shelf.nodes.stream().allMatch(able::test);
+    for (CopysetLoad copyset : sets) {
+      copyset.open = copyset.nodes.stream().allMatch(able::test);
     }
   }
 
   /** Adds a partition, and returns its nodes with the preferred leader first. */
   List<Integer> place() {
-    CopysetLoad shelf = emptiest();
-    List<Integer> lineUp = shelf == null ? placeOffCopysets() : nextReplicaOrder(shelf);
-    count(lineUp, 1);
-    return lineUp;
+    CopysetLoad copyset = emptiest();
+    List<Integer> order = copyset == null ? placeOffCopysets() : nextReplicaOrder(copyset);
+    count(order, 1);
+    return order;
   }
 
-  @Nullable CopysetLoad setOf(List<Integer> lineUp) {
-    return setsByNodes.get(sorted(lineUp));
+  @Nullable CopysetLoad setOf(List<Integer> order) {
+    return setsByNodes.get(sorted(order));
   }
 
   boolean canTakeReplicas(int node) {
@@ -159,49 +172,52 @@ public final class Layout {
   }
 
   /** Adds (1) or takes away (-1) a partition on these nodes, led by the first. */
-  void count(List<Integer> lineUp, int sign) {
-    CopysetLoad shelf = setOf(lineUp);
-    if (shelf != null) {
-      shelf.partitions += sign;
+  void count(List<Integer> order, int sign) {
+    CopysetLoad copyset = setOf(order);
+    if (copyset != null) {
+      copyset.partitions += sign;
     }
-    leads.addAndGet(lineUp.getFirst(), sign);
-    lineUp.forEach(node -> holds.addAndGet(node, sign));
+    leads.addAndGet(order.getFirst(), sign);
+    order.forEach(node -> holds.addAndGet(node, sign));
   }
 
-  /** The open shelf with the fewest partitions for its weight. */
+  /** Of the copysets that can take replicas, the one with the fewest partitions for its weight. */
   @Nullable CopysetLoad emptiest() {
     CopysetLoad best = null;
     int ties = 0;
-    for (CopysetLoad shelf : sets) {
-      if (!shelf.open) {
+    for (CopysetLoad copyset : sets) {
+      if (!copyset.open) {
         continue;
       }
-      if (best == null || shelf.fullnessWithOneMore() < best.fullnessWithOneMore()) {
-        best = shelf;
+      if (best == null || copyset.fullnessWithOneMore() < best.fullnessWithOneMore()) {
+        best = copyset;
         ties = 0;
-      } else if (shelf.fullnessWithOneMore() == best.fullnessWithOneMore()
+      } else if (copyset.fullnessWithOneMore() == best.fullnessWithOneMore()
           && ties++ < TIES_COMPARED) {
-        best = load(shelf) < load(best) ? shelf : best;
+        best = load(copyset) < load(best) ? copyset : best;
       }
     }
     return best;
   }
 
-  /** The shelf's nodes in the order for its next partition. Whoever leads least goes first. */
-  List<Integer> nextReplicaOrder(CopysetLoad shelf) {
-    var lineUp = new ArrayList<>(shelf.nodes);
-    Collections.rotate(lineUp, -shelf.partitions);
-    if (shelf.partitions / replicas % 2 == 1) {
+  /**
+   * The copyset's nodes, in the order for its next partition. The node that leads fewest partitions
+   * comes first, as the preferred leader.
+   */
+  List<Integer> nextReplicaOrder(CopysetLoad copyset) {
+    var order = new ArrayList<>(copyset.nodes);
+    Collections.rotate(order, -copyset.partitions);
+    if (copyset.partitions / replicas % 2 == 1) {
       // So that one leader's partitions do not all have the same node next in line.
-      Collections.reverse(lineUp.subList(1, replicas));
+      Collections.reverse(order.subList(1, replicas));
     }
-    return ledBy(Collections.min(lineUp, Comparator.comparingInt(this::leads)), lineUp);
+    return ledBy(Collections.min(order, Comparator.comparingInt(this::leads)), order);
   }
 
   static List<Integer> ledBy(int leader, List<Integer> nodes) {
-    var lineUp = new ArrayList<>(nodes);
-    Collections.swap(lineUp, 0, lineUp.indexOf(leader));
-    return List.copyOf(lineUp);
+    var order = new ArrayList<>(nodes);
+    Collections.swap(order, 0, order.indexOf(leader));
+    return List.copyOf(order);
   }
 
   private static List<Integer> sorted(List<Integer> nodes) {
@@ -210,15 +226,18 @@ public final class Layout {
     return sorted;
   }
 
-  private int load(CopysetLoad shelf) {
+  private int load(CopysetLoad copyset) {
     int load = 0;
-    for (int node : shelf.nodes) {
+    for (int node : copyset.nodes) {
       load += holds.get(node);
     }
     return load;
   }
 
-  /** With a node down in every copyset, takes the best nodes there are, until it can be moved. */
+  /**
+   * Used when every copyset has a node that cannot take replicas. Picks the best nodes available.
+   * {@link Rebalance} moves the partition onto a copyset later.
+   */
   private List<Integer> placeOffCopysets() {
     var chosen = new ArrayList<Integer>();
     Comparator<Integer> better =

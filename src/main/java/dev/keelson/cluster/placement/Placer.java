@@ -13,12 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 
-/** Gives the pure placement code what it needs from the metadata and from gossip. */
+/**
+ * The controller's entry point to placement. It builds a {@link Layout} for each replication factor
+ * from the metadata and the nodes' health, and revises the copysets when the nodes change.
+ */
 public final class Placer {
   private final IntPredicate canTakeReplicas;
 
   /**
-   * By number of replicas. Kept from one draft to the next, as making one visits every partition.
+   * By number of replicas. Kept from one delta to the next, as building a layout visits every
+   * partition.
    */
   private final Map<Integer, Layout> layouts = new HashMap<>();
 
@@ -37,7 +41,10 @@ public final class Placer {
     return metadata.nodes().stream().filter(node -> node.state() == Node.State.ACTIVE).toList();
   }
 
-  /** The nodes for a new partition, its preferred leader first. There are enough in service. */
+  /**
+   * The nodes for a new partition, its preferred leader first. The caller has checked that enough
+   * nodes are in service.
+   */
   public List<Integer> place(int replicas, MetadataDelta delta) {
     if (availabilityVersion != delta.version()) {
       availabilityVersion = delta.version();
@@ -51,7 +58,7 @@ public final class Placer {
     return nodes;
   }
 
-  /** Whether a partition of this draft could be put on no copyset, and so has to be moved later. */
+  /** Whether a partition of this delta could be put on no copyset, and so has to be moved later. */
   public boolean placedOffCopysetsIn(MetadataDelta delta) {
     return offCopysetsVersion == delta.version();
   }

@@ -67,7 +67,9 @@ public final class Racks {
     return null;
   }
 
-  /** Picks so many of the candidates, as well spread as they can be. Earlier ones win ties. */
+  /**
+   * Picks {@code count} of the candidates, as well spread as they can be. Earlier ones win ties.
+   */
   public List<Integer> spread(List<Integer> candidates, int count) {
     var left = new ArrayList<>(candidates);
     var chosen = new ArrayList<Integer>();
@@ -81,7 +83,7 @@ public final class Racks {
 
   /**
    * The ways to begin a move by replacing just one replica, the best spread first; none if the move
-   * is safe to make at once. A leader that is given several newcomers lets each take the vote of
+   * is safe to make at once. A leader that is given several new replicas lets each take the vote of
    * any replica that is leaving. Two voters could then share a rack for as long as a copy takes.
    */
   public List<List<Integer>> firstSteps(List<Integer> from, List<Integer> to) {
@@ -105,7 +107,10 @@ public final class Racks {
     return steps;
   }
 
-  /** There must be this many active nodes. */
+  /**
+   * The fewest pairs that must share a rack among this many replicas. There must be at least as
+   * many active nodes.
+   */
   int fewestPairs(int replicas) {
     return fewestPairs.get(replicas);
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out the moves that put every partition on a copyset, and even out the sets and the leaders.
- * Once they are made it finds no more, and it starts none over a small unevenness.
+ * A second plan after those moves is empty, and a small imbalance alone causes no moves.
  */
 public final class Rebalance {
   /** Gives {@code from}'s partition these nodes, the preferred leader first. */
@@ -23,15 +23,15 @@ public final class Rebalance {
   /** A partition that may be moved, and where the plan has it so far. */
   private static final class Movable {
     final Placement placement;
-    List<Integer> lineUp;
+    List<Integer> replicas;
 
     Movable(Placement placement) {
       this.placement = placement;
-      lineUp = placement.replicas();
+      replicas = placement.replicas();
     }
   }
 
-  private record SetAndLeader(List<Integer> shelf, int leader) {}
+  private record SetAndLeader(List<Integer> copyset, int leader) {}
 
   private final Layout layout;
   private final IntPredicate isUp;
@@ -49,21 +49,21 @@ public final class Rebalance {
     this.keepsUp = keepsUp;
   }
 
-  /** The most urgent come first. Uses up the layout. */
+  /** The moves, most urgent first. This modifies the layout, which must not be used afterwards. */
   public static List<Move> plan(Layout layout, IntPredicate isUp, IntPredicate keepsUp) {
     if (layout.sets.isEmpty()) {
       return List.of();
     }
     var plan = new Rebalance(layout, isUp, keepsUp);
     plan.findMovables();
-    // Partitions that can get there by changing one replica have first claim on a shelf's room.
+    // Partitions that can get there by changing one replica have first claim on a copyset's room.
     plan.moveOntoCopysets(Math.max(1, layout.replicas - 1));
     plan.moveOntoCopysets(0);
     plan.balanceCopysets();
     plan.balanceLeaders();
     return plan.movables.stream()
-        .filter(item -> !item.lineUp.equals(item.placement.replicas()))
-        .map(item -> new Move(item.placement, item.lineUp))
+        .filter(movable -> !movable.replicas.equals(movable.placement.replicas()))
+        .map(movable -> new Move(movable.placement, movable.replicas))
         .toList();
   }
 
@@ -73,68 +73,74 @@ public final class Rebalance {
   }
 
   private void findMovables() {
-    var crowded = new ArrayList<Movable>();
-    var calm = new ArrayList<Movable>();
+    var badlySpread = new ArrayList<Movable>();
+    var others = new ArrayList<Movable>();
     for (Placement placement : layout.partitions) {
       List<Integer> nodes = placement.replicas();
       List<Integer> outOfService = nodes.stream().filter(n -> layout.setsOf(n).isEmpty()).toList();
       if (outOfService.isEmpty()) {
         if (!placement.isMoving() && nodes.stream().allMatch(isUp::test)) {
-          (layout.racks.couldSpreadBetter(nodes) ? crowded : calm).add(new Movable(placement));
+          (layout.racks.couldSpreadBetter(nodes) ? badlySpread : others)
+              .add(new Movable(placement));
         }
       } else if (hasMajorityUp(placement)
           && !(placement.isMoving() && outOfService.stream().allMatch(keepsUp::test))) {
-        // A move is overtaken by another only if it cannot finish.
+        // A move that is under way is replaced by a new one only if it cannot finish.
         movables.add(new Movable(placement));
       }
     }
-    movables.addAll(crowded);
-    movables.addAll(calm);
+    movables.addAll(badlySpread);
+    movables.addAll(others);
     movables.forEach(this::index);
   }
 
   private void moveOntoCopysets(int minShared) {
     double quota = layout.partitions.size() / Layout.weightOf(layout.sets);
-    for (Movable item : movables) {
-      if (layout.setOf(item.lineUp) == null) {
-        CopysetLoad shelf = nearestWithRoom(item, minShared, quota);
-        if (shelf == null && minShared == 0) {
-          shelf = layout.emptiest();
+    for (Movable movable : movables) {
+      if (layout.setOf(movable.replicas) == null) {
+        CopysetLoad copyset = nearestWithRoom(movable, minShared, quota);
+        if (copyset == null && minShared == 0) {
+          copyset = layout.emptiest();
         }
-        if (shelf == null && minShared == 0) {
-          shelf = nearestWithRoom(item, 0, Double.POSITIVE_INFINITY);
+        if (copyset == null && minShared == 0) {
+          copyset = nearestWithRoom(movable, 0, Double.POSITIVE_INFINITY);
         }
-        if (shelf != null) {
-          move(item, shelf);
+        if (copyset != null) {
+          move(movable, copyset);
         }
       }
     }
   }
 
-  /** {@code quota} is the partitions that a shelf of weight 1 has room for. */
-  private @Nullable CopysetLoad nearestWithRoom(Movable item, int minShared, double quota) {
-    return item.lineUp.stream()
+  /**
+   * The copyset with room that shares most nodes with the partition, and at least {@code
+   * minShared}. {@code quota} is how many partitions a copyset of weight 1 has room for.
+   */
+  private @Nullable CopysetLoad nearestWithRoom(Movable movable, int minShared, double quota) {
+    return movable.replicas.stream()
         .flatMap(node -> layout.setsOf(node).stream())
         .filter(
-            shelf -> shelf.partitions < quota * shelf.weight && shared(item, shelf) >= minShared)
-        .filter(shelf -> shelf.open || asksNothingOfClosedNodes(item, shelf))
+            copyset ->
+                copyset.partitions() < quota * copyset.weight()
+                    && shared(movable, copyset) >= minShared)
+        .filter(copyset -> copyset.isOpen() || asksNothingOfClosedNodes(movable, copyset))
         .min(
-            Comparator.comparingLong((CopysetLoad shelf) -> -shared(item, shelf))
+            Comparator.comparingLong((CopysetLoad copyset) -> -shared(movable, copyset))
                 .thenComparingDouble(CopysetLoad::fullnessWithOneMore))
         .orElse(null);
   }
 
   /**
-   * The only node of a rack may be on every shelf. If its disk is full, a partition that already
+   * The only node of a rack may be in every copyset. If its disk is full, a partition that already
    * has a replica there must still be able to replace its others.
    */
-  private boolean asksNothingOfClosedNodes(Movable item, CopysetLoad shelf) {
-    return shelf.nodes.stream()
-        .allMatch(n -> item.lineUp.contains(n) ? isUp.test(n) : layout.canTakeReplicas(n));
+  private boolean asksNothingOfClosedNodes(Movable movable, CopysetLoad copyset) {
+    return copyset.nodes.stream()
+        .allMatch(n -> movable.replicas.contains(n) ? isUp.test(n) : layout.canTakeReplicas(n));
   }
 
-  private static long shared(Movable item, CopysetLoad shelf) {
-    return shelf.nodes.stream().filter(item.lineUp::contains).count();
+  private static long shared(Movable movable, CopysetLoad copyset) {
+    return copyset.nodes.stream().filter(movable.replicas::contains).count();
   }
 
   private void balanceCopysets() {
@@ -154,9 +160,10 @@ public final class Rebalance {
 
   private @Nullable CopysetLoad fullest() {
     CopysetLoad fullest = null;
-    for (CopysetLoad shelf : layout.sets) {
-      if ((fullest == null || shelf.fullness() > fullest.fullness()) && busiestLeader(shelf) >= 0) {
-        fullest = shelf;
+    for (CopysetLoad copyset : layout.sets) {
+      if ((fullest == null || copyset.fullness() > fullest.fullness())
+          && busiestLeader(copyset) >= 0) {
+        fullest = copyset;
       }
     }
     return fullest;
@@ -167,13 +174,13 @@ public final class Rebalance {
     boolean moved = true;
     while (moved) {
       moved = false;
-      for (CopysetLoad shelf : layout.sets) {
-        int from = busiestLeader(shelf);
-        int to = Collections.min(shelf.nodes, Comparator.comparingInt(layout::leads));
-        if (shelf.open && from >= 0 && layout.leads(from) - layout.leads(to) > slack) {
-          Movable item = movablesOf(shelf, from).remove();
-          layout.count(item.lineUp, -1);
-          put(item, Layout.ledBy(to, item.lineUp));
+      for (CopysetLoad copyset : layout.sets) {
+        int from = busiestLeader(copyset);
+        int to = Collections.min(copyset.nodes, Comparator.comparingInt(layout::leads));
+        if (copyset.isOpen() && from >= 0 && layout.leads(from) - layout.leads(to) > slack) {
+          Movable movable = movablesOf(copyset, from).remove();
+          layout.count(movable.replicas, -1);
+          put(movable, Layout.ledBy(to, movable.replicas));
           moved = true;
           slack = 1;
         }
@@ -181,16 +188,16 @@ public final class Rebalance {
     }
   }
 
-  /** The unevenness that is let be: one partition, and a tenth of a fair share. */
+  /** The imbalance that is tolerated: one partition, and a tenth of a fair share. */
   private int slack(int sharers) {
     return 1 + layout.partitions.size() / sharers / 10;
   }
 
-  /** Of the nodes that lead a movable partition on this shelf, the one that leads most; or -1. */
-  private int busiestLeader(CopysetLoad shelf) {
+  /** Of the nodes that lead a movable partition on this copyset, the one that leads most; or -1. */
+  private int busiestLeader(CopysetLoad copyset) {
     int busiest = -1;
-    for (int node : shelf.nodes) {
-      if (!movablesOf(shelf, node).isEmpty()
+    for (int node : copyset.nodes) {
+      if (!movablesOf(copyset, node).isEmpty()
           && (busiest < 0 || layout.leads(node) > layout.leads(busiest))) {
         busiest = node;
       }
@@ -198,30 +205,33 @@ public final class Rebalance {
     return busiest;
   }
 
-  private void move(Movable item, CopysetLoad shelf) {
-    int leader = item.lineUp.getFirst();
-    layout.count(item.lineUp, -1);
-    List<Integer> lineUp = layout.nextReplicaOrder(shelf);
-    put(item, lineUp.contains(leader) ? Layout.ledBy(leader, lineUp) : lineUp);
+  private void move(Movable movable, CopysetLoad copyset) {
+    int leader = movable.replicas.getFirst();
+    layout.count(movable.replicas, -1);
+    List<Integer> replicas = layout.nextReplicaOrder(copyset);
+    put(movable, replicas.contains(leader) ? Layout.ledBy(leader, replicas) : replicas);
     hasMovedReplicas = true;
   }
 
-  private void put(Movable item, List<Integer> lineUp) {
-    item.lineUp = lineUp;
-    layout.count(lineUp, 1);
-    index(item);
+  private void put(Movable movable, List<Integer> replicas) {
+    movable.replicas = replicas;
+    layout.count(replicas, 1);
+    index(movable);
   }
 
-  /** The latest to be filed is the first to be moved, which costs nothing if it moves anyway. */
-  private void index(Movable item) {
-    CopysetLoad shelf = layout.setOf(item.lineUp);
-    if (shelf != null) {
-      movablesOf(shelf, item.lineUp.getFirst()).addFirst(item);
+  /**
+   * Files the partition under its copyset and leader. The last one filed is the first picked for
+   * another move, which costs nothing extra if the plan already moves it.
+   */
+  private void index(Movable movable) {
+    CopysetLoad copyset = layout.setOf(movable.replicas);
+    if (copyset != null) {
+      movablesOf(copyset, movable.replicas.getFirst()).addFirst(movable);
     }
   }
 
-  private ArrayDeque<Movable> movablesOf(CopysetLoad shelf, int leader) {
+  private ArrayDeque<Movable> movablesOf(CopysetLoad copyset, int leader) {
     return movablesBySetAndLeader.computeIfAbsent(
-        new SetAndLeader(shelf.nodes, leader), _ -> new ArrayDeque<>());
+        new SetAndLeader(copyset.nodes, leader), _ -> new ArrayDeque<>());
   }
 }

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * milliseconds. No old controller can have got that far. And if a recovery dies with this node
  * before anyone hears of it, a later one on another node jumps further, and so wins.
  */
-public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery salvage) {
+public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery replicaRecovery) {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerRecovery.class);
 
   /** Enough even if the clock has never been set. */
@@ -38,7 +38,8 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
 
   /**
    * Does nothing, and answers false, unless this node's metadata is at {@code plannedVersion} and
-   * stays there while the log is read. A change shows that a controller or a rival is at work.
+   * stays there while the log is read. A change shows that a controller or another recovery is at
+   * work.
    */
   void carryOut(long plannedVersion, RecoveryOrder order, Consumer<Boolean> done) {
     if (cache.version() != plannedVersion
@@ -66,7 +67,7 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
 
   /** An entry that is not known to be committed may have been, and is applied too. */
   private void readFrom(long offset, MetadataCache into, Runnable done) {
-    salvage.read(
+    replicaRecovery.read(
         CONTROLLER_PARTITION,
         offset,
         batches -> {

@@ -11,8 +11,8 @@ import java.util.List;
 /**
  * One node's answer when a recovery is planned.
  *
- * @param led the partitions of which it has a replica that knows a leader
- * @param leaderless its other replicas
+ * @param led the partitions whose replica on this node knows of a leader
+ * @param leaderless the logs of the node's other replicas
  */
 record NodeLogs(
     int node,
@@ -22,13 +22,14 @@ record NodeLogs(
     List<Long> led,
     List<LogSummary> leaderless) {
 
-  static NodeLogs of(int node, int incarnation, long metadataVersion, ReplicaRecovery salvage) {
-    List<LogSummary> logs = salvage.logs();
+  static NodeLogs of(
+      int node, int incarnation, long metadataVersion, ReplicaRecovery replicaRecovery) {
+    List<LogSummary> logs = replicaRecovery.logs();
     return new NodeLogs(
         node,
         incarnation,
         metadataVersion,
-        salvage.highestTerm(),
+        replicaRecovery.highestTerm(),
         logs.stream().filter(LogSummary::hasLeader).map(LogSummary::partitionId).toList(),
         logs.stream().filter(log -> !log.hasLeader()).toList());
   }

@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It stores nothing. A partition is recovered by one change to the metadata, which either
  * happens or does not, and on which each node then acts by itself. So after a crash a new plan has
- * just the partitions that are left, and of two operators' orders for a partition one counts.
+ * just the partitions that are left, and if two operators recover the same partition, only one
+ * order takes effect.
  */
 public final class RecoveryCoordinator implements Recoveries {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
@@ -54,7 +55,7 @@ public final class RecoveryCoordinator implements Recoveries {
 
   private final Peers peers;
   private final Cluster cluster;
-  private final ReplicaRecovery salvage;
+  private final ReplicaRecovery replicaRecovery;
   private final ControllerRecovery controllerRecovery;
 
   /** The answers take memory in proportion to the cluster, so one plan is made at a time. */
@@ -63,18 +64,18 @@ public final class RecoveryCoordinator implements Recoveries {
   public RecoveryCoordinator(
       Peers peers,
       Cluster cluster,
-      ReplicaRecovery salvage,
+      ReplicaRecovery replicaRecovery,
       ControllerRecovery controllerRecovery) {
     this.peers = peers;
     this.cluster = cluster;
-    this.salvage = salvage;
+    this.replicaRecovery = replicaRecovery;
     this.controllerRecovery = controllerRecovery;
     peers
         .rpc()
         .respond(
             Service.RECOVERY,
             RecoveryCoordinator::decode,
-            (_, question, reply) -> handle(question, reply));
+            (_, request, reply) -> handle(request, reply));
   }
 
   @Override
@@ -115,7 +116,8 @@ public final class RecoveryCoordinator implements Recoveries {
         answers -> {
           planning = false;
           Metadata metadata = cluster.metadata();
-          // A controller refuses an order that rests on old metadata, but there may be none.
+          // A controller refuses an order that rests on old metadata, but there may be no
+          // controller.
           boolean isBehind =
               answers.stream().anyMatch(answer -> answer.metadataVersion() > metadata.version())
                   && answers.stream()
@@ -212,11 +214,15 @@ public final class RecoveryCoordinator implements Recoveries {
     };
   }
 
-  private void handle(PeerRequest question, Consumer<ByteBuffer> reply) {
-    switch (question) {
+  private void handle(PeerRequest request, Consumer<ByteBuffer> reply) {
+    switch (request) {
       case ListLogs() ->
           reply.accept(
-              NodeLogs.of(peers.self(), peers.incarnation(), cluster.metadata().version(), salvage)
+              NodeLogs.of(
+                      peers.self(),
+                      peers.incarnation(),
+                      cluster.metadata().version(),
+                      replicaRecovery)
                   .encode());
       case RecoverController(long plannedVersion, var order) ->
           controllerRecovery.carryOut(

@@ -34,10 +34,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out from the nodes' answers which partitions need a recovery, and what each keeps. */
 final class RecoveryPlanner {
-  /** Nodes out of reach may have had more leaders, of whom clients and gossip may yet tell. */
+  /**
+   * How far the leader epoch jumps. Unreachable nodes may have elected further leaders, whose
+   * epochs clients and gossip may still carry.
+   */
   private static final int EPOCH_GAP = 1_000;
 
-  /** Likewise for terms, which jump by about 2^20 at each restart. */
+  /**
+   * How far the term jumps, for the same reason. Terms already jump by about 2^20 at each restart.
+   */
   private static final long TERM_GAP = 1 << 24;
 
   /** The orders are those of the plan's partitions, in the same order. */
@@ -179,7 +184,10 @@ final class RecoveryPlanner {
     return logs.isEmpty() ? Obstacle.NO_REPLICA : null;
   }
 
-  /** Raft's own rule. A replica stands if it takes itself for a voter, or if another does. */
+  /**
+   * Applies Raft's election rule to the logs. A replica campaigns if its own membership, or another
+   * replica's, lists it as a voter.
+   */
   private static boolean couldBeElected(LogSummary candidate, List<LogSummary> logs) {
     return candidate.complete()
         && logs.stream().anyMatch(log -> log.membership().voters().contains(candidate.member()))
@@ -193,7 +201,10 @@ final class RecoveryPlanner {
                                 log.member() == voter && UP_TO_DATE.compare(log, candidate) <= 0));
   }
 
-  /** A log that was still being filled does not match its state, and is of no use by itself. */
+  /**
+   * Treats an incomplete log as empty. A replica that was still copying its log lacks entries that
+   * its state reflects, so it cannot be the source for others.
+   */
   private static LogSummary emptied(LogSummary log) {
     return new LogSummary(
         log.partitionId(),

@@ -1,4 +1,11 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * Unclean recovery, at an operator's request, of partitions that have lost their majority. It
+ * stores nothing of its own, and runs on the node's event loop.
+ *
+ * <p>{@code RecoveryCoordinator} collects {@code NodeLogs} from every node, {@code RecoveryPlanner}
+ * chooses the log that survives for each partition, and the controller commits the new placements.
+ * If the controller itself has no majority, {@code ControllerRecovery} restores it first.
+ */
 @NullMarked
 package dev.keelson.cluster.recovery;
 

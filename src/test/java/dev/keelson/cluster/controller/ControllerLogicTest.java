@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ControllerLogicTest {
-  private final ControllerRig desk = new ControllerRig(4);
+  private final ControllerRig rig = new ControllerRig(4);
 
   @Test
   void eachTopicOfACommandIsJudgedByItself() {
@@ -43,7 +43,7 @@ class ControllerLogicTest {
                 new NewTopic("odd", 1, 3, new TopicSettings(-2, -1, 1, false)),
                 new NewTopic("huge", Integer.MAX_VALUE, 3, usual)));
 
-    assertThat(desk.submit(command))
+    assertThat(rig.submit(command))
         .containsExactly(
             DONE,
             ALREADY_EXISTS,
@@ -53,74 +53,74 @@ class ControllerLogicTest {
             NOT_ENOUGH_NODES,
             Verdict.INVALID_SETTINGS,
             Verdict.TOO_LARGE);
-    assertThat(desk.metadata().topics()).extracting(Topic::name).containsExactly("scans");
+    assertThat(rig.metadata().topics()).extracting(Topic::name).containsExactly("scans");
   }
 
   @Test
   void validatingCreatesNothing() {
-    long version = desk.cache.version();
+    long version = rig.cache.version();
 
-    assertThat(desk.submit(new Command.CreateTopics(List.of(NewTopic.named("scans")), true)))
+    assertThat(rig.submit(new Command.CreateTopics(List.of(NewTopic.named("scans")), true)))
         .containsExactly(DONE);
-    assertThat(desk.cache.version()).isEqualTo(version);
+    assertThat(rig.cache.version()).isEqualTo(version);
   }
 
   @Test
   void aRepeatedCreateIsDoneOnceEvenIfTheTopicHasSinceBeenDeleted() {
-    var first = desk.firstSending(create("scans"));
-    List<ControllerReply> answer = desk.decide(first);
+    var first = rig.firstSending(create("scans"));
+    List<ControllerReply> answer = rig.decide(first);
 
-    assertThat(desk.decide(repeat(first))).isEqualTo(answer);
-    desk.submit(new Command.DeleteTopics(List.of(topic("scans").id())));
-    assertThat(desk.decide(repeat(first))).isEqualTo(answer);
-    assertThat(desk.metadata().topics()).isEmpty();
+    assertThat(rig.decide(repeat(first))).isEqualTo(answer);
+    rig.submit(new Command.DeleteTopics(List.of(topic("scans").id())));
+    assertThat(rig.decide(repeat(first))).isEqualTo(answer);
+    assertThat(rig.metadata().topics()).isEmpty();
   }
 
   @Test
   void aSendingThatArrivesAfterItsRepeatWasRefusedIsRefusedToo() {
-    desk.submit(create("scans"));
-    var delayed = desk.firstSending(create("scans"));
-    List<ControllerReply> refusal = desk.decide(repeat(delayed));
-    desk.submit(new Command.DeleteTopics(List.of(topic("scans").id())));
+    rig.submit(create("scans"));
+    var delayed = rig.firstSending(create("scans"));
+    List<ControllerReply> refusal = rig.decide(repeat(delayed));
+    rig.submit(new Command.DeleteTopics(List.of(topic("scans").id())));
 
-    assertThat(desk.decide(delayed)).isEqualTo(refusal);
+    assertThat(rig.decide(delayed)).isEqualTo(refusal);
   }
 
   @Test
   void aRepeatWhoseReceiptIsGoneIsNotGuessedAt() {
-    var first = desk.firstSending(create("scans"));
-    desk.decide(first);
+    var first = rig.firstSending(create("scans"));
+    rig.decide(first);
     for (int i = 0; i < 10_000; i++) {
-      desk.submit(put("counter", "" + i, false));
+      rig.submit(put("counter", "" + i, false));
     }
 
-    assertThat(desk.decide(repeat(first))).containsExactly(new ControllerReply.Forgotten());
+    assertThat(rig.decide(repeat(first))).containsExactly(new ControllerReply.Forgotten());
   }
 
   @Test
-  void aStreamIdIsNotUsedAgainEvenAfterASnapshot() {
-    desk.submit(create("scans"));
+  void aPartitionIdIsNotUsedAgainEvenAfterASnapshot() {
+    rig.submit(create("scans"));
     long old = topic("scans").partitionId(0);
-    desk.submit(new Command.DeleteTopics(List.of(topic("scans").id())));
-    desk.cache.replace(
-        ((MetadataUpdate.Snapshot) MetadataUpdate.decode(desk.cache.snapshot())).toMetadata());
-    desk.submit(create("parcels"));
+    rig.submit(new Command.DeleteTopics(List.of(topic("scans").id())));
+    rig.cache.replace(
+        ((MetadataUpdate.Snapshot) MetadataUpdate.decode(rig.cache.snapshot())).toMetadata());
+    rig.submit(create("parcels"));
 
     assertThat(topic("parcels").partitionId(0)).isGreaterThan(old);
-    assertThat(desk.metadata().placement(old)).isNull();
+    assertThat(rig.metadata().placement(old)).isNull();
   }
 
   @Test
   void requestsInOneDeltaSeeEachOther() {
-    desk.submit(create("scans"));
+    rig.submit(create("scans"));
     var old = topic("scans").id();
 
     List<ControllerReply> replies =
-        desk.decide(
-            desk.firstSending(new Command.AddPartitions(old, 3)),
-            desk.firstSending(new Command.DeleteTopics(List.of(old))),
-            desk.firstSending(new Command.AddPartitions(old, 5)),
-            desk.firstSending(create("scans")));
+        rig.decide(
+            rig.firstSending(new Command.AddPartitions(old, 3)),
+            rig.firstSending(new Command.DeleteTopics(List.of(old))),
+            rig.firstSending(new Command.AddPartitions(old, 5)),
+            rig.firstSending(create("scans")));
 
     assertThat(replies.subList(0, 3))
         .extracting(reply -> ((ControllerReply.Decided) reply).verdicts().getFirst())
@@ -128,14 +128,14 @@ class ControllerLogicTest {
     assertThat(replies.getLast())
         .as("the name is not free yet")
         .isEqualTo(new ControllerReply.NotNow());
-    assertThat(desk.metadata().placements()).hasSize(1);
+    assertThat(rig.metadata().placements()).hasSize(1);
   }
 
   @Test
   void alteringOneSettingLeavesTheOthers() {
-    desk.submit(create("scans"));
-    desk.submit(new Command.AlterSettings(topic("scans").id(), 1000L, null, null));
-    desk.submit(new Command.AlterSettings(topic("scans").id(), null, null, 99));
+    rig.submit(create("scans"));
+    rig.submit(new Command.AlterSettings(topic("scans").id(), 1000L, null, null));
+    rig.submit(new Command.AlterSettings(topic("scans").id(), null, null, 99));
 
     assertThat(topic("scans").settings()).isEqualTo(new TopicSettings(1000, -1, 99, false));
   }
@@ -150,19 +150,19 @@ class ControllerLogicTest {
 
   @Test
   void aNodeIsRemovedOnlyOnceDrainedAndThenStaysOutUntilItsDiskIsEmptied() {
-    assertThat(desk.submit(new Command.RemoveNode(4))).containsExactly(NOT_DRAINED);
-    assertThat(desk.submit(new Command.DrainNode(4))).containsExactly(DONE);
-    assertThat(desk.submit(new Command.DrainNode(3))).containsExactly(NOT_ENOUGH_NODES);
-    assertThat(desk.submit(new Command.RemoveNode(4))).containsExactly(DONE);
+    assertThat(rig.submit(new Command.RemoveNode(4))).containsExactly(NOT_DRAINED);
+    assertThat(rig.submit(new Command.DrainNode(4))).containsExactly(DONE);
+    assertThat(rig.submit(new Command.DrainNode(3))).containsExactly(NOT_ENOUGH_NODES);
+    assertThat(rig.submit(new Command.RemoveNode(4))).containsExactly(DONE);
 
     Node old = PlacementModel.node(4, "");
-    desk.decide(new ControllerRequest.Register(List.of(old)));
-    assertThat(desk.metadata().node(4)).isNull();
+    rig.decide(new ControllerRequest.Register(List.of(old)));
+    assertThat(rig.metadata().node(4)).isNull();
 
     var emptied =
         new Node(4, "", 99, old.kafka(), old.http(), old.peer(), old.maxReplicas(), old.state());
-    desk.decide(new ControllerRequest.Register(List.of(emptied)));
-    assertThat(desk.metadata().node(4)).isEqualTo(emptied);
+    rig.decide(new ControllerRequest.Register(List.of(emptied)));
+    assertThat(rig.metadata().node(4)).isEqualTo(emptied);
   }
 
   @Test
@@ -198,14 +198,14 @@ class ControllerLogicTest {
 
   @Test
   void valuesAreListedByPrefix() {
-    desk.submit(put("user/ann", "1", true));
-    desk.submit(put("user/bob", "2", true));
-    desk.submit(put("users", "3", true));
+    rig.submit(put("user/ann", "1", true));
+    rig.submit(put("user/bob", "2", true));
+    rig.submit(put("users", "3", true));
 
-    assertThat(desk.submit(put("user/ann", "4", true))).containsExactly(ALREADY_EXISTS);
-    assertThat(desk.submit(new Command.DeleteValue("user/bob"))).containsExactly(DONE);
-    assertThat(desk.submit(new Command.DeleteValue("user/bob"))).containsExactly(NOT_FOUND);
-    assertThat(desk.metadata().values("user/"))
+    assertThat(rig.submit(put("user/ann", "4", true))).containsExactly(ALREADY_EXISTS);
+    assertThat(rig.submit(new Command.DeleteValue("user/bob"))).containsExactly(DONE);
+    assertThat(rig.submit(new Command.DeleteValue("user/bob"))).containsExactly(NOT_FOUND);
+    assertThat(rig.metadata().values("user/"))
         .containsOnlyKeys("user/ann")
         .containsValue(UTF_8.encode("1"));
   }
@@ -216,17 +216,16 @@ class ControllerLogicTest {
     for (int round = 0; !verdicts.contains(Verdict.TOO_LARGE); round++) {
       String prefix = "depot-" + round + "-";
       verdicts =
-          desk.submit(
+          rig.submit(
               create(IntStream.range(0, 5000).mapToObj(i -> prefix + i).toArray(String[]::new)));
     }
 
-    assertThat(desk.metadata().topics()).hasSizeGreaterThan(45_000);
-    assertThat(desk.cache.snapshot().remaining())
-        .isLessThan(Partitions.MAX_BATCH_BYTES - (1 << 20));
+    assertThat(rig.metadata().topics()).hasSizeGreaterThan(45_000);
+    assertThat(rig.cache.snapshot().remaining()).isLessThan(Partitions.MAX_BATCH_BYTES - (1 << 20));
   }
 
   private Topic topic(String name) {
-    return requireNonNull(desk.metadata().topic(name));
+    return requireNonNull(rig.metadata().topic(name));
   }
 
   private static Command create(String... names) {

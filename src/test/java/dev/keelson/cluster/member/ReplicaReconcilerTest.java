@@ -28,7 +28,10 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** One node, whose slot in a stream is taken away and given again before its disk has heard. */
+/**
+ * One node, whose slot in a partition is taken away and given again before its checkpoint is
+ * durable.
+ */
 class ReplicaReconcilerTest {
   private static final List<Address> SEEDS = List.of(new Address("n1", 1), new Address("n2", 1));
 
@@ -49,12 +52,13 @@ class ReplicaReconcilerTest {
       var links = new Links(loop, network, store, identity);
       var replicas =
           new ReplicaHost(loop, store, links, HeapAccount.unlimited(), 1 << 20, () -> 100);
-      var client = new ControllerClient(loop, links, cache, new Gossip(loop, links, cache).leaders);
+      var client =
+          new ControllerClient(loop, links, cache, new Gossip(loop, links, cache).leaders());
       new ReplicaReconciler(1, loop, store, replicas, cache, client, () -> {})
           .recover(new Metadata(1, 0, 0));
     }
 
-    /** The controller's stream, which needs no topic, gets a new slot on that node. */
+    /** The controller partition, which needs no topic, gets a new slot on that node. */
     void slot(int node) {
       long version = cache.version() + 1;
       List<ReplicaSlot> slots = List.of(new ReplicaSlot(node, version), new ReplicaSlot(3, 0));
@@ -76,7 +80,7 @@ class ReplicaReconcilerTest {
     }
   }
 
-  private Run seatedOnce() throws IOException {
+  private Run assignedOnce() throws IOException {
     var run = new Run();
     run.slot(1);
     scheduler.runFor(seconds(1));
@@ -86,7 +90,7 @@ class ReplicaReconcilerTest {
 
   @Test
   void aNewSlotWaitsUntilTheLossOfTheOldOneIsDurable() throws IOException {
-    Run run = seatedOnce();
+    Run run = assignedOnce();
     disk.freeze();
     run.slot(2);
     run.slot(1);
@@ -101,7 +105,7 @@ class ReplicaReconcilerTest {
 
   @Test
   void aSlotThatIsTakenAwayWhileItWaitsIsNeverFilled() throws IOException {
-    Run run = seatedOnce();
+    Run run = assignedOnce();
     run.slot(2);
     run.slot(1);
     run.slot(2);
@@ -111,8 +115,8 @@ class ReplicaReconcilerTest {
   }
 
   @Test
-  void aRestartBetweenTheNoteAndTheDeletionStillReplacesTheReplica() throws IOException {
-    Run run = seatedOnce();
+  void aRestartBetweenTheCheckpointAndTheDeletionStillReplacesTheReplica() throws IOException {
+    Run run = assignedOnce();
     run.slot(1);
     assertThat(scheduler.runUntil(() -> run.generations().contains(2L), seconds(1))).isTrue();
 

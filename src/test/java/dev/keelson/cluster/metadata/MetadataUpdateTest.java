@@ -21,41 +21,41 @@ class MetadataUpdateTest {
   private static final Command CREATE =
       new Command.CreateTopics(List.of(new NewTopic("scans", 4, 3, TopicSettings.DEFAULT)));
 
-  private final ControllerRig desk = new ControllerRig(5);
+  private final ControllerRig rig = new ControllerRig(5);
 
   @Test
   void aCopyIsBroughtUpByDeltasOrByASnapshotToTheSameState() {
     var byDeltas = new ControllerRig(5).cache;
-    desk.submit(CREATE);
-    desk.submit(new Command.PutValue("user/ann", UTF_8.encode("secret"), false));
+    rig.submit(CREATE);
+    rig.submit(new Command.PutValue("user/ann", UTF_8.encode("secret"), false));
     var bySnapshot = new MetadataCache();
 
-    desk.cache
+    rig.cache
         .updatesAfter(byDeltas.version())
         .forEach(b -> byDeltas.accept(MetadataUpdate.decode(b), b));
-    bySnapshot.accept(MetadataUpdate.decode(desk.cache.snapshot()), desk.cache.snapshot());
+    bySnapshot.accept(MetadataUpdate.decode(rig.cache.snapshot()), rig.cache.snapshot());
 
-    assertThat(byDeltas.snapshot()).isEqualTo(desk.cache.snapshot());
-    assertThat(bySnapshot.snapshot()).isEqualTo(desk.cache.snapshot());
+    assertThat(byDeltas.snapshot()).isEqualTo(rig.cache.snapshot());
+    assertThat(bySnapshot.snapshot()).isEqualTo(rig.cache.snapshot());
   }
 
   @Test
   void ofTwoDeltasThatFollowOneVersionOnlyTheFirstCounts() {
-    long version = desk.cache.version();
+    long version = rig.cache.version();
     for (String key : List.of("first", "second")) {
       var put = new Change.ValuePut(key, ByteBuffer.allocate(0));
-      var delta = new MetadataUpdate.Delta(desk.cache.version() + 1, version, List.of(put));
-      desk.cache.accept(delta, delta.encode());
+      var delta = new MetadataUpdate.Delta(rig.cache.version() + 1, version, List.of(put));
+      rig.cache.accept(delta, delta.encode());
     }
 
-    assertThat(desk.metadata().values("")).containsOnlyKeys("first");
+    assertThat(rig.metadata().values("")).containsOnlyKeys("first");
   }
 
   @Test
   void anyFlippedBitInASnapshotIsFound() {
-    desk.submit(CREATE);
-    for (int at = 0; at < desk.cache.snapshot().remaining(); at++) {
-      ByteBuffer damaged = copyOf(desk.cache.snapshot());
+    rig.submit(CREATE);
+    for (int at = 0; at < rig.cache.snapshot().remaining(); at++) {
+      ByteBuffer damaged = copyOf(rig.cache.snapshot());
       damaged.put(at, (byte) (damaged.get(at) ^ 1 << at % 8));
 
       assertThatIllegalArgumentException().isThrownBy(() -> MetadataUpdate.decode(damaged));
@@ -64,13 +64,13 @@ class MetadataUpdateTest {
 
   @Test
   void mangledBytesAreDecodedOrRefusedAndNothingElse() {
-    desk.submit(CREATE);
-    mangle(desk.firstSending(CREATE).encode(), ControllerRequest::decode);
+    rig.submit(CREATE);
+    mangle(rig.firstSending(CREATE).encode(), ControllerRequest::decode);
     mangle(
         new ControllerRequest.Register(List.of(PlacementModel.node(1, "a"))).encode(),
         ControllerRequest::decode);
     mangle(new ControllerReply.Decided(1, List.of(Verdict.DONE)).encode(), ControllerReply::decode);
-    for (Change change : desk.metadata().asChanges()) {
+    for (Change change : rig.metadata().asChanges()) {
       var out = new Encoder();
       ChangeFormat.write(out, change);
       mangle(out.written(), bytes -> ChangeFormat.readChange(new Decoder(bytes)));

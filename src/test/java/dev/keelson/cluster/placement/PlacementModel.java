@@ -17,7 +17,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 
-/** Nodes and streams on paper, placed by the pure functions, where every move is instant. */
+/** A model of nodes and partitions that runs only the placement code. Every move is instant. */
 public final class PlacementModel {
   final Map<Integer, Node> nodes = new TreeMap<>();
 

@@ -16,8 +16,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Random racks and histories, on paper. The judge tries every choice of nodes, and shares no code
- * with {@link Racks}. For more: {@code mvn test -Dtest=RackPlacementTest -Dhistories=20000}.
+ * Random racks and histories, run on a {@link PlacementModel}. The check tries every choice of
+ * nodes, and shares no code with {@link Racks}. For more: {@code mvn test -Dtest=RackPlacementTest
+ * -Dhistories=20000}.
  */
 class RackPlacementTest {
   private static final int HISTORIES = Integer.getInteger("histories", 200);
@@ -28,27 +29,27 @@ class RackPlacementTest {
   private static final List<String> RACKS = List.of("a", "a", "b", "a", "c", "b", "d", "e", "");
 
   @Test
-  void afterAnyHistoryEveryStreamIsSpreadAsWellAsItCanBeAndNothingMoreMoves() {
+  void afterAnyHistoryEveryPartitionIsSpreadAsWellAsItCanBeAndNothingMoreMoves() {
     for (int seed = 0; seed < HISTORIES; seed++) {
       var random = new SplittableRandom(seed);
       int replicas = random.nextBoolean() ? 3 : random.nextInt(2, 8);
       List<String> racks = RACKS.subList(0, random.nextInt(1, RACKS.size() + 1));
       int size = random.nextInt(replicas, MAX_NODES + 1);
-      var fleet =
+      var model =
           new PlacementModel(size, replicas, _ -> pick(racks, random))
               .create(random.nextInt(1, 80));
-      // Leaders are chosen one stream at a time, so a plan may still find a better one.
-      assertThat(fleet.rebalance()).as("replicas copied at once, seed %d", seed).isZero();
-      expectBestSpread(fleet, replicas, "seed " + seed);
+      // Leaders are chosen one partition at a time, so a plan may still find a better one.
+      assertThat(model.rebalance()).as("replicas copied at once, seed %d", seed).isZero();
+      expectBestSpread(model, replicas, "seed " + seed);
 
       for (int event = 1; event <= EVENTS; event++) {
         String story = "seed %d, event %d".formatted(seed, event);
         do {
-          change(fleet, replicas, pick(racks, random), random);
+          change(model, replicas, pick(racks, random), random);
         } while (random.nextBoolean());
-        fleet.plan().forEach(move -> expectNoStepWorseThanBothEnds(fleet, move, story));
-        fleet.rebalance();
-        expectBestSpread(fleet, replicas, story);
+        model.plan().forEach(move -> expectNoStepWorseThanBothEnds(model, move, story));
+        model.rebalance();
+        expectBestSpread(model, replicas, story);
       }
     }
   }
@@ -62,112 +63,114 @@ class RackPlacementTest {
       racks.addAll(Collections.nCopies(Integer.parseInt(size), "rack" + racks.size()));
     }
 
-    var fleet =
+    var model =
         new PlacementModel(racks.size(), 3, id -> racks.get(id - 1)).create(60 * racks.size());
 
-    for (Node node : fleet.nodes.values()) {
+    for (Node node : model.nodes.values()) {
       double fair =
-          fleet.nodes.values().stream()
+          model.nodes.values().stream()
               .filter(other -> other.rack().equals(node.rack()))
-              .mapToInt(other -> fleet.holds(other.id()))
+              .mapToInt(other -> model.holds(other.id()))
               .average()
               .orElseThrow();
-      // A tenth is tolerated, and each of a node's sets holds a whole number of streams.
-      assertThat((double) fleet.holds(node.id())).isBetween(0.9 * fair - 2, 1.1 * fair + 2);
-      assertThat(fleet.leads(node.id())).isBetween(58, 62);
+      // A tenth is tolerated, and each of a node's sets holds a whole number of partitions.
+      assertThat((double) model.holds(node.id())).isBetween(0.9 * fair - 2, 1.1 * fair + 2);
+      assertThat(model.leads(node.id())).isBetween(58, 62);
       // Two for each set, and a node is in no more sets than its rack's share of them, rounded up.
       int sets = Math.ceilDiv(racks.size(), Collections.frequency(racks, node.rack()));
-      assertThat(fleet.peers(node.id())).isLessThanOrEqualTo(2 * Math.max(sets, 4));
+      assertThat(model.peers(node.id())).isLessThanOrEqualTo(2 * Math.max(sets, 4));
     }
   }
 
   @Test
   void aNodeThatMakesTheRacksUnevenMovesLittleButItsOwnShare() {
-    var fleet = new PlacementModel(120, 3, id -> "rack" + id % 3).create(2400);
+    var model = new PlacementModel(120, 3, id -> "rack" + id % 3).create(2400);
 
-    fleet.add(121, "rack0");
+    model.add(121, "rack0");
 
-    assertThat(fleet.rebalance()).isLessThan(3 * 60);
+    assertThat(model.rebalance()).isLessThan(3 * 60);
   }
 
   @Test
-  void streamsThatShareARackAreMovedBeforeThoseThatOnlyEvenTheLoad() {
-    var fleet = new PlacementModel(9, 3, id -> "rack" + id % 3).create(90);
-    fleet.add(1, "rack2");
+  void partitionsThatShareARackAreMovedBeforeThoseThatOnlyEvenTheLoad() {
+    var model = new PlacementModel(9, 3, id -> "rack" + id % 3).create(90);
+    model.add(1, "rack2");
 
     List<Boolean> sharing =
-        fleet.plan().stream().map(move -> sharedPairs(fleet, move.from().replicas()) > 0).toList();
+        model.plan().stream().map(move -> sharedPairs(model, move.from().replicas()) > 0).toList();
 
     assertThat(sharing).contains(true, false).isSortedAccordingTo(Collections.reverseOrder());
   }
 
   @Test
   void theFirstNodeToBeGivenARackAttractsNothing() {
-    var fleet = PlacementModel.of(12).create(120);
+    var model = PlacementModel.of(12).create(120);
 
-    fleet.add(1, "a");
+    model.add(1, "a");
 
-    assertThat(fleet.plan()).isEmpty();
+    assertThat(model.plan()).isEmpty();
   }
 
-  /** A node joins, leaves or changes its rack; or streams are created while some nodes are down. */
+  /**
+   * A node joins, leaves or changes its rack; or partitions are created while some nodes are down.
+   */
   private static void change(
-      PlacementModel fleet, int replicas, String rack, SplittableRandom random) {
-    List<Integer> ids = List.copyOf(fleet.nodes.keySet());
+      PlacementModel model, int replicas, String rack, SplittableRandom random) {
+    List<Integer> ids = List.copyOf(model.nodes.keySet());
     switch (random.nextInt(4)) {
-      case 0 -> fleet.add(ids.size() < MAX_NODES ? ids.getLast() + 1 : ids.getFirst(), rack);
-      case 1 -> fleet.add(pick(ids, random), rack);
+      case 0 -> model.add(ids.size() < MAX_NODES ? ids.getLast() + 1 : ids.getFirst(), rack);
+      case 1 -> model.add(pick(ids, random), rack);
       case 2 -> {
         if (ids.size() > replicas) {
-          fleet.retire(pick(ids, random));
+          model.retire(pick(ids, random));
         }
       }
       default -> {
-        ids.stream().filter(_ -> random.nextInt(4) == 0).forEach(fleet.down::add);
-        fleet.create(random.nextInt(1, 20));
-        fleet.down.clear();
+        ids.stream().filter(_ -> random.nextInt(4) == 0).forEach(model.down::add);
+        model.create(random.nextInt(1, 20));
+        model.down.clear();
       }
     }
   }
 
-  private static void expectBestSpread(PlacementModel fleet, int replicas, String story) {
-    List<Integer> ids = List.copyOf(fleet.nodes.keySet());
-    int fewest = fewestPairs(fleet, ids, new ArrayList<>(), replicas);
-    var racks = new Racks(fleet.nodes.values());
-    for (Placement placement : fleet.partitions) {
-      assertThat(sharedPairs(fleet, placement.replicas())).as(story).isEqualTo(fewest);
+  private static void expectBestSpread(PlacementModel model, int replicas, String story) {
+    List<Integer> ids = List.copyOf(model.nodes.keySet());
+    int fewest = fewestPairs(model, ids, new ArrayList<>(), replicas);
+    var racks = new Racks(model.nodes.values());
+    for (Placement placement : model.partitions) {
+      assertThat(sharedPairs(model, placement.replicas())).as(story).isEqualTo(fewest);
       assertThat(racks.couldSpreadBetter(placement.replicas())).as(story).isFalse();
     }
-    assertThat(sharedPairs(fleet, racks.spread(ids, replicas))).as(story).isEqualTo(fewest);
-    assertThat(fleet.plan()).as(story).isEmpty();
+    assertThat(sharedPairs(model, racks.spread(ids, replicas))).as(story).isEqualTo(fewest);
+    assertThat(model.plan()).as(story).isEmpty();
   }
 
-  private static void expectNoStepWorseThanBothEnds(PlacementModel fleet, Move move, String story) {
-    var racks = new Racks(fleet.everNodes.values());
+  private static void expectNoStepWorseThanBothEnds(PlacementModel model, Move move, String story) {
+    var racks = new Racks(model.everNodes.values());
     List<Integer> at = move.from().replicas();
-    int worst = Math.max(sharedPairs(fleet, at), sharedPairs(fleet, move.to()));
+    int worst = Math.max(sharedPairs(model, at), sharedPairs(model, move.to()));
     while (!racks.firstSteps(at, move.to()).isEmpty()) {
       at = racks.firstSteps(at, move.to()).getFirst();
-      assertThat(sharedPairs(fleet, at)).as(story).isLessThanOrEqualTo(worst);
+      assertThat(sharedPairs(model, at)).as(story).isLessThanOrEqualTo(worst);
     }
   }
 
   private static int fewestPairs(
-      PlacementModel fleet, List<Integer> left, List<Integer> chosen, int size) {
-    int fewest = chosen.size() == size ? sharedPairs(fleet, chosen) : Integer.MAX_VALUE;
+      PlacementModel model, List<Integer> left, List<Integer> chosen, int size) {
+    int fewest = chosen.size() == size ? sharedPairs(model, chosen) : Integer.MAX_VALUE;
     for (int i = 0; i < left.size() && chosen.size() < size; i++) {
       chosen.add(left.get(i));
-      fewest = Math.min(fewest, fewestPairs(fleet, left.subList(i + 1, left.size()), chosen, size));
+      fewest = Math.min(fewest, fewestPairs(model, left.subList(i + 1, left.size()), chosen, size));
       chosen.removeLast();
     }
     return fewest;
   }
 
-  private static int sharedPairs(PlacementModel fleet, List<Integer> nodes) {
+  private static int sharedPairs(PlacementModel model, List<Integer> nodes) {
     var seen = new HashMap<String, Integer>();
     int pairs = 0;
     for (int node : nodes) {
-      String rack = requireNonNull(fleet.everNodes.get(node)).rack();
+      String rack = requireNonNull(model.everNodes.get(node)).rack();
       pairs += rack.isEmpty() ? 0 : seen.merge(rack, 1, Integer::sum) - 1;
     }
     return pairs;

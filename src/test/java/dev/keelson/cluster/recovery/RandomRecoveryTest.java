@@ -129,7 +129,7 @@ class RandomRecoveryTest {
           List<Outcome> rival =
               random.nextInt(4) == 0 ? operator.begin(anyRunningNode(), Scope.ALL, plan) : outcomes;
           if (faultsLeft-- > 0) {
-            // The survey comes first, and waits for the nodes that are away.
+            // Collecting the nodes' logs comes first, and waits for the nodes that are away.
             long version = cluster.metadata().version();
             cluster.runUntil(() -> cluster.metadata().version() > version, seconds(3));
             cluster.runFor(millis(random.nextInt(random.nextBoolean() ? 10 : 600)));

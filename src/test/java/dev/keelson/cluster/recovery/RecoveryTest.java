@@ -178,7 +178,8 @@ class RecoveryTest {
     operator.save("scans", "parcel 2");
     replicas.getLast().crash();
 
-    // The only node that knows is so far away that its metadata comes after the roll call.
+    // The only node that knows is so far away that its metadata arrives after the others have heard
+    // from every peer.
     spare.host().setLagNanos(millis(100));
     old.forEach(SimNode::start);
     cluster.await("links", () -> old.stream().allMatch(n -> n.core().peers().isUp(spare.id())));
