@@ -16,8 +16,8 @@ final class AssignedConsumer extends ChaosClient {
   private final long[] farthest = new long[ChaosCluster.STREAMS];
 
   private AssignedConsumer(
-      String name, ChaosCluster fleet, ClientHistory history, boolean wanders, int fetchBytes) {
-    super(name, fleet, history);
+      String name, ChaosCluster cluster, ClientHistory history, boolean wanders, int fetchBytes) {
+    super(name, cluster, history);
     this.wanders = wanders;
     consumer =
         consumer(Map.of("auto.offset.reset", "none", "max.partition.fetch.bytes", fetchBytes));
@@ -27,13 +27,13 @@ final class AssignedConsumer extends ChaosClient {
   }
 
   /** Reads everything once, as it comes. */
-  static AssignedConsumer live(String name, ChaosCluster fleet, ClientHistory history) {
-    return new AssignedConsumer(name, fleet, history, false, 1 << 20);
+  static AssignedConsumer live(String name, ChaosCluster cluster, ClientHistory history) {
+    return new AssignedConsumer(name, cluster, history, false, 1 << 20);
   }
 
   /** Jumps about in what is old, which comes from disks and not from memory. */
-  static AssignedConsumer wandering(String name, ChaosCluster fleet, ClientHistory history) {
-    return new AssignedConsumer(name, fleet, history, true, 16 << 10);
+  static AssignedConsumer wandering(String name, ChaosCluster cluster, ClientHistory history) {
+    return new AssignedConsumer(name, cluster, history, true, 16 << 10);
   }
 
   @Override

@@ -29,8 +29,8 @@ final class BulkPublisher extends ChaosClient {
   private long sent;
   private long position;
 
-  BulkPublisher(ChaosCluster fleet, ClientHistory history) {
-    super(TOPIC, fleet, history);
+  BulkPublisher(ChaosCluster cluster, ClientHistory history) {
+    super(TOPIC, cluster, history);
     var bytes = new ByteArraySerializer();
     producer =
         new KafkaProducer<>(kafkaSettings(Map.of("delivery.timeout.ms", 3_600_000)), bytes, bytes);

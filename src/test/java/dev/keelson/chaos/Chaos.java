@@ -60,10 +60,10 @@ final class Chaos implements Callable<Integer> {
     Path directory = Files.createTempDirectory(Files.createDirectories(parent), seed + "-");
     System.out.printf("Seed %d, for %s minutes, in %s%n", seed, minutes, directory);
     List<List<Long>> logs;
-    try (var fleet = new ChaosCluster(history, directory)) {
-      logs = torment(fleet);
-      fleet.examineLogs();
-      System.out.printf("Memory: at most %d MiB in a node%n", fleet.peakMib());
+    try (var cluster = new ChaosCluster(history, directory)) {
+      logs = torment(cluster);
+      cluster.examineLogs();
+      System.out.printf("Memory: at most %d MiB in a node%n", cluster.peakMib());
     }
     summarize();
     var examples = new ArrayList<Breach>();
@@ -84,11 +84,14 @@ final class Chaos implements Callable<Integer> {
     return examples;
   }
 
-  /** Returns what the streams hold in the end; nothing if they cannot be read. */
-  private List<List<Long>> torment(ChaosCluster fleet) throws InterruptedException {
-    fleet.open();
-    var nemesis = new ChaosNemesis(fleet, history, seed);
-    List<ChaosClient> clients = clients(fleet);
+  /**
+   * Runs the clients and the faults. Returns what the streams hold in the end; nothing if they
+   * cannot be read.
+   */
+  private List<List<Long>> torment(ChaosCluster cluster) throws InterruptedException {
+    cluster.open();
+    var nemesis = new ChaosNemesis(cluster, history, seed);
+    List<ChaosClient> clients = clients(cluster);
     clients.forEach(ChaosClient::start);
     try {
       nemesis.awaitProgress();
@@ -104,7 +107,7 @@ final class Chaos implements Callable<Integer> {
     }
     System.out.println("Faults: " + nemesis.counts());
     clients.forEach(ChaosClient::stop);
-    var lastReader = new OffsetMonitor("last-reader", Question.END_OFFSET, fleet, history);
+    var lastReader = new OffsetMonitor("last-reader", Question.END_OFFSET, cluster, history);
     try {
       nemesis.mend();
       for (ChaosClient client : clients) {
@@ -119,24 +122,25 @@ final class Chaos implements Callable<Integer> {
     }
   }
 
-  private List<ChaosClient> clients(ChaosCluster fleet) {
+  private List<ChaosClient> clients(ChaosCluster cluster) {
     var clients =
         new ArrayList<>(
             List.of(
-                KafkaPublisher.idempotent("idempotent", "none", fleet, history),
-                KafkaPublisher.idempotent("idempotent-lz4", "lz4", fleet, history),
-                KafkaPublisher.plain("plain", fleet, history),
-                AssignedConsumer.live("live-reader", fleet, history),
-                AssignedConsumer.wandering("wandering-reader", fleet, history),
-                new HttpReader("http-reader", fleet, history),
-                new BulkPublisher(fleet, history),
-                new GroupConsumer("member-1", fleet, history),
-                new GroupConsumer("member-2", fleet, history),
-                new OffsetMonitor("end-inspector-1", Question.END_OFFSET, fleet, history),
-                new OffsetMonitor("end-inspector-2", Question.END_OFFSET, fleet, history),
-                new OffsetMonitor("commit-inspector", Question.COMMITTED_OFFSET, fleet, history)));
+                KafkaPublisher.idempotent("idempotent", "none", cluster, history),
+                KafkaPublisher.idempotent("idempotent-lz4", "lz4", cluster, history),
+                KafkaPublisher.plain("plain", cluster, history),
+                AssignedConsumer.live("live-reader", cluster, history),
+                AssignedConsumer.wandering("wandering-reader", cluster, history),
+                new HttpReader("http-reader", cluster, history),
+                new BulkPublisher(cluster, history),
+                new GroupConsumer("member-1", cluster, history),
+                new GroupConsumer("member-2", cluster, history),
+                new OffsetMonitor("end-inspector-1", Question.END_OFFSET, cluster, history),
+                new OffsetMonitor("end-inspector-2", Question.END_OFFSET, cluster, history),
+                new OffsetMonitor(
+                    "commit-inspector", Question.COMMITTED_OFFSET, cluster, history)));
     for (int stream = 0; stream < ChaosCluster.STREAMS; stream++) {
-      clients.add(new HttpPublisher(stream, fleet, history));
+      clients.add(new HttpPublisher(stream, cluster, history));
     }
     return clients;
   }

@@ -21,14 +21,14 @@ abstract class ChaosClient {
   static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   final String name;
-  final ChaosCluster fleet;
+  final ChaosCluster cluster;
   final ClientHistory history;
   private final Thread thread;
   private volatile boolean stopping;
 
-  ChaosClient(String name, ChaosCluster fleet, ClientHistory history) {
+  ChaosClient(String name, ChaosCluster cluster, ClientHistory history) {
     this.name = name;
-    this.fleet = fleet;
+    this.cluster = cluster;
     this.history = history;
     thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
   }
@@ -60,7 +60,7 @@ abstract class ChaosClient {
 
   final Map<String, Object> kafkaSettings(Map<String, Object> own) {
     var settings = new HashMap<>(own);
-    settings.put("bootstrap.servers", fleet.bootstrapServers());
+    settings.put("bootstrap.servers", cluster.bootstrapServers());
     settings.put("client.id", name);
     settings.put("request.timeout.ms", (int) TIMEOUT.toMillis());
     settings.put("socket.connection.setup.timeout.ms", TIMEOUT.toMillis());

@@ -28,7 +28,10 @@ final class ChaosCluster implements AutoCloseable {
   static final int STREAMS = 10;
   static final int SEEDS = 3;
 
-  /** With fewer cores than nodes, clients send less, and nodes do without the slow compiler. */
+  /**
+   * With fewer cores than nodes, clients send less, and nodes run without the JVM's optimizing
+   * compiler.
+   */
   static final boolean IS_CRAMPED = Runtime.getRuntime().availableProcessors() < ChaosCluster.NODES;
 
   private static final int NODES = 5;
@@ -45,7 +48,7 @@ final class ChaosCluster implements AutoCloseable {
   /** {@code status} is 0 if no answer came. */
   record Reply(int status, JsonNode body) {}
 
-  /** Ends a run, once the breach that caused it is on record. */
+  /** Ends a run, once the broken promise that caused it has been recorded. */
   static final class StuckException extends RuntimeException {
     StuckException(String message) {
       super(message);
@@ -160,7 +163,9 @@ final class ChaosCluster implements AutoCloseable {
     await(() -> failure(call(node, method, "/v1/nodes/" + node.id() + "/fault", fault)));
   }
 
-  /** Asks any member, until one says that it is done. */
+  /**
+   * Sends an administrative request to any node, and repeats it until one answers that it is done.
+   */
   void order(String method, String path, String body) {
     await(
         () -> {
@@ -192,7 +197,7 @@ final class ChaosCluster implements AutoCloseable {
     }
   }
 
-  /** Waits until {@code obstacle} gives null. */
+  /** Waits until {@code obstacle}, which describes what is still awaited, returns null. */
   void await(Supplier<@Nullable String> obstacle) {
     await(Promise.PROGRESS, obstacle);
   }

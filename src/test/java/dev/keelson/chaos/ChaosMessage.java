@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A message is known by a number, from which every byte of it follows. */
 final class ChaosMessage {
-  /** What bytes that nobody sent are known as. */
+  /** The id that stands for bytes which no client sent. */
   static final long GARBLED = -1;
 
   private ChaosMessage() {}

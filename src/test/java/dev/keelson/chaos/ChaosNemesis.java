@@ -16,9 +16,9 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Deals out faults in an order that the seed decides. After each it mends everything, and waits
- * until the cluster is whole and every client gets on again. So no two nodes lose their memory at
- * once, though any other fault may strike while one catches up.
+ * Inflicts faults in an order that the seed decides. After each it mends everything, and waits
+ * until the cluster is healthy and every client makes progress again. So no two nodes lose their
+ * data at once, though any other fault may strike while one catches up.
  */
 final class ChaosNemesis {
   enum Fault {
@@ -46,7 +46,7 @@ final class ChaosNemesis {
   private static final List<Fault> MINOR =
       List.of(Fault.values()).subList(0, Fault.CUT_ONE_LINK.ordinal() + 1);
 
-  private final ChaosCluster fleet;
+  private final ChaosCluster cluster;
   private final ClientHistory history;
   private final Random random;
   private final Deque<Fault> deck = new ArrayDeque<>();
@@ -54,8 +54,8 @@ final class ChaosNemesis {
   private final Set<LocalNode> paused = new HashSet<>();
   private final Set<LocalNode> slowed = new HashSet<>();
 
-  ChaosNemesis(ChaosCluster fleet, ClientHistory history, long seed) {
-    this.fleet = fleet;
+  ChaosNemesis(ChaosCluster cluster, ClientHistory history, long seed) {
+    this.cluster = cluster;
     this.history = history;
     this.random = new Random(seed);
   }
@@ -64,7 +64,10 @@ final class ChaosNemesis {
     return counts;
   }
 
-  /** From a deck, so that every kind comes up soon. Damage has many forms, and so more cards. */
+  /**
+   * Draws the next fault from a shuffled deck, so that every kind comes up soon. Damage has many
+   * forms, and so more cards.
+   */
   void dealOne() {
     if (deck.isEmpty()) {
       var cards = new ArrayList<>(List.of(Fault.values()));
@@ -75,14 +78,14 @@ final class ChaosNemesis {
   }
 
   void deal(Fault fault) {
-    inflict(fault, anyOf(fleet.members()));
+    inflict(fault, anyOf(cluster.members()));
     if (MINOR.contains(fault)) {
       // Now and then long enough for a group's session to end.
       sleepUpTo(random.nextInt(5) == 0 ? 10_000 : 2_000);
       awaitProgress();
     }
     mend();
-    fleet.awaitWhole();
+    cluster.awaitWhole();
     awaitProgress();
   }
 
@@ -90,7 +93,7 @@ final class ChaosNemesis {
   void awaitProgress() {
     long sinceNanos = history.nanos();
     var last = new ArrayList<String>();
-    fleet.await(
+    cluster.await(
         () -> {
           List<String> stuck =
               history.progressNanos.entrySet().stream()
@@ -112,23 +115,25 @@ final class ChaosNemesis {
   }
 
   void mend() {
-    fleet.switchboard.heal();
+    cluster.switchboard.heal();
     paused.forEach(LocalNode::resume);
     paused.clear();
-    slowed.stream().filter(LocalNode::isRunning).forEach(n -> fleet.setDiskFault(n, "DELETE", ""));
+    slowed.stream()
+        .filter(LocalNode::isRunning)
+        .forEach(n -> cluster.setDiskFault(n, "DELETE", ""));
     slowed.clear();
-    fleet.startAll();
+    cluster.startAll();
     say("mended");
   }
 
   private void inflict(Fault fault, LocalNode node) {
     counts.merge(fault, 1, Integer::sum);
     say(fault + ", with node " + node.id());
-    List<LocalNode> others = shuffled(fleet.members());
+    List<LocalNode> others = shuffled(cluster.members());
     others.remove(node);
     switch (fault) {
-      case KILL -> fleet.kill(node);
-      case TERMINATE -> fleet.stop(node);
+      case KILL -> cluster.kill(node);
+      case TERMINATE -> cluster.stop(node);
       case PAUSE -> {
         paused.add(node);
         node.pause();
@@ -140,7 +145,7 @@ final class ChaosNemesis {
       case MUTE -> cut(List.of(node), others);
       case DEAFEN -> cut(others, List.of(node));
       case CUT_ONE_LINK -> separate(List.of(node), others.subList(0, 1));
-      case KILL_ALL -> fleet.members().forEach(fleet::kill);
+      case KILL_ALL -> cluster.members().forEach(cluster::kill);
       case FREEZE_MAJORITY -> freeze(others);
       case SPLIT -> split(others, node);
       case STORM -> storm();
@@ -158,15 +163,15 @@ final class ChaosNemesis {
     sleepUpTo(8_000);
     history.freezes.add(new ClientHistory.Freeze(fromNanos, history.nanos()));
     if (random.nextBoolean()) {
-      // What they held in memory for their disks is gone.
-      nodes.forEach(fleet::kill);
+      // The kill loses what these nodes had not yet written to their disks.
+      nodes.forEach(cluster::kill);
     }
   }
 
   private void split(List<LocalNode> others, LocalNode node) {
     separate(others.subList(0, 2), others.subList(2, others.size()));
     if (random.nextBoolean()) {
-      // Otherwise it is a bridge that both sides can reach.
+      // Otherwise the remaining node is a bridge that both sides can reach.
       separate(List.of(node), others.subList(0, 2));
     }
     sleepUpTo(6_000);
@@ -174,27 +179,27 @@ final class ChaosNemesis {
 
   /** Several minor faults in quick succession, which together may leave no majority. */
   private void storm() {
-    for (LocalNode node : shuffled(fleet.members()).subList(0, random.nextInt(2, 5))) {
+    for (LocalNode node : shuffled(cluster.members()).subList(0, random.nextInt(2, 5))) {
       inflict(anyOf(MINOR), node);
       sleepUpTo(1_000);
       if (random.nextInt(3) == 0) {
-        fleet.switchboard.hangUp();
+        cluster.switchboard.hangUp();
       }
     }
     sleepUpTo(3_000);
   }
 
   private void rollBack(LocalNode node) {
-    Path backup = fleet.directory().resolve("backup");
+    Path backup = cluster.directory().resolve("backup");
     node.pause();
     FolderDamage.copy(node.dataDirectory(), backup);
     node.resume();
     if (random.nextBoolean()) {
       // The backup is then from an earlier run of the process.
-      fleet.kill(node);
-      fleet.startAll();
+      cluster.kill(node);
+      cluster.startAll();
     }
-    fleet.awaitWhole();
+    cluster.awaitWhole();
     awaitProgress();
     sleepUpTo(3_000);
     forget(node, () -> FolderDamage.copy(backup, node.dataDirectory()));
@@ -202,19 +207,19 @@ final class ChaosNemesis {
   }
 
   private void forget(LocalNode node, Runnable loss) {
-    LocalNode laggard = anyOf(fleet.members());
+    LocalNode laggard = anyOf(cluster.members());
     boolean risky = !laggard.equals(node) && random.nextBoolean();
     if (risky) {
       // Some messages are then on just one good disk, and the two that lack them are a majority.
       inflict(Fault.FROZEN_DISK, laggard);
       sleepUpTo(1_500);
     }
-    fleet.kill(node);
+    cluster.kill(node);
     loss.run();
     if (risky) {
-      fleet.kill(laggard);
+      cluster.kill(laggard);
     }
-    fleet.startAll();
+    cluster.startAll();
     if (random.nextBoolean()) {
       aftershock();
     }
@@ -222,28 +227,28 @@ final class ChaosNemesis {
 
   private void aftershock() {
     sleepUpTo(1_000);
-    inflict(random.nextInt(4) == 0 ? Fault.KILL_ALL : anyOf(MINOR), anyOf(fleet.members()));
+    inflict(random.nextInt(4) == 0 ? Fault.KILL_ALL : anyOf(MINOR), anyOf(cluster.members()));
     sleepUpTo(2_000);
   }
 
   /** Seeds come back, since new nodes and clients find the cluster through them. */
   private void drain(LocalNode node) {
-    fleet.order("PUT", "/v1/nodes/" + node.id() + "/drain", "");
+    cluster.order("PUT", "/v1/nodes/" + node.id() + "/drain", "");
     aftershock();
     mend();
-    fleet.drain(node);
+    cluster.drain(node);
     if (node.id() <= ChaosCluster.SEEDS) {
-      fleet.order("DELETE", "/v1/nodes/" + node.id() + "/drain", "");
+      cluster.order("DELETE", "/v1/nodes/" + node.id() + "/drain", "");
     } else {
-      fleet.remove(node);
-      fleet.add();
+      cluster.remove(node);
+      cluster.add();
     }
     aftershock();
   }
 
   private void slow(LocalNode node, String fault) {
     slowed.add(node);
-    fleet.setDiskFault(node, "PUT", fault);
+    cluster.setDiskFault(node, "PUT", fault);
   }
 
   private void separate(List<LocalNode> side, List<LocalNode> otherSide) {
@@ -252,7 +257,7 @@ final class ChaosNemesis {
   }
 
   private void cut(List<LocalNode> senders, List<LocalNode> receivers) {
-    senders.forEach(from -> receivers.forEach(to -> fleet.switchboard.cut(from.id(), to.id())));
+    senders.forEach(from -> receivers.forEach(to -> cluster.switchboard.cut(from.id(), to.id())));
   }
 
   private <T> T anyOf(List<T> choices) {

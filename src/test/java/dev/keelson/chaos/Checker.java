@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 
-/** Holds one stream's part of a history against what the stream holds in the end. */
+/** Checks one stream's part of the clients' history against what the stream holds in the end. */
 final class Checker {
   private final ClientHistory history;
   private final int stream;
@@ -47,7 +47,8 @@ final class Checker {
     own(history.reads, Read::stream).forEach(this::checkRead);
     List<Query> ends = own(history.endOffsets, Query::stream);
     ends.forEach(end -> knownEnd.raise(end.answeredNanos(), end.offset()));
-    // Only now is all that was ever known in the ratchet.
+    // This comes last, because only now does the ratchet have every offset that any client was
+    // told.
     publishes.forEach(this::checkRealTimeOrder);
     ends.forEach(this::checkEnd);
     checkCommits();

@@ -11,7 +11,9 @@ import dev.keelson.chaos.ClientHistory.Read;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Each test plants one wrong in an honest history. Message n is sent at 10n, answered at 10n+5. */
+/**
+ * Each test plants one violation in a correct history. Message n is sent at 10n, answered at 10n+5.
+ */
 class CheckerTest {
   private final ClientHistory history = new ClientHistory();
 

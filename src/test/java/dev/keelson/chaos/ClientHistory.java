@@ -49,7 +49,9 @@ final class ClientHistory {
   final Queue<Query> committedOffsets = new ConcurrentLinkedQueue<>();
   final Queue<Freeze> freezes = new ConcurrentLinkedQueue<>();
 
-  /** Those that are plain to whoever meets them. */
+  /**
+   * Broken promises that a client or the nemesis saw directly, with no need of the {@link Checker}.
+   */
   final Queue<Promise.Breach> breaches = new ConcurrentLinkedQueue<>();
 
   /** For each thing that some client keeps doing, when it began its latest success. */

@@ -23,8 +23,8 @@ final class GroupConsumer extends ChaosClient implements ConsumerRebalanceListen
   private final Map<Integer, Long> positions = new HashMap<>();
   private long joinedNanos;
 
-  GroupConsumer(String name, ChaosCluster fleet, ClientHistory history) {
-    super(name, fleet, history);
+  GroupConsumer(String name, ChaosCluster cluster, ClientHistory history) {
+    super(name, cluster, history);
     consumer =
         consumer(
             Map.of(

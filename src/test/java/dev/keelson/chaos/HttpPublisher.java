@@ -22,10 +22,10 @@ final class HttpPublisher extends ChaosClient {
   /** Whether an attempt at this message has gone unanswered. */
   private boolean inDoubt;
 
-  HttpPublisher(int stream, ChaosCluster fleet, ClientHistory history) {
-    super("device-" + stream, fleet, history);
+  HttpPublisher(int stream, ChaosCluster cluster, ClientHistory history) {
+    super("device-" + stream, cluster, history);
     this.stream = stream;
-    node = fleet.anyMember();
+    node = cluster.anyMember();
     progressed(name, stream, 0);
   }
 
@@ -44,7 +44,7 @@ final class HttpPublisher extends ChaosClient {
       record(Answer.REFUSED, ClientHistory.NO_OFFSET);
     }
     if (reply.status() != 200 || ThreadLocalRandom.current().nextInt(50) == 0) {
-      node = fleet.anyMember();
+      node = cluster.anyMember();
     }
     rest(30);
   }
@@ -56,7 +56,7 @@ final class HttpPublisher extends ChaosClient {
     record(Answer.SAVED, reply.body().path("offset").asLong(ClientHistory.NO_OFFSET));
     progressed(name, stream, sentNanos);
     if (inDoubt || ThreadLocalRandom.current().nextInt(10) == 0) {
-      node = fleet.anyMember();
+      node = cluster.anyMember();
       Reply again = post();
       if (again.status() == 200
           && !(again.body().path("duplicate").asBoolean()
@@ -74,7 +74,7 @@ final class HttpPublisher extends ChaosClient {
         ThreadLocalRandom.current().nextInt(4) == 0 ? Duration.ofMillis(40) : TIMEOUT;
     String path = "/v1/streams/" + ChaosCluster.TOPIC + "/messages?partition=" + stream;
     Reply reply =
-        fleet.send(
+        cluster.send(
             HttpRequest.newBuilder(node.httpUri(path))
                 .header("Producer-Id", name)
                 .header("Sequence", String.valueOf(sequence))

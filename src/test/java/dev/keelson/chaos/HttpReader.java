@@ -9,8 +9,8 @@ final class HttpReader extends ChaosClient {
   private final long[] positions = new long[ChaosCluster.STREAMS];
   private int stream;
 
-  HttpReader(String name, ChaosCluster fleet, ClientHistory history) {
-    super(name, fleet, history);
+  HttpReader(String name, ChaosCluster cluster, ClientHistory history) {
+    super(name, cluster, history);
     history.progressed(name, 0);
   }
 
@@ -22,8 +22,8 @@ final class HttpReader extends ChaosClient {
         "/v1/streams/%s/messages?wait=1&partition=%d&from=%d"
             .formatted(ChaosCluster.TOPIC, stream, positions[stream]);
     ChaosCluster.Reply reply =
-        fleet.send(
-            HttpRequest.newBuilder(fleet.anyMember().httpUri(path)).timeout(TIMEOUT).build());
+        cluster.send(
+            HttpRequest.newBuilder(cluster.anyMember().httpUri(path)).timeout(TIMEOUT).build());
     if (reply.status() != 200 && reply.status() != 503 && reply.status() != 0) {
       history.breach(Promise.NO_FATAL_ERROR, name + " is told " + reply + " of " + path);
     }

@@ -22,8 +22,8 @@ final class KafkaPublisher extends ChaosClient {
   private final KafkaProducer<byte[], byte[]> producer;
 
   private KafkaPublisher(
-      String name, ChaosCluster fleet, ClientHistory history, Map<String, Object> settings) {
-    super(name, fleet, history);
+      String name, ChaosCluster cluster, ClientHistory history, Map<String, Object> settings) {
+    super(name, cluster, history);
     idempotent = !settings.containsKey("enable.idempotence");
     var bytes = new ByteArraySerializer();
     producer = new KafkaProducer<>(kafkaSettings(settings), bytes, bytes);
@@ -32,19 +32,19 @@ final class KafkaPublisher extends ChaosClient {
 
   /** Retries until it is told that a message is saved. */
   static KafkaPublisher idempotent(
-      String name, String compression, ChaosCluster fleet, ClientHistory history) {
+      String name, String compression, ChaosCluster cluster, ClientHistory history) {
     return new KafkaPublisher(
         name,
-        fleet,
+        cluster,
         history,
         Map.of("linger.ms", 0, "delivery.timeout.ms", 3_600_000, "compression.type", compression));
   }
 
-  /** Sends each message once, and asks only for the leader's word, which must be as good. */
-  static KafkaPublisher plain(String name, ChaosCluster fleet, ClientHistory history) {
+  /** Sends each message once, with {@code acks=1}, which must be as safe as {@code acks=all}. */
+  static KafkaPublisher plain(String name, ChaosCluster cluster, ClientHistory history) {
     return new KafkaPublisher(
         name,
-        fleet,
+        cluster,
         history,
         Map.of("linger.ms", 0, "enable.idempotence", false, "retries", 0, "acks", "1"));
   }

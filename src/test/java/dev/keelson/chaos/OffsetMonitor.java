@@ -28,8 +28,8 @@ final class OffsetMonitor extends ChaosClient {
    */
   private long unansweredSinceNanos = Long.MAX_VALUE;
 
-  OffsetMonitor(String name, Question question, ChaosCluster fleet, ClientHistory history) {
-    super(name, fleet, history);
+  OffsetMonitor(String name, Question question, ChaosCluster cluster, ClientHistory history) {
+    super(name, cluster, history);
     this.question = question;
     consumer =
         consumer(
@@ -89,7 +89,7 @@ final class OffsetMonitor extends ChaosClient {
       logs.add(new ArrayList<>());
     }
     Map<TopicPartition, Long> ends = consumer.endOffsets(PARTITIONS);
-    fleet.await(
+    cluster.await(
         () -> {
           while (readMore(logs)) {
             // Until the consumer falls silent.

@@ -34,7 +34,10 @@ final class PeerProxy implements AutoCloseable {
   private final Set<ServerSocket> listeners = ConcurrentHashMap.newKeySet();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
-  /** The address at which others reach a node that listens on {@code target}. */
+  /**
+   * Opens a proxy port, and returns the address at which others reach a node that listens on {@code
+   * target}.
+   */
   Address extension(int node, Address target) {
     return extensions.computeIfAbsent(node, _ -> listen(node, target));
   }
@@ -83,29 +86,32 @@ final class PeerProxy implements AutoCloseable {
 
   private void connect(Socket incoming, int node, Address target) {
     try {
-      byte[] greeting = new byte[NODE_AT + Integer.BYTES];
-      new DataInputStream(track(incoming).getInputStream()).readFully(greeting);
-      int caller = callerOf(ByteBuffer.wrap(greeting));
+      byte[] handshake = new byte[NODE_AT + Integer.BYTES];
+      new DataInputStream(track(incoming).getInputStream()).readFully(handshake);
+      int caller = callerOf(ByteBuffer.wrap(handshake));
       awaitOpen(new Direction(caller, node));
       Socket outgoing = track(new Socket(LOOPBACK, target.port()));
       Thread.startVirtualThread(() -> carry(outgoing, incoming, new Direction(node, caller)));
-      outgoing.getOutputStream().write(greeting);
+      outgoing.getOutputStream().write(handshake);
       carry(incoming, outgoing, new Direction(caller, node));
     } catch (IOException | InterruptedException nodeIsDown) {
       close(incoming);
     }
   }
 
-  /** A connection names its caller, except a link's second, which has only the session. */
-  private int callerOf(ByteBuffer greeting) {
-    long session = greeting.getLong(SESSION_AT);
-    if (greeting.get(KIND_AT) != ATTACH) {
-      callerBySession.put(session, greeting.getInt(NODE_AT));
-      return greeting.getInt(NODE_AT);
+  /**
+   * A connection's handshake names its caller. The second connection of a link names only the
+   * link's session.
+   */
+  private int callerOf(ByteBuffer handshake) {
+    long session = handshake.getLong(SESSION_AT);
+    if (handshake.get(KIND_AT) != ATTACH) {
+      callerBySession.put(session, handshake.getInt(NODE_AT));
+      return handshake.getInt(NODE_AT);
     }
     Integer caller = callerBySession.remove(session);
     if (caller == null || !extensions.containsKey(caller)) {
-      throw new IllegalStateException("the greeting between nodes has changed its layout");
+      throw new IllegalStateException("the handshake between nodes has changed its layout");
     }
     return caller;
   }

@@ -1,6 +1,6 @@
 package dev.keelson.chaos;
 
-/** What a run is held to. */
+/** The promises that a chaos run checks. */
 enum Promise {
   /** An acknowledged message is in its stream, at the offset that was given. */
   SAVED_STAYS,
@@ -26,7 +26,7 @@ enum Promise {
   METADATA_STAYS,
   /** While no majority of disks works, no new message is acknowledged or read. */
   NO_MAJORITY_NO_ANSWER,
-  /** Every client gets on while a majority is well, and the cluster makes itself whole. */
+  /** Every client makes progress while a majority is healthy, and the cluster repairs itself. */
   PROGRESS,
   /** No client gets an error that it cannot go on from. */
   NO_FATAL_ERROR,

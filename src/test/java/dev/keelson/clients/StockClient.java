@@ -3,7 +3,7 @@ package dev.keelson.clients;
 import java.util.List;
 import java.util.Set;
 
-/** What the same story needs of each client library. */
+/** What the same test needs of each client library. */
 interface StockClient {
   /** A consumer in a group, running in the background. Closing it is abrupt. */
   interface Member extends AutoCloseable {

@@ -5,7 +5,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
-/** Batches that claim any number of records. A stream reads only the header. */
+/** Batches that claim any number of records. A partition reads only the header. */
 public final class Headers {
   private static final int LAST_OFFSET_DELTA_AT = 23;
 

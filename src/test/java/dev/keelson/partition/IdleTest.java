@@ -14,7 +14,7 @@ class IdleTest {
   private final Simulation cluster = Simulation.ofNodes(4).withStreams("s", 40);
 
   @Test
-  void onlyAStreamThatHasWorkGetsTicks() {
+  void onlyAPartitionThatHasWorkGetsTicks() {
     cluster.runFor(seconds(60));
     assertThat(ticked()).isEmpty();
 
@@ -28,7 +28,7 @@ class IdleTest {
   }
 
   @Test
-  void sleepingStreamsLeaveASlowDiskReturnToItAndSleepAgain() {
+  void sleepingPartitionsLeaveASlowDiskReturnToItAndSleepAgain() {
     SimNode slow = cluster.leaderOf("s7");
     cluster.runFor(seconds(10));
 
@@ -43,7 +43,7 @@ class IdleTest {
   }
 
   @Test
-  void idleStreamsSendNothing() {
+  void idlePartitionsSendNothing() {
     var few = Simulation.ofNodes(3).withStreams("s", 3);
     var many = Simulation.ofNodes(3).withStreams("s", 300);
 

@@ -81,7 +81,7 @@ class LostDiskTest extends OnePartition {
   }
 
   @Test
-  void witnessesRememberThroughAPowerCut() {
+  void peersRememberDurablePositionsThroughAPowerCut() {
     int incarnation = suspect.store().incarnation();
     var backup = suspect.disk().backup();
     saveParcelVia(leader);

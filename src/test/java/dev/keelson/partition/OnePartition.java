@@ -9,8 +9,9 @@ import dev.keelson.sim.Simulation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cast of a story about a disk that forgets: a stream's first leader, a follower that is kept
- * from some message, and one whose disk is suspect. There are three nodes, unless it forms others.
+ * The nodes of a test about a disk that loses data: a partition's first leader, a stale follower
+ * that is kept from some message, and a follower whose disk is suspect. There are three nodes,
+ * unless the test forms another cluster.
  */
 public abstract class OnePartition {
   static final String PARCEL = "parcel 7 left the depot";

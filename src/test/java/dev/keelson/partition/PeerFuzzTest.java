@@ -31,13 +31,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Whatever a stranger sends to the peer port, the node goes on serving. A peer that has been
- * admitted is trusted, and may make a node stop, but never hang or allocate without bound.
+ * Whatever an unauthenticated caller sends to the peer port, the node goes on serving. A peer that
+ * has been admitted is trusted, and may make a node stop, but never hang or allocate without bound.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here wraps a whole array.
 public class PeerFuzzTest extends PortFuzzing {
   // An input's first byte says which node gets it (the low bit) and how (the rest).
-  private static final int FROM_STRANGER = 0;
+  private static final int UNAUTHENTICATED = 0;
   private static final int ON_CONTROL = 1;
   private static final int ON_DATA = 2;
   private static final int HEARTBEAT_BYTES = 58;
@@ -61,7 +61,7 @@ public class PeerFuzzTest extends PortFuzzing {
     Node node = rig.nodes.get(input[0] & 1);
     var frame = ByteBuffer.wrap(Arrays.copyOfRange(input, 1, input.length));
     int route = input[0] >> 1 & 3;
-    if (route == FROM_STRANGER) {
+    if (route == UNAUTHENTICATED) {
       knock(rig, node, frame);
       return;
     }
@@ -78,7 +78,10 @@ public class PeerFuzzTest extends PortFuzzing {
     }
   }
 
-  /** The cluster's id is what admits a peer, so a stranger is one who does not know it. */
+  /**
+   * The cluster's id is what admits a peer, so an unauthenticated caller is one that does not know
+   * the id.
+   */
   private static void knock(PeerRig rig, Node node, ByteBuffer frame) {
     var ids = new ArrayList<Long>();
     node.core.peers().whenFounded(founding -> ids.add(founding.clusterId()));
@@ -203,17 +206,20 @@ public class PeerFuzzTest extends PortFuzzing {
     return node.taps.stream().max(Comparator.comparingInt(tap -> tap.frames.size())).orElseThrow();
   }
 
-  /** What two honest nodes say to each other next, and the messages that they have no need of. */
+  /**
+   * The frames that two honest nodes send each other next, and samples of the messages that they
+   * never need to send.
+   */
   @Override
   protected List<byte[]> seeds() {
     var seeds = new ArrayList<byte[]>();
-    seeds.add(seed(0, FROM_STRANGER, PeerRig.bytesOf(Handshakes.whoIsThere())));
+    seeds.add(seed(0, UNAUTHENTICATED, PeerRig.bytesOf(Handshakes.whoIsThere())));
     for (int side = 0; side < 2; side++) {
       var rig = new PeerRig();
       Node node = rig.nodes.get(side);
       List<byte[]> frames = data(node).frames;
-      seeds.add(seed(side, FROM_STRANGER, frames.getFirst()));
-      seeds.add(seed(side, FROM_STRANGER, control(node).frames.getFirst()));
+      seeds.add(seed(side, UNAUTHENTICATED, frames.getFirst()));
+      seeds.add(seed(side, UNAUTHENTICATED, control(node).frames.getFirst()));
       seeds.add(seed(side, ON_CONTROL, control(node).frames.getLast()));
       for (ByteBuffer rare : rareFrames(rig, node, rig.nodes.get(1 - side))) {
         seeds.add(seed(side, ON_DATA, PeerRig.bytesOf(rare)));

@@ -13,9 +13,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** A folder is copied, its node leaves a stream and is given it again, and the copy is put back. */
+/**
+ * A folder is copied, its node loses a replica slot and is given a new one in the same partition,
+ * and the copy is put back.
+ */
 class RegivenSlotTest {
-  /** With this seed, the plans bring the stream back to the node, which is not the controller's. */
+  /**
+   * With this seed, the assignments bring the partition back to the node, which has no replica of
+   * the controller.
+   */
   private static final int SEED = 1;
 
   private final SplittableRandom random = new SplittableRandom(SEED);
@@ -25,7 +31,7 @@ class RegivenSlotTest {
   private final long partitionId = cluster.partitionOf(name);
 
   @Test
-  void replicaForTheNewSlotWaitsForItsWitnessThoughItIsMadeLate() {
+  void replicaForTheNewSlotWaitsForThePeerThatKnowsThoughItIsMadeLate() {
     var others = cluster.metadata().topics().stream().filter(t -> !t.name().equals(name));
     submit(new Command.DeleteTopics(others.map(Topic::id).toList()));
     cluster.publish(name, "first");
@@ -38,16 +44,16 @@ class RegivenSlotTest {
 
     submit(new Command.DrainNode(suspect.id()));
     cluster.await("the move away", () -> isSettled() && !holds(suspect));
-    SimNode witness =
+    SimNode informedPeer =
         cluster.replicasOf(name).stream()
             .filter(n -> !founders.contains(n))
             .findAny()
             .orElseThrow();
     List<SimNode> rest =
-        cluster.nodes().stream().filter(n -> n != suspect && n != witness).toList();
+        cluster.nodes().stream().filter(n -> n != suspect && n != informedPeer).toList();
     suspect.host().rejoin();
     rest.forEach(suspect::cutFrom);
-    slowEachLeaderUntilItIs(witness);
+    slowEachLeaderUntilItIs(informedPeer);
     submit(new Command.ResumeNode(suspect.id()));
     cluster.runFor(seconds(2));
     List<SimNode> stale = rest.stream().filter(this::holds).toList();
@@ -55,23 +61,24 @@ class RegivenSlotTest {
     cluster.await("the move back", () -> isSettled() && holds(suspect));
     cluster.runFor(seconds(3));
     rest.forEach(node -> node.disk().setSyncNanos(millis(2)));
-    rest.forEach(witness::cutFrom);
+    rest.forEach(informedPeer::cutFrom);
     cluster.runFor(seconds(3));
-    cluster.await("the publish", cluster.publish(witness, name, "parcel")::isSaved);
+    cluster.await("the publish", cluster.publish(informedPeer, name, "parcel")::isSaved);
     cluster.runFor(seconds(3));
 
-    witness.cutPower();
+    informedPeer.cutPower();
     suspect.crash();
     cluster.network().heal();
     cluster.runFor(seconds(3));
-    // So much has changed that it is sent a snapshot, and hears of both moves at once.
+    // So much has changed that the node is sent a snapshot of the metadata, and hears of both moves
+    // at once.
     for (int i = 0; i < 1_100; i++) {
       submit(new Command.PutValue("key", ByteBuffer.allocate(1_000), false));
     }
     suspect.disk().setSyncNanos(millis(600));
     suspect.restartOnCopyOf(backup);
     cluster.runFor(seconds(20));
-    witness.start();
+    informedPeer.start();
     cluster.runFor(seconds(20));
 
     assertThat(cluster.readAll(name)).contains("parcel");

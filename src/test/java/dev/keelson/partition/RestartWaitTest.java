@@ -145,9 +145,9 @@ class RestartWaitTest extends OnePartition {
     assertThat(leaderNow()).isNull();
   }
 
-  /** The peer looks away for less than a blink, but the node was running all the while. */
+  /** The peer is paused only very briefly, but the node was running all that time. */
   @Test
-  void closedPortAfterASilenceIsNotWitnessEnough() {
+  void closedPortAfterASilenceDoesNotEndTheWait() {
     cluster.runFor(seconds(2));
     stale.host().isolate();
     var backup = suspect.disk().backup();
@@ -165,7 +165,7 @@ class RestartWaitTest extends OnePartition {
 
   /** On waking, the peer reads old heartbeats, and then finds the port closed. */
   @Test
-  void closedPortAfterAPauseIsNotWitnessEnough() {
+  void closedPortAfterAPauseDoesNotEndTheWait() {
     cluster.runFor(seconds(2));
     stale.pause();
     cluster.runFor(seconds(1));
@@ -201,9 +201,11 @@ class RestartWaitTest extends OnePartition {
     assertServesWithin(seconds(1));
   }
 
-  /** Its own log names a voter that will never be heard, and only a leader can tell it better. */
+  /**
+   * The node's own log names a voter that will never be heard, and only a leader can correct that.
+   */
   @Test
-  void copiedFolderRejoinsAStreamWhoseVotersHaveChangedMeanwhile() {
+  void copiedFolderRejoinsAPartitionWhoseVotersHaveChangedMeanwhile() {
     cluster = Simulation.ofNodes(5).withStream("scans", 5);
     SimNode moved = cluster.followersOf("scans").getFirst();
     SimNode wiped = cluster.followersOf("scans").getLast();
@@ -224,7 +226,7 @@ class RestartWaitTest extends OnePartition {
         .allMatch(follower -> follower.lagEntries() == 0);
   }
 
-  /** Its log already has the move's version, and still names the node that was to leave. */
+  /** The node's log already has the move's version, and still names the node that was to leave. */
   @Test
   void copiedFolderThatStoppedDuringAMoveDoesNotWaitForTheNodeThatHasLeft() {
     form(Simulation.setup(5));
@@ -272,11 +274,11 @@ class RestartWaitTest extends OnePartition {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void diskFromBeforeAMoveWaitsForTheWitnessThatItsOwnAssignmentDoesNotName(boolean isCopy) {
+  void diskFromBeforeAMoveWaitsForThePeerThatItsOwnAssignmentDoesNotName(boolean isCopy) {
     form(Simulation.setup(4));
     cluster.runFor(seconds(5));
     List<SimNode> old = List.of(leader, stale);
-    SimNode witness =
+    SimNode informedPeer =
         cluster.nodes().stream()
             .filter(n -> !old.contains(n) && n != suspect)
             .findAny()
@@ -285,21 +287,21 @@ class RestartWaitTest extends OnePartition {
     suspect.disk().freeze(); // So the old replicas hear of nothing that the copy lacks.
     cluster.submit(leader, new Command.DrainNode(leader.id()));
     cluster.runFor(seconds(20));
-    assertThat(cluster.replicasOf("scans")).contains(witness).doesNotContain(leader);
+    assertThat(cluster.replicasOf("scans")).contains(informedPeer).doesNotContain(leader);
     old.forEach(suspect::cutFrom);
     cluster.runFor(seconds(1));
     suspect.disk().thaw();
     cluster.runFor(seconds(5));
-    old.forEach(witness::cutFrom);
+    old.forEach(informedPeer::cutFrom);
     cluster.runFor(seconds(4));
-    saveParcelVia(witness);
+    saveParcelVia(informedPeer);
     cluster.runFor(seconds(3));
 
     if (isCopy) {
-      witness.wipe();
-      witness.start();
+      informedPeer.wipe();
+      informedPeer.start();
     } else {
-      witness.cutPower();
+      informedPeer.cutPower();
     }
     suspect.crash();
     cluster.network().heal();
@@ -373,7 +375,7 @@ class RestartWaitTest extends OnePartition {
     assertThat(cluster.node(4).core().isWaitingAfterRestart(cluster.partitionOf("new"))).isFalse();
   }
 
-  /** Its log may not name the other voters, so there is no knowing whom it has to hear. */
+  /** The node's log may not name the other voters, so it cannot know which nodes it has to hear. */
   @Test
   void replicaThatHasNoAssignmentWaits() {
     Store store = suspect.store();

@@ -34,7 +34,7 @@ class RetentionTest {
   }
 
   @Test
-  void limitOnAgeDropsTheOldThenAllAndTheStreamGoesOnFromItsEnd() {
+  void limitOnAgeDropsTheOldThenAllAndThePartitionGoesOnFromItsEnd() {
     create(10_000, -1);
     publish(0, 100);
     cluster.runFor(seconds(7));

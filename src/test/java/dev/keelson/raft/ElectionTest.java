@@ -11,7 +11,7 @@ class ElectionTest {
   private final TestMember third = group.member(3);
 
   @Test
-  void newGroupCanvassesVotesAndCommitsAnOpeningEntry() {
+  void newGroupPreVotesVotesAndCommitsAnOpeningEntry() {
     var fresh = new TestGroup();
     fresh.cut(3, 1, 2);
 
@@ -101,7 +101,7 @@ class ElectionTest {
   }
 
   @Test
-  void handOverNeedsNoDiskAndNoCanvass() {
+  void handOverNeedsNoDiskAndNoPreVote() {
     first.frozen = second.frozen = third.frozen = true;
     first.propose();
 
@@ -147,7 +147,7 @@ class ElectionTest {
   }
 
   @Test
-  void learnerWithTheNewestLogBreaksADeadlockAndThenStandsDown() {
+  void learnerWithTheNewestLogBreaksADeadlockAndThenStepsDown() {
     TestMember learner = deadlockThatOnlyALearnerCanBreak();
 
     group.runMillis(5_000);

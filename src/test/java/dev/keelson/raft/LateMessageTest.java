@@ -18,7 +18,10 @@ class LateMessageTest {
   private final TestMember first = group.member(1);
   private final TestMember second = group.member(2);
 
-  /** It followed a leader of term 4, but remembers only its ceiling and its log. */
+  /**
+   * The member followed a leader of term 4, but after its restart knows only its term ceiling and
+   * its log.
+   */
   @Test
   void restartedFollowerIgnoresALeaderThatContradictsWhatIsCommitted() {
     second.hears(1, new AppendEntries(4, 1, 1, 2, false, List.of(entry(2, 2))));

@@ -52,7 +52,10 @@ final class TestMember implements Host, Log {
     return raft.propose(Entry.Kind.DATA, 1, 0, EMPTY);
   }
 
-  /** Is given a message that the test has made up. Returns what it sends as a result. */
+  /**
+   * Delivers a message that the test has made up to this member. Returns what the member sends as a
+   * result.
+   */
   List<Message> hears(long from, Message message) {
     sent.clear();
     raft.receive(from, message);

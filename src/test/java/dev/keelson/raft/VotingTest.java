@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** When a member votes, and when it stands. All start with one entry, of term 1. */
+/** When a member votes, and when it campaigns. All members start with one entry, of term 1. */
 class VotingTest {
   private final TestGroup group = TestGroup.ledByFirst();
   private final TestMember first = group.member(1);
@@ -65,7 +65,7 @@ class VotingTest {
   }
 
   @Test
-  void memberThatOffersItsVoteStopsCanvassing() {
+  void memberThatOffersItsVoteEndsItsOwnPreVote() {
     second.raft.election.preVote();
 
     second.hears(3, new RequestPreVote(2, 2, 1));
@@ -74,7 +74,7 @@ class VotingTest {
   }
 
   @Test
-  void leaderOfAnIdleGroupAnswersACanvassByShowingItself() {
+  void leaderOfAnIdleGroupAnswersAPreVoteByShowingItself() {
     second.raft.stepDown();
 
     group.runMillis(500);
@@ -103,7 +103,7 @@ class VotingTest {
   }
 
   @Test
-  void replicaThatIsStillBeingFilledDoesNotStand() {
+  void replicaThatIsStillBeingFilledDoesNotCampaign() {
     second.hears(
         1, new InstallSnapshot(1, 5, 1, 7, second.raft.membership(), ByteBuffer.allocate(0)));
     group.cut(1, 2, 3);
@@ -112,7 +112,7 @@ class VotingTest {
   }
 
   @Test
-  void replicaThatItsOwnLogDoesNotNameDoesNotStand() {
+  void replicaThatItsOwnLogDoesNotNameDoesNotCampaign() {
     TestMember stranger = group.add(first.raft.membership());
     var entry = new Entry(1, 1, Entry.Kind.LEADER, 0, 0, ByteBuffer.allocate(0));
     stranger.hears(1, new AppendEntries(1, 0, 0, 0, false, List.of(entry)));
@@ -123,7 +123,7 @@ class VotingTest {
   }
 
   @Test
-  void successorStandsOnlyWithTheWholeLogAndAboveEveryTermThatItsLeaderHasSeen() {
+  void successorCampaignsOnlyWithTheWholeLogAndAboveEveryTermThatItsLeaderHasSeen() {
     assertThat(second.hears(1, new TimeoutNow(1, 2, 1_000))).isEmpty();
     assertThat(second.hears(1, new TimeoutNow(1, 1, 1_000))).contains(new RequestVote(1_001, 1, 1));
   }
@@ -141,7 +141,7 @@ class VotingTest {
   }
 
   @Test
-  void leaderThatIsHandingOverDoesNotStandAgainstItsSuccessor() {
+  void leaderThatIsHandingOverDoesNotCampaignAgainstItsSuccessor() {
     first.hears(3, new StaleTerm(1_000, false));
     group.runMillis(125);
     first.raft.transferTo(first.progressOf(2));

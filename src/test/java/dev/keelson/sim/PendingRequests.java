@@ -39,7 +39,9 @@ final class PendingRequests {
     return open.isEmpty();
   }
 
-  /** The node has been paused until now. */
+  /**
+   * Restarts the time limit of every pending request, because the node has been paused until now.
+   */
   void excuse() {
     excusedUntilNanos = node.simulation.nanos();
   }

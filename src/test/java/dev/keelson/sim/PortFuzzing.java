@@ -63,7 +63,7 @@ public abstract class PortFuzzing {
     requireNonNull(searched).check(input);
   }
 
-  /** By this thread, since it began. */
+  /** The bytes that this thread has allocated since it began. */
   protected static long allocatedBytes() {
     return THREADS.getCurrentThreadAllocatedBytes();
   }

@@ -14,7 +14,7 @@ import java.util.List;
  * The settings of one random run, all drawn from its seed.
  *
  * @param ambushes the moments at which a fault may be made to strike
- * @param messageGapNanos the mean time between messages, over all streams
+ * @param messageGapNanos the mean time between messages, over all partitions
  * @param changesNodes whether nodes are added, drained and removed
  * @param losesMajorities whether folders are copied back even where that leaves no majority
  */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A production node that is started under an id which a {@link SimNode} already has. The invariants
- * do not see its disk, so a story must not let it make up a majority.
+ * do not see its disk, so a test must not let it make up a majority.
  */
 public final class SecondProcess {
   private final Simulation simulation;
@@ -30,7 +30,7 @@ public final class SecondProcess {
     host = simulation.network().host(Setup.peerAddress(machine));
   }
 
-  /** It is empty until the story fills it. */
+  /** The disk is empty until the test fills it. */
   public SimDisk disk() {
     return disk;
   }
@@ -39,7 +39,9 @@ public final class SecondProcess {
     return host;
   }
 
-  /** Gives it the addresses of another machine, as a copied file of settings would. */
+  /**
+   * Makes the process advertise another machine's addresses, as a copied file of settings would.
+   */
   public SecondProcess advertising(int machine) {
     advertisedMachine = machine;
     return this;
@@ -54,7 +56,7 @@ public final class SecondProcess {
     return Objects.requireNonNull(core, "it is not running");
   }
 
-  /** Why it stopped of its own accord; null if it did not. */
+  /** Why the process stopped of its own accord; null if it did not. */
   public @Nullable String exitReason() {
     return exitReason;
   }

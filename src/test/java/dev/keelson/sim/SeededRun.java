@@ -59,7 +59,7 @@ final class SeededRun {
       ending.demandConvergence();
       ending.demandQuiet();
     }
-    var streams = simulation.history.streams();
+    var streams = simulation.history.partitions();
     return new Summary(
         simulation.fingerprint(),
         simulation.nanos(),
@@ -70,8 +70,9 @@ final class SeededRun {
   }
 
   /**
-   * Every commit is checked against what the stores call durable. That in turn is checked against
-   * the disks at every start, and here, at the very instant of a commit. It costs a recovery.
+   * Every commit is checked against what the stores call durable. Their claims are checked against
+   * the disks at every start, and here also at the very instant of a commit. Each such audit costs
+   * a recovery of the store, so only some commits get one.
    */
   private static void auditAtSomeCommits(Simulation simulation, RunSettings settings, Dice dice) {
     double chance =

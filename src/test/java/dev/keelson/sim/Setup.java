@@ -42,7 +42,7 @@ public final class Setup {
     return this;
   }
 
-  /** How many nodes found the cluster; three unless this is called. */
+  /** The number of seed nodes, which bootstrap the cluster; three by default. */
   public Setup seedNodes(int count) {
     seedNodes = count;
     return this;

@@ -185,7 +185,7 @@ public final class SimLoop implements Loop, Executor {
     }
   }
 
-  /** It can still be cancelled between falling due and being run. */
+  /** A timer that can still be cancelled between falling due and being run. */
   private final class PendingTimer implements Timer, Runnable {
     private @Nullable Runnable task;
     private boolean due;

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine, with its disk, and the production node that may be running on it. */
 public final class SimNode {
-  /** What elections, notes and one overdrawn entry for each peer may add to a full buffer. */
+  /**
+   * How far elections, store notes and one entry beyond each peer's credit may overfill the store's
+   * memory.
+   */
   private static final long OVERSHOOT_BYTES = 256 << 10;
 
   private record Running(
@@ -67,7 +70,7 @@ public final class SimNode {
     return disk;
   }
 
-  /** Its place on the network, for partitions. */
+  /** The node's machine on the simulated network, for cutting and slowing its connections. */
   public SimNetwork.Host host() {
     return host;
   }
@@ -92,7 +95,7 @@ public final class SimNode {
     return core().cluster().metadata();
   }
 
-  /** For a story that forges a conflict with a committed entry, to see how it is reported. */
+  /** For a test that forges a conflict with a committed entry, to see how it is reported. */
   public void allowDivergence() {
     mayDiverge = true;
   }
@@ -107,7 +110,7 @@ public final class SimNode {
     return exitReason;
   }
 
-  /** Its leadership as a stream's leader, or null. */
+  /** The node's handle on a partition that it leads, or null if it does not lead that partition. */
   public @Nullable LeaderHandle leadership(long partitionId) {
     return process == null ? null : process.core.partitions().leadership(partitionId);
   }
@@ -157,7 +160,7 @@ public final class SimNode {
     start();
   }
 
-  /** As SIGTERM: hands off its streams, closes its store, and then is no longer running. */
+  /** As SIGTERM: hands off its partitions, closes its store, and then is no longer running. */
   public void leave() {
     trace(() -> "LEAVES");
     Running leaving = running();
@@ -208,13 +211,19 @@ public final class SimNode {
     }
   }
 
-  /** Changes what the disk of a stopped node holds. Its next start is excused what it has lost. */
+  /**
+   * Changes what the disk of a stopped node holds. The durability check forgives the next start for
+   * what was lost.
+   */
   public void tamper(Consumer<SimDisk> how) {
     promises.excuseRollback();
     rot(how);
   }
 
-  /** Damages segments, at any time. The node must keep all its promises, or know that it cannot. */
+  /**
+   * Damages segments, at any time. The node must either still have all that was durable, or notice
+   * the loss.
+   */
   public void rot(Consumer<SimDisk> how) {
     tamperings++;
     promises.excuseAmnesia();
@@ -360,7 +369,7 @@ public final class SimNode {
     return !requests.isEmpty();
   }
 
-  /** Null if the node is down, or has no replica of the stream. */
+  /** Null if the node is down, or has no replica of the partition. */
   public @Nullable WatchedLog log(long partitionId) {
     return process == null ? null : process.store.log(partitionId);
   }

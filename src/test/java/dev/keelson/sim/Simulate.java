@@ -72,7 +72,10 @@ public final class Simulate implements Callable<Integer> {
     }
   }
 
-  /** Of every frame that was sent, and when. A change that only moves code leaves it the same. */
+  /**
+   * A digest of every frame that was sent, and when. A change that only moves code leaves it the
+   * same.
+   */
   private long digest;
 
   private int runMany() {

@@ -34,8 +34,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster of production nodes for a test to tell a story with. Every {@link Invariant} is checked
- * all along. A stream is named by its topic, which has one partition.
+ * A cluster of production nodes for a scripted test to act on. Every {@link Invariant} is checked
+ * all along. Methods that take a stream's name act on its first partition, which is usually its
+ * only one.
  */
 public final class Simulation {
   /** No wall clock is ever further out than this. */
@@ -201,7 +202,7 @@ public final class Simulation {
     return newestMetadata;
   }
 
-  /** The node that leads the stream. If none does, runs until one does. */
+  /** The node that leads the stream's first partition. If none does, runs until one does. */
   public SimNode leaderOf(String name) {
     return leaderOf(partitionOf(name));
   }
@@ -225,13 +226,13 @@ public final class Simulation {
     return leader;
   }
 
-  /** The nodes that have a slot, the preferred leader first. */
+  /** The nodes that have a replica slot, the preferred leader first. */
   public List<SimNode> replicasOf(String name) {
     var placement = Objects.requireNonNull(metadata().placement(partitionOf(name)));
     return placement.replicas().stream().map(this::node).toList();
   }
 
-  /** The nodes of each set of voters that decides for the stream now, or is about to. */
+  /** The nodes of each set of voters that is in force for the partition now, or is about to be. */
   public List<List<Integer>> votersOf(long partitionId) {
     return history.of(partitionId).votersInPlay().stream()
         .map(voters -> voters.stream().map(ReplicaSlot::nodeOf).toList())
@@ -303,7 +304,7 @@ public final class Simulation {
         });
   }
 
-  /** Asks the stream's leader to move its start forward. */
+  /** Asks the partition's leader to move its start forward. */
   public void trimBefore(long partitionId, long offset) {
     SimNode leader = currentLeaderOf(partitionId);
     LeaderHandle leadership = leader == null ? null : leader.leadership(partitionId);
@@ -372,7 +373,7 @@ public final class Simulation {
     return 31 * network.fingerprint() + scheduler.eventCount();
   }
 
-  /** Where a well-informed client would go. */
+  /** The node to which a client with current metadata would send its requests. */
   public SimNode entranceTo(long partitionId) {
     SimNode leader = currentLeaderOf(partitionId);
     return leader != null ? leader : anyNode();

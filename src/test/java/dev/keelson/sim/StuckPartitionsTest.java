@@ -9,7 +9,7 @@ import dev.keelson.store.disk.SimDisk;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-/** Streams whose leader is well, and whose other disks are all frozen. */
+/** Partitions whose leader is well, and whose other disks are all frozen. */
 class StuckPartitionsTest {
   private static final int STREAMS = 60;
   private static final int MEMORY_BYTES = 256 << 10;
@@ -41,7 +41,7 @@ class StuckPartitionsTest {
   }
 
   @Test
-  void nodeReadsAgainEvenIfOnePublishForEachStreamFillsItsBudget() {
+  void nodeReadsAgainEvenIfOnePublishForEachPartitionFillsItsBudget() {
     for (int i = 0; i < STREAMS; i++) {
       cluster.publish(well, "scans" + i, "x".repeat(2_500));
     }

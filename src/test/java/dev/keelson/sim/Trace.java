@@ -25,7 +25,10 @@ public final class Trace implements LogDiversion {
     }
   }
 
-  /** Nodes survive a bug in a message handler by logging it, and that must not pass unseen. */
+  /**
+   * A node survives a bug in a message handler by logging an error, so a logged error must fail the
+   * run.
+   */
   @Override
   public void add(Level level, String message, @Nullable Throwable cause) {
     add(scheduler.runningNow(), () -> level + " " + message);

@@ -4,7 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.partition.Depot;
+import dev.keelson.partition.LoadedCluster;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.sim.SimNode;
@@ -33,12 +33,12 @@ class FailoverTest {
   }
 
   @Test
-  void streamsAreServedAgainWithinHalfASecondOfAPowerCut() {
+  void partitionsAreServedAgainWithinHalfASecondOfAPowerCut() {
     assertFailsOverWithin(millis(500), SimNode::cutPower);
   }
 
   @Test
-  void streamsAreServedAgainWithinHalfASecondOfAPartition() {
+  void partitionsAreServedAgainWithinHalfASecondOfANetworkCut() {
     assertFailsOverWithin(millis(500), node -> node.host().isolate());
   }
 
@@ -48,7 +48,7 @@ class FailoverTest {
   }
 
   private static void assertFailsOverWithin(long limitNanos, Consumer<SimNode> fault) {
-    var depot = new Depot(60, 20);
+    var depot = new LoadedCluster(60, 20);
     SimNode lost = depot.cluster.node(3);
     List<String> led = depot.ledBy(lost);
 
@@ -61,7 +61,7 @@ class FailoverTest {
         .allMatch(name -> depot.leaderChangesOf(name) == (led.contains(name) ? 1 : 0));
   }
 
-  private static @Nullable SimNode leaderNow(Depot depot, String name) {
+  private static @Nullable SimNode leaderNow(LoadedCluster depot, String name) {
     return depot.cluster.currentLeaderOf(depot.cluster.partitionOf(name));
   }
 
@@ -79,7 +79,10 @@ class FailoverTest {
     assertThat(producer.timings()).allMatch(timing -> timing.waitNanos() < millis(200));
   }
 
-  /** It wakes to find its successor's state in place of its log, with that very index committed. */
+  /**
+   * The old leader wakes to find its successor's snapshot in place of its log, with that very index
+   * committed.
+   */
   @Test
   void deposedLeaderThatIsRefilledDoesNotAcknowledgeWhatItHeld() {
     var cluster = Simulation.ofNodes(3).withStream("scans");
@@ -119,7 +122,7 @@ class FailoverTest {
   }
 
   @Test
-  void restartedNodeGetsItsStreamsBackSlowlyAtFirstAndThenQuickly() {
+  void restartedNodeGetsItsPartitionsBackSlowlyAtFirstAndThenQuickly() {
     var cluster = Simulation.ofNodes(3).withStreams("s", 60);
     SimNode node = cluster.node(3);
     long led = countLedBy(node);

@@ -61,7 +61,10 @@ class MoveTest {
     assertRecovers();
   }
 
-  /** Its own disk may be next, and the one that it was to replace would then be needed. */
+  /**
+   * The new replica's own disk may be lost next, and the replica that it was to replace would then
+   * be needed.
+   */
   @Test
   void newcomerDoesNotVoteWhileTheMajorityNeedsTheOneThatItReplaces() {
     cluster.submit(new Command.DrainNode(leaving.id()));
@@ -87,7 +90,7 @@ class MoveTest {
   }
 
   @Test
-  void leaderWhosePlanIsOutOfDateDoesNotUndoAMove() {
+  void leaderWhoseAssignmentIsOutOfDateDoesNotUndoAMove() {
     Assignment before = Assignments.of(cluster, "scans");
     cluster.submit(new Command.DrainNode(leaving.id()));
     cluster.runFor(seconds(10));

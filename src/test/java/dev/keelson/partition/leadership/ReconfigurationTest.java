@@ -14,9 +14,15 @@ import dev.keelson.sim.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Steps that a leader must take, or must not, on the way to its plan. */
+/**
+ * Steps that a leader must take, or must not, to bring the membership to the controller's
+ * assignment.
+ */
 class ReconfigurationTest extends OnePartition {
-  /** Once the move has settled the newcomer is no holder, and nothing keeps its replica. */
+  /**
+   * Once the move has settled, the assignment no longer names the new node, so that node deletes
+   * its replica.
+   */
   @Test
   void moveThatWasCalledOffBeforeItBeganCannotBeginLater() {
     form(Simulation.setup(4));
@@ -28,8 +34,8 @@ class ReconfigurationTest extends OnePartition {
     List<ReplicaSlot> slots = Assignments.of(cluster, "scans").slots();
     List<ReplicaSlot> unwanted = List.of(new ReplicaSlot(newcomer.id(), 100));
 
-    replan(101, slots, unwanted);
-    replan(
+    reassign(101, slots, unwanted);
+    reassign(
         100, List.of(slotOf(leader), slotOf(stale), unwanted.getFirst()), List.of(slotOf(suspect)));
 
     assertThat(raftOf(leader).membership().learners()).isEmpty();
@@ -40,7 +46,7 @@ class ReconfigurationTest extends OnePartition {
     stale.cutPower();
     cluster.runFor(seconds(1));
 
-    replan(100, List.of(slotOf(leader), slotOf(stale)), List.of(slotOf(suspect)));
+    reassign(100, List.of(slotOf(leader), slotOf(stale)), List.of(slotOf(suspect)));
 
     assertThat(raftOf(leader).membership().voters()).hasSize(3);
     saveParcelVia(leader);
@@ -57,10 +63,13 @@ class ReconfigurationTest extends OnePartition {
     assertThat(raftOf(leader).membership().voters()).contains(raftOf(suspect).self());
   }
 
-  /** A leader whose plan is behind its log changes nothing, and so goes on using the old name. */
+  /**
+   * A leader whose assignment is older than its log changes no membership, and so goes on using the
+   * old member id.
+   */
   @Test
   void nodeWithANewDiskTakesNothingThatIsSentToItsFormerSelf() {
-    replan(-1, Assignments.of(cluster, "scans").slots(), List.of());
+    reassign(-1, Assignments.of(cluster, "scans").slots(), List.of());
     suspect.wipe();
     suspect.start();
 
@@ -70,7 +79,7 @@ class ReconfigurationTest extends OnePartition {
     assertThat(raftOf(suspect).leader()).isEqualTo(Raft.NOBODY);
   }
 
-  private void replan(long version, List<ReplicaSlot> slots, List<ReplicaSlot> leaving) {
+  private void reassign(long version, List<ReplicaSlot> slots, List<ReplicaSlot> leaving) {
     List<Long> founders = Assignments.of(cluster, "scans").founders();
     Assignments.giveTo(
         leader, new Assignment(partitionId(), version, slots, leaving, founders, -1, -1));

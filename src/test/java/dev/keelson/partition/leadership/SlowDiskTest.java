@@ -5,7 +5,7 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.partition.Depot;
+import dev.keelson.partition.LoadedCluster;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.PartitionEvent.Kind;
 import dev.keelson.partition.ReadResult;
@@ -64,8 +64,8 @@ class SlowDiskTest {
   }
 
   @Test
-  void slowDiskHandsOffItsStreamsAndLaterTakesThemBack() {
-    var depot = new Depot(60, 20);
+  void slowDiskHandsOffItsPartitionsAndLaterTakesThemBack() {
+    var depot = new LoadedCluster(60, 20);
     SimNode slow = depot.cluster.node(2);
     List<String> led = depot.ledBy(slow);
     long elections = depot.events(event -> event.kind() == Kind.ELECTED);
@@ -78,7 +78,7 @@ class SlowDiskTest {
     depot.cluster.runFor(seconds(12));
     slow.disk().setSyncNanos(millis(2));
     depot.cluster.runFor(
-        seconds(30)); // Writes under way end, the debt is paid, the hold-down passes.
+        seconds(30)); // The writes under way end, the node catches up, and the hold-down passes.
 
     assertThat(depot.ledBy(slow)).isEqualTo(led);
     assertThat(depot.events(event -> event.kind() == Kind.ELECTED)).isEqualTo(elections);
@@ -88,8 +88,8 @@ class SlowDiskTest {
   }
 
   @Test
-  void streamsAreHandedOffOneAtATimeWhileThereIsNoHurry() {
-    var depot = new Depot(60, 20);
+  void partitionsAreHandedOffOneAtATimeWhileThereIsNoHurry() {
+    var depot = new LoadedCluster(60, 20);
     SimNode slow = depot.cluster.node(2);
     int led = depot.ledBy(slow).size();
 
@@ -102,7 +102,7 @@ class SlowDiskTest {
 
   @Test
   void publishThatIsHandedOffWithTwoSlowDisksWaitsForItsAnswer() {
-    var cluster = new Depot(12, 20).cluster;
+    var cluster = new LoadedCluster(12, 20).cluster;
     SimNode leader = cluster.leaderOf("s0");
     SimNode other =
         cluster.replicasOf("s0").stream().filter(n -> !n.equals(leader)).findFirst().orElseThrow();
@@ -119,25 +119,25 @@ class SlowDiskTest {
 
   @Test
   void frozenDiskFallsFarBehindWithinItsMemoryAndCatchesUpUnnoticed() {
-    var depot = new Depot(60, 20);
+    var depot = new LoadedCluster(60, 20);
     SimNode frozen = depot.cluster.node(1);
 
     frozen.disk().freeze();
     depot.cluster.runFor(seconds(40)); // About six times its memory is published meanwhile.
     assertThat(frozen.store().appendedPosition() - frozen.store().durablePosition())
-        .isLessThan(Depot.STORE_BYTES);
+        .isLessThan(LoadedCluster.STORE_BYTES);
 
     frozen.disk().thaw();
     depot.cluster.runFor(seconds(10));
 
-    assertThat(depot.isLevel(frozen)).isTrue();
+    assertThat(depot.isCaughtUp(frozen)).isTrue();
     assertThat(depot.events(event -> event.kind() == Kind.CATCH_UP_ENDED)).isPositive();
     depot.assertNobodyNoticed(depot.touching(frozen));
   }
 
   @Test
   void controllerOnAFrozenDiskStillCreatesStreamsAndStartsNoElection() {
-    var depot = new Depot(12, 20);
+    var depot = new LoadedCluster(12, 20);
     SimNode controller = depot.cluster.leaderOf(Cluster.CONTROLLER_PARTITION);
     long elections = depot.events(event -> event.kind() == Kind.ELECTED);
 
@@ -153,8 +153,8 @@ class SlowDiskTest {
   }
 
   @Test
-  void diskThatFlapsForTenMinutesMovesNoStreamMoreThanSixTimes() {
-    var depot = new Depot(12, 2);
+  void diskThatFlapsForTenMinutesMovesNoPartitionMoreThanSixTimes() {
+    var depot = new LoadedCluster(12, 2);
     SimNode flapping = depot.cluster.node(3);
     long endNanos = depot.cluster.nanos() + seconds(600);
 
@@ -171,7 +171,7 @@ class SlowDiskTest {
 
   @Test
   void nobodyMovesWhenEveryDiskIsSlow() {
-    var depot = new Depot(30, 2);
+    var depot = new LoadedCluster(30, 2);
 
     depot.cluster.nodes().forEach(node -> node.disk().setSyncNanos(seconds(2)));
     depot.cluster.runFor(seconds(30));

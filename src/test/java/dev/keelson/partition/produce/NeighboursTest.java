@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Streams in trouble, as when two of five disks go bad, must cost the others nothing. */
+/** Partitions in trouble, as when two of five disks go bad, must cost the others nothing. */
 class NeighboursTest {
   private static final int STREAMS = 60;
   private static final int STORE_BYTES = 1 << 20;
@@ -26,7 +26,7 @@ class NeighboursTest {
   private List<SimNode> bad = cluster.followersOf("s0");
 
   @Test
-  void streamWithNoMajorityHoldsUpNoOther() {
+  void partitionWithNoMajorityHoldsUpNoOther() {
     bad.forEach(node -> node.disk().freeze());
     List<SimProducer> crowd = crowdOn("s0", shared);
 
@@ -37,7 +37,7 @@ class NeighboursTest {
   }
 
   @Test
-  void largePublishToAStreamWithNoMajorityNeverStopsTheNodeFromReading() {
+  void largePublishToAPartitionWithNoMajorityNeverStopsTheNodeFromReading() {
     cluster = start(64 << 10);
     shared = cluster.leaderOf("s0");
     cluster.followersOf("s0").forEach(node -> node.disk().freeze());
@@ -50,7 +50,7 @@ class NeighboursTest {
   }
 
   @Test
-  void busyStreamWithTwoSlowDisksGoesOnAndHoldsUpNoOther() {
+  void busyPartitionWithTwoSlowDisksGoesOnAndHoldsUpNoOther() {
     bad.forEach(node -> node.disk().setSyncNanos(millis(400)));
     List<SimProducer> crowd = crowdOn("s0", shared);
 
@@ -63,7 +63,7 @@ class NeighboursTest {
   }
 
   @Test
-  void nodeThatForwardsToSuchAStreamIsNotHeldUpEither() {
+  void nodeThatForwardsToSuchAPartitionIsNotHeldUpEither() {
     bad.forEach(node -> node.disk().setSyncNanos(millis(400)));
     crowdOn("s0", bad.getFirst());
 
@@ -131,7 +131,7 @@ class NeighboursTest {
         .getFirst();
   }
 
-  /** Together they have more on its way than the node's whole budget, within a second. */
+  /** Together these producers have more in flight than the node's whole budget, within a second. */
   private List<SimProducer> crowdOn(String name, SimNode via) {
     var crowd = new ArrayList<SimProducer>();
     while (crowd.size() < 40) {

@@ -28,12 +28,12 @@ class OverloadTest {
   }
 
   @Test
-  void largeMessagesStarveNoStream() {
+  void largeMessagesStarveNoPartition() {
     assertOnlyWaiting(millis(300), 100_000);
   }
 
   @Test
-  void oneStreamFillsAnEighthOfAFrozenStoreAndAllTogetherNoMoreThanAllOfIt() {
+  void onePartitionFillsAnEighthOfAFrozenStoreAndAllTogetherNoMoreThanAllOfIt() {
     var cluster = Simulation.setup(1).unansweredBytes(64 << 20).start().withStreams("s", STREAMS);
     Store store = cluster.node(1).store();
     cluster.node(1).disk().freeze();
@@ -58,8 +58,8 @@ class OverloadTest {
     cluster.nodes().forEach(node -> node.disk().setSyncNanos(syncNanos));
     var producers = new ArrayList<SimProducer>();
     for (String name : names) {
-      // A simulated producer looks for congestion once for a whole window; a door, for each
-      // request.
+      // A simulated producer checks for congestion once for a whole window; a real listener checks
+      // for each request.
       int window = Math.max(1, 100_000 / messageBytes);
       producers.add(cluster.producer(name).window(window).sendSteadily(10, messageBytes));
       producers.add(cluster.producer(name).window(window).sendSteadily(10, messageBytes));

@@ -21,18 +21,18 @@ class ProducerEvictionTest {
       Simulation.setup(3).maxProducers(100).start().withStreams("s", 3);
 
   @Test
-  void oneStreamMayUseAllTheRoomThatOthersLeave() {
-    greet("s0", 90);
-    greet("s1", 10);
+  void onePartitionMayUseAllTheRoomThatOthersLeave() {
+    publishOnceFromEach("s0", 90);
+    publishOnceFromEach("s1", 10);
 
     assertThat(rememberedOn(cluster.node(1))).containsExactly(90, 10, 0);
   }
 
   @Test
-  void streamsWithTheMostProducersForgetTheSameOnEveryReplica() {
-    greet("s0", 200);
-    greet("s1", 60);
-    greet("s2", 10);
+  void partitionsWithTheMostProducersForgetTheSameOnEveryReplica() {
+    publishOnceFromEach("s0", 200);
+    publishOnceFromEach("s1", 60);
+    publishOnceFromEach("s2", 10);
 
     for (SimNode node : cluster.nodes()) {
       assertThat(rememberedOn(node)).containsExactly(45, 45, 10);
@@ -57,18 +57,18 @@ class ProducerEvictionTest {
             .findFirst()
             .orElseThrow();
 
-    greet(lopsided, "shared", 90);
-    greet(lopsided, own, 30);
+    publishOnceFromEach(lopsided, "shared", 90);
+    publishOnceFromEach(lopsided, own, 30);
 
     assertThat(remembered(lopsided.leaderOf("shared"), lopsided.partitionOf("shared")))
         .isEqualTo(70);
   }
 
-  private void greet(String name, int producers) {
-    greet(cluster, name, producers);
+  private void publishOnceFromEach(String name, int producers) {
+    publishOnceFromEach(cluster, name, producers);
   }
 
-  private static void greet(Simulation cluster, String name, int producers) {
+  private static void publishOnceFromEach(Simulation cluster, String name, int producers) {
     for (int producer = 1; producer <= producers; producer++) {
       cluster.publish(cluster.leaderOf(name), name, new Sequence(producer, 0, 0), "hello");
     }

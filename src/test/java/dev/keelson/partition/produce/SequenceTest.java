@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What a stream makes of its producers' sequence numbers. */
+/** What a partition makes of its producers' sequence numbers. */
 class SequenceTest {
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
   private final SimNode leader = cluster.leaderOf("scans");

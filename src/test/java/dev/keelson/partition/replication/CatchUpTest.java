@@ -36,7 +36,7 @@ class CatchUpTest {
   }
 
   @Test
-  void farAwayFollowerGainsOnAStreamThatGrowsByMoreThanAWindowEachRoundTrip() {
+  void farAwayFollowerGainsOnAPartitionThatGrowsByMoreThanAWindowEachRoundTrip() {
     var cluster = Simulation.setup(3).store(CatchUpTest::store).start().withStream("scans");
     SimNode far = cluster.followersOf("scans").getFirst();
     cluster.producer("scans").window(5).sendSteadily(75, MESSAGE_BYTES);
@@ -72,7 +72,7 @@ class CatchUpTest {
     node.disk().thaw();
   }
 
-  /** In entries, on the stream where it is furthest behind. */
+  /** In entries, on the partition where it is furthest behind. */
   private static long lagOf(Simulation cluster, SimNode node) {
     return cluster.nodes().stream()
         .flatMap(leader -> leader.core().replicaManager().replicas().stream())

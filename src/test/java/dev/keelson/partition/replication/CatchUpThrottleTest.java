@@ -36,7 +36,7 @@ class CatchUpThrottleTest {
   }
 
   @Test
-  void followerMayBeSentAllThatItsStreamsGrowByEvenInLargeEntries() {
+  void followerMayBeSentAllThatItsPartitionsGrowByEvenInLargeEntries() {
     var pace = new CatchUpThrottle(new SimLoop(new Scheduler(1)));
     for (int entry = 0; entry < 20; entry++) {
       pace.fellBehindBy(1 << 20);

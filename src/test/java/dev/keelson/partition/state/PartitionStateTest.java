@@ -8,7 +8,10 @@ import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
-/** What takes too many messages or producers for a story, or what no simulated client sends. */
+/**
+ * Cases that take too many messages or producers for a simulation, or that no simulated client
+ * sends.
+ */
 class PartitionStateTest {
 
   private static final int BILLION = 1_000_000_000;

@@ -12,7 +12,10 @@ import dev.keelson.store.engine.DiskStore;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Holds each process on a machine to what the last one called durable, unless the disk lied. */
+/**
+ * Checks that each process on a machine recovers all that the previous process called durable,
+ * unless the disk was tampered with.
+ */
 public final class DurabilityChecker {
   private final SimNode node;
   private @Nullable WatchedStore newest;
@@ -23,7 +26,9 @@ public final class DurabilityChecker {
     this.node = node;
   }
 
-  /** Checks what a new process has recovered, and watches what it promises in turn. */
+  /**
+   * Checks what a new process has recovered, and starts to record what that process calls durable.
+   */
   public WatchedStore passTo(Store recovered) {
     if (newest != null && !rolledBack) {
       requireKept(newest, recovered);
@@ -37,7 +42,10 @@ public final class DurabilityChecker {
     return newest;
   }
 
-  /** Recovers a copy of what the disk has synced, and holds it to all the store has promised. */
+  /**
+   * Recovers a copy of what the disk has synced, and checks that it has all that the store called
+   * durable.
+   */
   public void audit(WatchedStore store) {
     var elsewhere = new SimLoop(new Scheduler(0));
     var copy = new SimDisk(elsewhere);
@@ -51,7 +59,7 @@ public final class DurabilityChecker {
     }
   }
 
-  /** From now on the node may give up its incarnation. */
+  /** From now on the node may draw a new incarnation without failing the check. */
   public void excuseAmnesia() {
     tamperedWith = true;
   }

@@ -27,11 +27,17 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The end of a random run, where safety is no longer enough. */
+/**
+ * The checks at the end of a random run, where the cluster must be not only safe but also make
+ * progress and converge.
+ */
 public final class FinalChecks {
   private static final long CONVERGE_WITHIN_NANOS = seconds(90);
 
-  /** Hold-downs double with each relapse of a disk. */
+  /**
+   * Long, because the hold-down before a node leads again doubles each time that its disk turns
+   * slow.
+   */
   private static final long HAND_BACK_WITHIN_NANOS = seconds(400);
 
   private static final long QUIET_FOR_NANOS = millis(1_100);
@@ -86,12 +92,14 @@ public final class FinalChecks {
       awaitSlowJobs(healthy);
     }
     simulation.trace.add("", () -> "=== these faults last: " + nemesis.faults.describe());
-    // Some faults tell only after a while, as when a node's memory has filled.
+    // Some faults take effect only after a while, as when a node's memory has filled.
     simulation.runFor(dice.scaled(millis(10), seconds(4)));
     liveness.finish();
   }
 
-  /** Heals everything, and lets the safety checks watch, though some partition may stay down. */
+  /**
+   * Heals everything and runs on with only the safety checks, since some partition may stay down.
+   */
   public void healWithoutDemands() {
     healAll();
     simulation.runFor(seconds(5));
@@ -108,7 +116,10 @@ public final class FinalChecks {
         healed.stream().mapToLong(node -> node.disk().busyForNanos()).max().orElse(0));
   }
 
-  /** Heals everything. All that was begun must finish, and every copy must be whole. */
+  /**
+   * Heals everything. Every operation that was begun must then finish, and every replica must be
+   * complete.
+   */
   public void demandConvergence() {
     simulation.trace.add("", () -> "=== all is healed, and must converge");
     healAll();
@@ -182,7 +193,7 @@ public final class FinalChecks {
     } else if (node.hasRequests() || node.core().replicaManager().unansweredBytes() != 0) {
       return "owes answers";
     } else if (known == null) {
-      return administrator.isDismissed(node) ? null : "has not joined";
+      return administrator.mayBeRemoved(node) ? null : "has not joined";
     } else if (!node.core().cluster().isReady()
         || node.metadata().version() != metadata.version()) {
       return "is not up to date";
@@ -206,7 +217,7 @@ public final class FinalChecks {
     for (int id : placement.replicas()) {
       WatchedLog log = simulation.node(id).log(placement.partitionId());
       if (log == null || !log.durable().equals(end) || log.commitIndex() != end.index) {
-        return "is not level on n" + id;
+        return "is not caught up on n" + id;
       }
       members.add(log.member());
     }
@@ -235,7 +246,10 @@ public final class FinalChecks {
     return null;
   }
 
-  /** The log checks what it reads, and the node must mend what it finds damaged. */
+  /**
+   * Reading verifies each entry's checksum, and the node must then repair whatever it finds
+   * damaged.
+   */
   private void readEveryEntry(SimNode node, long partitionId) {
     var scan =
         new Object() {

@@ -62,13 +62,18 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
         .allMatch(one -> nodes.stream().allMatch(other -> FaultsInForce.areConnected(one, other)));
   }
 
-  /** The news of a new partition may not have got through to any of its replicas. */
+  /**
+   * Whether any of these nodes has the partition in its metadata. A new partition may not have
+   * reached them yet.
+   */
   private boolean hasBeenTold() {
     return nodes.stream()
         .anyMatch(node -> node.metadata().placement(placement.partitionId()) != null);
   }
 
-  /** Whether one of them was remounted, and so may wait for a replica that it cannot hear. */
+  /**
+   * Whether one of these nodes was remounted, and so may wait for a replica that it cannot hear.
+   */
   boolean mayAwaitAbsentReplica(FaultsInForce faults) {
     return nodes.stream()
         .filter(faults::isRemounted)
@@ -76,8 +81,8 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
   }
 
   /**
-   * The nodes that are voters, or were when the node last heard. Any that has been assigned a
-   * replica counts too: a disk that was rolled back would not know of its promotion.
+   * The nodes that are voters, or were voters according to this node's log. Any node that has been
+   * assigned a replica counts too: a disk that was rolled back would not know of its promotion.
    */
   private Stream<SimNode> replicasKnownTo(SimNode node) {
     PartitionHistory history = simulation.history.of(placement.partitionId());
@@ -94,14 +99,14 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
         .map(simulation::node);
   }
 
-  /** The most that one of them has yet to be sent, counting all its partitions. */
+  /** The most bytes that any of these nodes has yet to be sent, counting all its partitions. */
   long bytesBehind() {
     return nodes.stream().mapToLong(this::bytesBehind).max().orElse(0);
   }
 
   private long bytesBehind(SimNode node) {
     long bytes = 0;
-    for (PartitionHistory history : simulation.history.streams()) {
+    for (PartitionHistory history : simulation.history.partitions()) {
       WatchedLog log = node.log(history.partitionId);
       if (log != null) {
         WrittenEntry agreed = log.last();

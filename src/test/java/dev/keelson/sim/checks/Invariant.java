@@ -1,26 +1,27 @@
 package dev.keelson.sim.checks;
 
-/** What every simulation is held to, whether it is a story or a random run. */
+/** What is checked in every simulation, whether it is a scripted test or a random run. */
 public enum Invariant {
   ONE_LEADER_PER_TERM,
   /** Two logs that hold an entry of one index and term are the same up to it. */
   LOGS_MATCH,
   /** A new leader has everything that was committed in an earlier term. */
   LEADER_HAS_ALL_COMMITTED,
-  /** A leader's majority had durable term ceilings of its term or more. */
+  /** The voters that elected a leader had durable term ceilings no lower than the leader's term. */
   VOTES_STAY_UNDER_CEILINGS,
   COMMITTED_NEVER_CHANGES,
   /** No follower reports that it and its leader disagree on what is committed. */
   NO_DIVERGENCE_IS_REPORTED,
   /**
    * At the instant of a commit, the entry is of the leader's term and has been fsynced by a
-   * majority. A copy that a rollback has since taken counts only while the leader's link is still
-   * to the process that fsynced it. One whose member is gone for good, as by a wipe, still counts.
+   * majority. A copy that a rollback has since destroyed counts only while the leader is still
+   * linked to the process that fsynced it. A copy whose member is gone for good, as after a wipe,
+   * still counts.
    */
   COMMITTED_IS_DURABLE_ON_MAJORITY,
   /**
-   * One voter or one half of a swap at a time, after the last change and an entry of this term have
-   * committed.
+   * Membership changes by one voter, or by one step of a joint swap, at a time, and only after the
+   * previous change and an entry of the leader's term have committed.
    */
   MEMBERSHIP_CHANGES_SINGLY,
   /** What a store calls durable is found by recovery from the synced bytes alone. */
@@ -39,7 +40,10 @@ public enum Invariant {
   SEQUENCE_ADVICE_IS_TRUE,
   NO_DUPLICATE,
   PRODUCER_ORDER,
-  /** Publishes through one node keep their order, unless it has given one up as unknown. */
+  /**
+   * Publishes through one node keep their order, unless the node has answered one of them with an
+   * unknown outcome.
+   */
   CALLS_KEEP_THEIR_ORDER,
   /** An append within a leadership is saved only after every earlier one that was not refused. */
   LEADERSHIP_LEAVES_NO_GAP,
@@ -49,13 +53,13 @@ public enum Invariant {
   /** Nothing is out of range unless it is beyond the end, trimmed, or let go by retention. */
   NOTHING_VANISHES,
   CONFIRMED_END_IS_CURRENT,
-  /** An epoch has one leader, and epochs never fall along a stream. */
+  /** An epoch has one leader, and epochs never fall along a partition. */
   EPOCHS_NEVER_FALL,
   /** Every node has the same metadata at the same version, and it reflects every answer. */
   METADATA_AGREES,
   /**
-   * Once a deleted topic's name is free, its streams commit nothing that they append from then on,
-   * unless one of their voters was removed while it still ran.
+   * Once a deleted topic's name is free, its partitions commit nothing that they append from then
+   * on, unless one of their voters was removed while it still ran.
    */
   FREE_NAME_SAVES_NOTHING,
   MEMORY_IS_BOUNDED,
@@ -66,7 +70,10 @@ public enum Invariant {
    * broken, through any healthy node that can reach it. See {@link Liveness}.
    */
   PROGRESS,
-  /** Once all is healed, every replica is whole and where it should be, and no name is held. */
+  /**
+   * Once all is healed, every replica is complete and on its assigned node, and no deleted topic's
+   * name is still reserved.
+   */
   CONVERGENCE,
   /** A cluster with nothing to do sends only heartbeats. */
   QUIET;

@@ -21,9 +21,10 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Requires progress while faults are in force: a partition that has a healthy {@link
- * HealthyMajority} must save a fresh publish in time, through any healthy node that can reach it.
- * What is owed, and by when, follows from the {@link FaultsInForce} and from the logs.
+ * Requires progress while faults are in force: a partition that has a {@link HealthyMajority} must
+ * save a fresh publish in time, through any healthy node that can reach it. Such a publish is said
+ * to be <i>owed</i>. Which publishes are owed, and by when, follows from the {@link FaultsInForce}
+ * and from the logs.
  *
  * <p>The time allowed starts again whenever a fault begins or ends. So that this cannot hide a
  * stall, the nemesis is told to keep the faults as they are once a publish is late.
@@ -49,21 +50,32 @@ public final class Liveness {
   /** After a fault ends, TCP takes this long to try a connection again. */
   private static final long RECONNECT_NANOS = seconds(1);
 
-  /** A lagging node may go on leading, and relinking and an election take so many round trips. */
+  /**
+   * A node with a slow network may go on leading. Linking again and holding an election take up to
+   * this many round trips.
+   */
   private static final int ROUND_TRIPS_WITH_LAG = 10;
 
   private static final long LATE_NANOS = millis(300);
 
-  /** An ordinary failover is over sooner, and is left open to further faults. */
+  /**
+   * An ordinary failover is over sooner than this, so further faults can still strike during one.
+   */
   private static final long KEEP_FAULTS_AFTER_NANOS = millis(700);
 
-  /** To sit out a longer limit is costly, and is done in only some runs. */
+  /**
+   * Keeping the faults unchanged until a later deadline than this is costly, and is done in only
+   * some runs.
+   */
   private static final long SHORT_LIMIT_NANOS = seconds(10);
 
   private static final long POLL_NANOS = millis(50);
   private static final double PROBE_CHANCE_PER_POLL = 0.2;
 
-  /** A publish that is owed. Any client's will do that is as new, as large and at the same node. */
+  /**
+   * A publish that must be saved in time. Any client's publish satisfies the probe if it is as
+   * recent, as large and sent to the same node.
+   */
   private final class Probe {
     final String topic;
     final long partitionId;
@@ -116,7 +128,10 @@ public final class Liveness {
     return tally;
   }
 
-  /** Probes every partition through every node that owes it, runs until all is saved, and stops. */
+  /**
+   * Probes every partition through every node that can reach it, runs until all probes are saved,
+   * and stops.
+   */
   void finish() {
     stopped = true;
     faults.observe();
@@ -157,7 +172,7 @@ public final class Liveness {
 
   private void judge() {
     for (SimNode node : simulation.nodes()) {
-      if (administrator.isDismissed(node)) {
+      if (administrator.mayBeRemoved(node)) {
         faults.begin(node, FaultsInForce.Ailment.REMOVED);
       }
     }
@@ -224,11 +239,14 @@ public final class Liveness {
     probe.deadlineNanos = Math.max(probe.deadlineNanos, deadlineNanos);
   }
 
-  /** The majorities that oblige the partition to save what comes through the entrance, if any. */
+  /**
+   * The healthy majorities that oblige the partition to save a publish sent to {@code entrance};
+   * empty if there is no obligation.
+   */
   private List<HealthyMajority> majoritiesFor(String topic, long partitionId, SimNode entrance) {
     Placement placement = simulation.metadata().placement(partitionId);
     if (placement == null
-        || administrator.isCondemned(topic)
+        || administrator.mayBeDeleted(topic)
         || !faults.isHealthy(entrance)
         || entrance.metadata().placement(partitionId) == null
         || !possibleLeaders(partitionId).stream().allMatch(leader -> canReach(entrance, leader))) {
@@ -240,8 +258,9 @@ public final class Liveness {
   }
 
   /**
-   * The voters that are connected to a majority, whatever the state of their disks. One that leads
-   * need not give way just because some node that it has no use for cannot reach it.
+   * The voters that are connected to a majority, whatever the state of their disks. Any of them may
+   * be the leader, and a leader need not step down just because a node outside its majority cannot
+   * reach it.
    */
   private List<SimNode> possibleLeaders(long partitionId) {
     var leaders = new ArrayList<SimNode>();
@@ -261,7 +280,8 @@ public final class Liveness {
   }
 
   /**
-   * Directly, or through one healthy node that it knows of: a node that has not joined is no way.
+   * Whether {@code from} can reach {@code to} directly, or through one healthy relay that is in its
+   * metadata. A node that has not yet joined the cluster cannot be a relay.
    */
   private boolean canReach(SimNode from, SimNode to) {
     return simulation.nodes().stream()

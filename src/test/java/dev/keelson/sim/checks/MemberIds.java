@@ -9,7 +9,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Raft's names for replicas, counted and made readable. */
+/** Helpers that count and print Raft's member ids; see {@link ReplicaSlot#member}. */
 public final class MemberIds {
   private MemberIds() {}
 
@@ -21,7 +21,7 @@ public final class MemberIds {
     return count > voters.size() / 2;
   }
 
-  /** Whether the member's node still has its slot, and the memory that it had then. */
+  /** Whether the member's node still has the same replica slot and the same incarnation. */
   public static boolean exists(long member, Placement placement, Simulation simulation) {
     Integer incarnation = simulation.node(ReplicaSlot.nodeOf(member)).promises.incarnation();
     return incarnation != null

@@ -26,9 +26,12 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that any replica of one stream has written, held to Raft's invariants as it comes. */
+/**
+ * Everything that any replica of one partition has written. Each write is checked against Raft's
+ * invariants as it happens.
+ */
 public final class PartitionHistory {
-  /** What a process had fsynced, and its successor did not find. */
+  /** What a process had fsynced, and the next process on its machine did not find. */
   private record Rollback(long process, WrittenEntry fsynced) {}
 
   public final long partitionId;
@@ -39,7 +42,10 @@ public final class PartitionHistory {
   private final Set<Long> termsLed = new HashSet<>();
   private final List<WrittenEntry> membershipChanges = new ArrayList<>();
 
-  /** The last entry that each member has fsynced. It outlives the member, as its word may. */
+  /**
+   * The last entry that each member has fsynced. It is kept after the member is gone, since a
+   * leader may still count that acknowledgment.
+   */
   private final Map<Long, WrittenEntry> durable = new HashMap<>();
 
   /** For each member whose last start found less than it had fsynced. */
@@ -49,7 +55,10 @@ public final class PartitionHistory {
   private long recoveryVersion;
   private long highestCommittedIndex;
 
-  /** Whether the stream has been deleted, and the controller would give its name to another. */
+  /**
+   * Whether the partition's topic has been deleted, and the controller would give its name to a new
+   * topic.
+   */
   public boolean nameIsFree;
 
   PartitionHistory(long partitionId, RunHistory history) {
@@ -148,7 +157,7 @@ public final class PartitionHistory {
     } else {
       written.rival = byIndex.set((int) written.index, written);
     }
-    written.isPosthumous = nameIsFree;
+    written.isAfterNameWasFreed = nameIsFree;
     answers.written(written, entry.payload());
     WrittenEntry previous = written.previous();
     boolean opensTerm = previous.term != written.term;
@@ -171,7 +180,7 @@ public final class PartitionHistory {
 
   /**
    * The first leader after a recovery has voters that no entry names, and what was committed beyond
-   * its log is given up. Any later commit on that branch breaks the usual invariants.
+   * its log is given up. Any later commit on the abandoned branch breaks the usual invariants.
    */
   private void noteRecovery(WrittenEntry opening, SimNode leader) {
     Placement placement = leader.metadata().placement(partitionId);
@@ -266,7 +275,8 @@ public final class PartitionHistory {
     List<Long> voters = votersAt(last);
     if (entry.term != last.term
         || last.author != node.processId()
-        || !isMajorityAt(last, voter -> holds(voter, entry) || saidSoTruly(voter, entry, node))) {
+        || !isMajorityAt(
+            last, voter -> holds(voter, entry) || acknowledgedBeforeRollback(voter, entry, node))) {
       throw COMMITTED_IS_DURABLE_ON_MAJORITY.broken(
           "%s, whose log ends at %s, commits %s of %s, which %s of %s have fsynced"
               .formatted(
@@ -277,7 +287,7 @@ public final class PartitionHistory {
                   MemberIds.describe(voters.stream().filter(voter -> holds(voter, entry)).toList()),
                   MemberIds.describe(voters)));
     }
-    if (entry.isPosthumous) {
+    if (entry.isAfterNameWasFreed) {
       throw FREE_NAME_SAVES_NOTHING.broken("%s commits %s of %s".formatted(node, entry, this));
     }
     boolean first = lastCommitted().term != entry.term;
@@ -295,11 +305,11 @@ public final class PartitionHistory {
   }
 
   /**
-   * Whether the member had fsynced the entry before its disk was put back, and the leader is still
-   * linked to the process that said so. No leader could tell that from a rollback just after the
-   * commit.
+   * Whether the member had fsynced the entry before its disk was rolled back, and the leader is
+   * still linked to the process that acknowledged it. No leader could tell this case from a
+   * rollback just after the commit.
    */
-  private boolean saidSoTruly(long member, WrittenEntry entry, SimNode leader) {
+  private boolean acknowledgedBeforeRollback(long member, WrittenEntry entry, SimNode leader) {
     Rollback rollback = rollbacks.get(member);
     return rollback != null
         && rollback.fsynced.includes(entry)

@@ -25,12 +25,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Holds what clients are told of one stream against what is committed at that instant. */
+/** Checks what clients are told about one partition against what is committed at that instant. */
 public final class ResponseChecker {
   private final PartitionHistory partition;
   private final Map<Sequence, Publish> stored = new HashMap<>();
 
-  /** What each producer must store next. */
+  /** The sequence number that each producer must store next. */
   private final Map<Long, Sequence> next = new HashMap<>();
 
   private final Map<Long, Publish> lastSavedVia = new HashMap<>();
@@ -59,7 +59,7 @@ public final class ResponseChecker {
     }
   }
 
-  /** From now on, only the newest {@code bytes} need be kept. */
+  /** From now on, retention may drop all but the newest {@code bytes}. */
   void mayKeepOnly(long bytes) {
     retentionBytes = Math.min(retentionBytes, bytes);
   }
@@ -190,7 +190,10 @@ public final class ResponseChecker {
     }
   }
 
-  /** The advice must have been true at some instant between the call and the answer. */
+  /**
+   * The sequence number that a refusal says is expected must have been the right one at some
+   * instant between the request and its answer.
+   */
   private boolean isTrueAdvice(Publish publish, Sequence sequence, int expected) {
     return expected < sequence.first()
         && expected >= publish.savedBefore
@@ -210,7 +213,7 @@ public final class ResponseChecker {
     return outcome instanceof Outcome.Refused || outcome instanceof Outcome.OutOfSequence;
   }
 
-  /** {@code endAtCall} is where the stream ended when the read was asked for. */
+  /** {@code endAtCall} is where the partition ended when the read was asked for. */
   public void checkRead(long offset, long endAtCall, ReadResult result) {
     switch (result) {
       case ReadResult.Batches(var batches, long startOffset, long endOffset) -> {

@@ -14,12 +14,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The truth about a whole run, gathered from every node and kept beyond their crashes. */
+/** The true history of a whole run, gathered from every node and kept beyond their crashes. */
 public final class RunHistory {
   /** The size of all the publishes that have been sent, and not yet answered. */
   public long unansweredBytes;
 
-  private final Map<Long, PartitionHistory> streams = new TreeMap<>();
+  private final Map<Long, PartitionHistory> partitions = new TreeMap<>();
   private final Map<Long, Publish> publishes = new HashMap<>();
   private final Map<Integer, Long> ceilings = new HashMap<>();
   private final List<Moment.Listener> listeners = new ArrayList<>();
@@ -31,16 +31,16 @@ public final class RunHistory {
   }
 
   public PartitionHistory of(long partitionId) {
-    PartitionHistory known = streams.get(partitionId);
+    PartitionHistory known = partitions.get(partitionId);
     if (known == null) {
       known = new PartitionHistory(partitionId, this);
-      streams.put(partitionId, known);
+      partitions.put(partitionId, known);
     }
     return known;
   }
 
-  public Collection<PartitionHistory> streams() {
-    return streams.values();
+  public Collection<PartitionHistory> partitions() {
+    return partitions.values();
   }
 
   /** Gives a publish the number that its batch carries. */
@@ -55,7 +55,7 @@ public final class RunHistory {
     return publishes.get(SimBatches.idOf(batch));
   }
 
-  /** Empty if no running node knows of the stream. */
+  /** Empty if no running node knows of the partition. */
   List<Long> foundersOf(long partitionId) {
     for (SimNode node : nodes) {
       Placement placement = node.isRunning() ? node.metadata().placement(partitionId) : null;

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A real log that reports all it does to the stream's history. It works out for itself what is
- * durable, from positions in the write-ahead log.
+ * A real log that reports all it does to the {@link PartitionHistory}. It works out for itself what
+ * is durable, from positions in the write-ahead log.
  */
 public final class WatchedLog implements StoredLog {
   private record Unsynced(long endPosition, WrittenEntry entry) {}
@@ -278,7 +278,7 @@ public final class WatchedLog implements StoredLog {
 
   @Override
   public void retain(long ageMillis, long bytes, long startOffset) {
-    // Wall clocks jump, so nothing can be demanded of a stream that is kept by age.
+    // Wall clocks jump, so nothing can be demanded of a partition that is kept by age.
     if (ageMillis >= 0 && ageMillis < Simulation.MAX_CLOCK_ERROR_MILLIS) {
       history.answers.mayKeepOnly(0);
     } else if (bytes >= 0) {

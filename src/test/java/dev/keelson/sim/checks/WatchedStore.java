@@ -17,7 +17,10 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A real store that remembers all it has promised, so that a recovery can be held to it. */
+/**
+ * A real store that records all that it has called durable, so that a recovery can be checked
+ * against that record.
+ */
 public final class WatchedStore implements Store {
   private static final String CEILING_NOTE = "term-ceiling";
 

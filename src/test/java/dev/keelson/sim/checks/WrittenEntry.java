@@ -7,7 +7,10 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** An entry that some leader wrote. Those of a stream form a tree, and each log is a path in it. */
+/**
+ * An entry that some leader wrote. A partition's entries form a tree, and each replica's log is a
+ * path in that tree.
+ */
 public final class WrittenEntry {
   private static final int MAX_HEADER_BYTES = 48;
 
@@ -17,7 +20,7 @@ public final class WrittenEntry {
   final int records;
   final long timeMillis;
 
-  /** No less than what a store needs for the log up to here. */
+  /** An upper bound on the bytes that a store needs for the log up to this entry. */
   public final long endBytes;
 
   /** The offset after this entry's records. */
@@ -26,7 +29,10 @@ public final class WrittenEntry {
   /** The process that wrote it. */
   final long author;
 
-  /** The newest membership up to here, or null while the founders rule. */
+  /**
+   * The newest membership up to this entry, or null while the partition's first voters are still in
+   * force.
+   */
   @Nullable Membership membership;
 
   /** The metadata version of the last recovery before it was written, or 0. */
@@ -35,19 +41,21 @@ public final class WrittenEntry {
   /** Another entry with the same index. */
   @Nullable WrittenEntry rival;
 
-  /** What a simulated client published, if this is that. */
+  /** The simulated client's publish that this entry holds, if any. */
   @Nullable Publish publish;
 
   /** The term of the leader that committed it, or 0. */
   long committedInTerm;
 
-  /** Whether its stream's name could already have been another's when it was written. */
-  boolean isPosthumous;
+  /**
+   * Whether the entry was written after its deleted topic's name had become free for a new topic.
+   */
+  boolean isAfterNameWasFreed;
 
   private final @Nullable WrittenEntry previous;
   private final int checksum;
 
-  /** What comes before a stream's first entry. */
+  /** The root of the tree, which comes before a partition's first entry. */
   WrittenEntry() {
     index = 0;
     term = 0;
@@ -95,7 +103,9 @@ public final class WrittenEntry {
         && checksum(entry.payload().duplicate()) == checksum;
   }
 
-  /** The entry on the way here whose index is {@code atMost}, or this one if that is lower. */
+  /**
+   * This entry's ancestor whose index is {@code atMost}, or this entry if its own index is lower.
+   */
   public WrittenEntry upTo(long atMost) {
     WrittenEntry at = this;
     while (at.index > atMost && at.previous != null) {

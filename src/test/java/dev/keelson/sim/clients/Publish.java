@@ -35,10 +35,10 @@ public final class Publish {
   /** How many of its producer's records were committed, in its epoch, when it was sent. */
   public int savedBefore;
 
-  /** The process that it was sent to. */
+  /** The id of the process to which the publish was sent. */
   public long via;
 
-  /** The append before it in the same leadership, if it is one. */
+  /** For a direct append by a leader, the previous append in the same leadership. */
   public @Nullable Publish appendedAfter;
 
   public final long id;

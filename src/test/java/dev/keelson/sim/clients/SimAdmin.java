@@ -29,7 +29,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
-/** Changes topics and nodes at random, and holds every node's metadata to what it was told. */
+/**
+ * Changes topics and nodes at random, and checks that every node's metadata agrees with the
+ * controller's answers.
+ */
 public final class SimAdmin {
   public static final int MAX_NODES = 8;
 
@@ -39,24 +42,24 @@ public final class SimAdmin {
   private final Simulation simulation;
   private final RunSettings settings;
   private final Dice dice;
-  private final LongConsumer onNewStream;
+  private final LongConsumer onNewPartition;
   private final Map<Long, Integer> digestByVersion = new HashMap<>();
 
   /** Every topic that any node has seen, and the version by which it existed. */
   private final Map<String, Long> createdBy = new LinkedHashMap<>();
 
-  private final Map<Long, String> topicByStream = new HashMap<>();
+  private final Map<Long, String> topicByPartition = new HashMap<>();
   private final Set<String> neverCreated = new HashSet<>();
   private final Set<String> condemned = new HashSet<>();
   private final Set<Integer> dismissed = new HashSet<>();
   private int names;
   private boolean stopped;
 
-  public SimAdmin(Simulation simulation, RunSettings settings, LongConsumer onNewStream) {
+  public SimAdmin(Simulation simulation, RunSettings settings, LongConsumer onNewPartition) {
     this.simulation = simulation;
     this.settings = settings;
     this.dice = new Dice(simulation.scheduler.newRandom());
-    this.onNewStream = onNewStream;
+    this.onNewPartition = onNewPartition;
     simulation.onEachProcess(node -> node.core().cluster().onChange(() -> check(node)));
   }
 
@@ -72,19 +75,19 @@ public final class SimAdmin {
   }
 
   /** Whether the topic may have been deleted, or may yet be. */
-  public boolean isCondemned(String topic) {
+  public boolean mayBeDeleted(String topic) {
     return condemned.contains(topic);
   }
 
-  /** Whether the metadata lacks a stream that it is new enough to have had. */
+  /** Whether the metadata lacks the partition, though it is newer than the partition's creation. */
   public boolean isDeleted(long partitionId, Metadata metadata) {
     return metadata.placement(partitionId) == null
         && metadata.version()
-            >= createdBy.getOrDefault(topicByStream.get(partitionId), Long.MAX_VALUE);
+            >= createdBy.getOrDefault(topicByPartition.get(partitionId), Long.MAX_VALUE);
   }
 
   /** Whether the node may have been removed, or may yet be. */
-  public boolean isDismissed(SimNode node) {
+  public boolean mayBeRemoved(SimNode node) {
     return dismissed.contains(node.id());
   }
 
@@ -205,17 +208,21 @@ public final class SimAdmin {
         throw METADATA_AGREES.broken(topic.name() + " was refused, but exists");
       }
       if (createdBy.putIfAbsent(topic.name(), metadata.version()) == null) {
-        topic.partitionIds().forEach(partitionId -> topicByStream.put(partitionId, topic.name()));
-        simulation.after(0, () -> topic.partitionIds().forEach(onNewStream::accept));
+        topic
+            .partitionIds()
+            .forEach(partitionId -> topicByPartition.put(partitionId, topic.name()));
+        simulation.after(0, () -> topic.partitionIds().forEach(onNewPartition::accept));
       }
     }
     createdBy.forEach(
         (name, version) -> {
-          if (version <= metadata.version() && metadata.topic(name) == null && !isCondemned(name)) {
+          if (version <= metadata.version()
+              && metadata.topic(name) == null
+              && !mayBeDeleted(name)) {
             throw METADATA_AGREES.broken(name + " has vanished on " + node);
           }
         });
-    topicByStream.forEach(
+    topicByPartition.forEach(
         (partitionId, name) -> {
           if (isDeleted(partitionId, metadata) && !HeldNames.include(name, metadata)) {
             PartitionHistory history = simulation.history.of(partitionId);

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** A consumer that follows a stream from its start. Every answer is checked against the history. */
+/**
+ * A consumer that follows a partition from its start. Every answer is checked against the history.
+ */
 public final class SimConsumer {
   private static final long WAIT_AT_END_NANOS = millis(300);
   private static final long BACK_OFF_NANOS = millis(30);
@@ -32,7 +34,7 @@ public final class SimConsumer {
     this.route = () -> simulation.entranceTo(partitionId);
   }
 
-  /** How it picks a node for each read. By default it finds the leader. */
+  /** Sets how the consumer picks a node for each read. By default it finds the leader. */
   public SimConsumer via(Supplier<SimNode> choice) {
     route = choice;
     return this;

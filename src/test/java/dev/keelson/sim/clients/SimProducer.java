@@ -42,7 +42,10 @@ public final class SimProducer {
 
   private int sent;
 
-  /** Counts the times that it has started again, so that a stale error is ignored. */
+  /**
+   * Counts the times that the producer has started to resend, so that an error from an earlier
+   * round is ignored.
+   */
   private int round;
 
   private int errors;
@@ -57,7 +60,7 @@ public final class SimProducer {
     this.route = () -> simulation.entranceTo(partitionId);
   }
 
-  /** How it picks a node. By default it finds the leader. */
+  /** Sets how the producer picks a node. By default it finds the leader. */
   public SimProducer via(Supplier<SimNode> choice) {
     route = choice;
     return this;
@@ -147,7 +150,7 @@ public final class SimProducer {
       SimNode via = node == null ? route.get() : node;
       node = via;
       if (via.isRunning() && via.core().partitions().isCongested()) {
-        // A door would not be reading.
+        // A real listener would have stopped reading from this client.
         pause(millis(5), via.loop().isPaused() || random.nextInt(100) == 0 ? null : via);
         return;
       }

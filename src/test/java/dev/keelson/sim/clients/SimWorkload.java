@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 
 /** The clients of a random run. They use any node, and have no regard for what is broken. */
 public final class SimWorkload {
-  /** The clients of one stream. */
+  /** The clients of one partition. */
   public record Clients(
       long partitionId, List<SimProducer> producers, List<SimConsumer> readers, boolean trims) {}
 
@@ -158,7 +158,7 @@ public final class SimWorkload {
     }
   }
 
-  /** Asks any node that believes that it leads, deposed or not. */
+  /** Asks for the end offset at any node that believes that it leads, deposed or not. */
   private void confirmEnd(SimNode node, long partitionId) {
     LeaderHandle leadership = node.leadership(partitionId);
     if (leadership == null) {

@@ -31,7 +31,7 @@ public enum FaultKind {
   STALLED_CONNECTION,
   /** The data connections of a node or a link stall, while heartbeats pass. New ones work. */
   STALLED_DATA,
-  /** The same, and new data connections stall too. */
+  /** As {@link #STALLED_DATA}, but new data connections stall too. */
   BLOCKED_DATA,
   LARGE_PACKETS_LOST,
   LAG,
@@ -50,7 +50,10 @@ public enum FaultKind {
   /** Damage to a segment or its index. */
   DAMAGED_SEGMENT;
 
-  /** Whether it destroys what was durable, which only a minority of a stream can be allowed. */
+  /**
+   * Whether the fault destroys durable data. Only a minority of a partition's replicas may suffer
+   * such a fault.
+   */
   public boolean lies() {
     return compareTo(WIPED_DISK) >= 0;
   }

@@ -30,12 +30,17 @@ public final class FaultsInForce {
     REMOVED
   }
 
-  /** In this time two healthy nodes have linked, heard each other, and saved what they heard. */
+  /**
+   * Within this time two healthy nodes have linked, exchanged heartbeats, and saved each other's
+   * durable position.
+   */
   static final long ACQUAINTED_AFTER_NANOS = seconds(3);
 
   private static final long LONGEST_USUAL_JOB_NANOS = millis(50);
 
-  /** The load alone can give a simulated disk this much to do, and that disk is then slow. */
+  /**
+   * The load alone can queue this much work on a simulated disk, and the disk then counts as slow.
+   */
   private static final long OVERLOADED_NANOS = millis(500);
 
   private static final long NEVER = Long.MAX_VALUE;
@@ -44,10 +49,15 @@ public final class FaultsInForce {
     final EnumSet<Ailment> ailments = EnumSet.noneOf(Ailment.class);
     final long[] steadySinceNanos = new long[SimAdmin.MAX_NODES + 1];
 
-    /** The nodes with which the present process has had time to get acquainted. */
+    /**
+     * The nodes to which the present process has been connected for {@code ACQUAINTED_AFTER_NANOS}.
+     */
     final BitSet heard = new BitSet();
 
-    /** Those of them with which it then shared a partition. It has no link to most others. */
+    /**
+     * The nodes in {@link #heard} with which the process then shared a partition. It has no link to
+     * most others.
+     */
     final BitSet heardAsCoReplica = new BitSet();
 
     boolean healthy;
@@ -58,7 +68,8 @@ public final class FaultsInForce {
     @Nullable Integer incarnation;
 
     /**
-     * The incarnation that the disk had when it was tampered with, until it is known to keep it.
+     * The disk's incarnation when it was tampered with, until it is clear whether the node keeps
+     * that incarnation.
      */
     @Nullable Integer suspect;
 
@@ -140,7 +151,9 @@ public final class FaultsInForce {
     return of(node).suspect != null;
   }
 
-  /** Whether its file system was mounted anew, and it may not have got over that yet. */
+  /**
+   * Whether the node's file system was mounted anew, and the node may still be in its restart wait.
+   */
   public boolean isRemounted(SimNode node) {
     return of(node).remounted;
   }
@@ -171,7 +184,7 @@ public final class FaultsInForce {
         }
       }
       if (machine.remounted) {
-        endDoubt(node, machine);
+        endRestartWait(node, machine);
       }
     }
   }
@@ -222,8 +235,10 @@ public final class FaultsInForce {
     machine.tamperings = node.tamperings();
   }
 
-  /** A remount is behind a node once it has heard everyone, or has waited as long as it may. */
-  private void endDoubt(SimNode node, Machine machine) {
+  /**
+   * A node's restart wait is over once it has heard every peer, or has waited as long as it may.
+   */
+  private void endRestartWait(SimNode node, Machine machine) {
     if (steadyForNanos(node, node) < ACQUAINTED_AFTER_NANOS) {
       return;
     }

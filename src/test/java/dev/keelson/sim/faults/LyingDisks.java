@@ -21,8 +21,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Destroys what was durable, as far as any system could survive that: on a minority of each
- * stream's nodes, and in a way that the node cannot see for itself only when a peer can tell it.
+ * Destroys durable data, but only as far as any system could survive: on a minority of each
+ * partition's nodes, and, if the node cannot detect the loss itself, only when a peer is able to
+ * tell it.
  */
 final class LyingDisks {
   private static final long BACKUP_GAP_NANOS = millis(700);
@@ -40,7 +41,10 @@ final class LyingDisks {
   private final Dice dice;
   private final Map<Integer, Backup> backups = new HashMap<>();
 
-  /** Damage to segments may lie unseen for long, so in such a run only one disk lies at all. */
+  /**
+   * The node with damaged segments. Such damage may stay unseen for long, so no other disk loses
+   * data in that run.
+   */
   private final @Nullable SimNode rotten;
 
   LyingDisks(Simulation simulation, RunSettings settings, Nemesis nemesis) {
@@ -71,7 +75,7 @@ final class LyingDisks {
     SimNode node = victim(target);
     Backup backup = backups.get(node.id());
     if (backup != null && Integer.valueOf(backup.incarnation).equals(node.promises.incarnation())) {
-      beforeAWitness(
+      whileAPeerCanReportIt(
           node,
           dice.chance(0.5)
               ? disk -> disk.restore(backup.files)
@@ -79,15 +83,18 @@ final class LyingDisks {
     }
   }
 
-  /** A file that is cut short within the last write can look torn, so this too needs a witness. */
+  /**
+   * A file that is cut short within the last write can look torn, so this fault too needs a peer
+   * that can report the loss.
+   */
   void damageLog(SimNode target) {
-    beforeAWitness(
+    whileAPeerCanReportIt(
         victim(target), disk -> damage(disk, dice.chance(0.8) ? Kind.WAL : Kind.CHECKPOINT));
   }
 
   /**
-   * The node must see this for itself, whatever else is broken. It starts at once, so that its loss
-   * is known before another disk is picked on.
+   * The node must detect this damage itself, whatever else is broken. It restarts at once, so that
+   * its loss is known before another disk is damaged.
    */
   void damageLastWrite(SimNode target, long downNanos) {
     SimNode node = victim(target);
@@ -134,8 +141,11 @@ final class LyingDisks {
     }
   }
 
-  /** Holds other faults back until a peer has heard the node's last word, and has repeated it. */
-  private void beforeAWitness(SimNode node, Consumer<SimDisk> lie) {
+  /**
+   * Holds other faults back until a peer has heard the node's last durable position, and has
+   * reported it to the restarted node.
+   */
+  private void whileAPeerCanReportIt(SimNode node, Consumer<SimDisk> lie) {
     nemesis.hold(true);
     simulation.network().heal();
     simulation.nodes().stream().filter(SimNode::isRunning).forEach(nemesis::heal);
@@ -144,13 +154,13 @@ final class LyingDisks {
         LINK_UP_NANOS,
         () -> {
           node.disk().freeze();
-          List<SimNode> witnesses = witnessesOf(node);
-          simulation.after(BE_HEARD_NANOS, () -> tell(node, witnesses, lie));
+          List<SimNode> informedPeers = informedPeersOf(node);
+          simulation.after(BE_HEARD_NANOS, () -> tell(node, informedPeers, lie));
         });
   }
 
-  private void tell(SimNode node, List<SimNode> witnesses, Consumer<SimDisk> lie) {
-    if (witnessesOf(node).stream().noneMatch(witnesses::contains) || !canForget(node)) {
+  private void tell(SimNode node, List<SimNode> informedPeers, Consumer<SimDisk> lie) {
+    if (informedPeersOf(node).stream().noneMatch(informedPeers::contains) || !canForget(node)) {
       node.disk().thaw();
       nemesis.hold(false);
       return;
@@ -166,13 +176,13 @@ final class LyingDisks {
         NOTICE_WITHIN_NANOS,
         () -> {
           if (lost && node.isRunning() && node.store().incarnation() == incarnation) {
-            throw ROLLBACK_IS_NOTICED.broken("%s was heard by %s".formatted(node, witnesses));
+            throw ROLLBACK_IS_NOTICED.broken("%s was heard by %s".formatted(node, informedPeers));
           }
           nemesis.hold(false);
         });
   }
 
-  private List<SimNode> witnessesOf(SimNode node) {
+  private List<SimNode> informedPeersOf(SimNode node) {
     return !node.isRunning() || nemesis.isDoomed(node)
         ? List.of()
         : node.core().peers().up().stream()
@@ -184,7 +194,7 @@ final class LyingDisks {
             .toList();
   }
 
-  /** Whether every stream, and any that is about to be made, has a majority without the node. */
+  /** Whether every partition, and any that is about to be made, has a majority without the node. */
   boolean canForget(SimNode node) {
     Metadata metadata = simulation.metadata();
     if (metadata.version() == 0
@@ -202,7 +212,8 @@ final class LyingDisks {
         .anyMatch(other -> !other.equals(node) && nemesis.faults.isSuspect(other))) {
       return false;
     }
-    // A lost disk's registration may still be on its way, and a stream be founded on it.
+    // The registration of a disk that has since been lost may still be on its way, and a new
+    // partition could be placed on that disk.
     for (SimNode other : simulation.nodes()) {
       if (!other.equals(node)
           && other.promises.wasTamperedWith()

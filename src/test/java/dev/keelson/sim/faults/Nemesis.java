@@ -20,7 +20,8 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
- * Inflicts a run's faults, at random and in ambush, and restarts the nodes that they bring down.
+ * Inflicts a run's faults, at random times and at chosen {@code Moment}s, and restarts the nodes
+ * that they bring down.
  */
 public final class Nemesis {
   private static final long SUPERVISE_NANOS = millis(200);
@@ -76,13 +77,16 @@ public final class Nemesis {
     keeping = false;
   }
 
-  /** While anyone holds it, no new fault strikes. Each hold must be let go of once. */
+  /** While any hold is in place, no new fault strikes. Each hold must be released once. */
   void hold(boolean value) {
     holds += value ? 1 : -1;
     faults.mended();
   }
 
-  /** While this is set no fault begins, and none ends unless a disk that lies needs that. */
+  /**
+   * While this is set no fault begins, and none ends unless a fault that destroys durable data
+   * requires it.
+   */
   public void keepFaults(boolean value) {
     if (value == keeping || stopped) {
       return;
@@ -95,7 +99,9 @@ public final class Nemesis {
     }
   }
 
-  /** Whether it is in the middle of something that must not be left as it is. */
+  /**
+   * Whether the nemesis is in the middle of a fault that must be completed before the run can end.
+   */
   public boolean isBusy() {
     return holds > 0 || rollbacks.isUnnoticed();
   }
@@ -418,9 +424,9 @@ public final class Nemesis {
   }
 
   private SimNode someLeader() {
-    List<PartitionHistory> streams = List.copyOf(simulation.history.streams());
+    List<PartitionHistory> partitions = List.copyOf(simulation.history.partitions());
     SimNode leader =
-        streams.isEmpty() ? null : simulation.currentLeaderOf(dice.pick(streams).partitionId);
+        partitions.isEmpty() ? null : simulation.currentLeaderOf(dice.pick(partitions).partitionId);
     return leader == null ? anyNode() : leader;
   }
 

@@ -27,7 +27,7 @@ import java.util.Set;
  * away, so that is done only where such a peer will be back before the node's wait is over.
  */
 public final class Rollbacks {
-  /** With no faults for this long, every peer knows that the first snapshots are out of date. */
+  /** After this long with no faults, every peer knows that the first snapshots are out of date. */
   static final long PRELUDE_NANOS = ACQUAINTED_AFTER_NANOS + millis(300);
 
   private static final long SNAPSHOT_GAP_NANOS = millis(700);
@@ -36,7 +36,10 @@ public final class Rollbacks {
   /** A peer has heard a durable position, and saved it, within this time. */
   private static final long REMEMBERED_AFTER_NANOS = millis(1_500);
 
-  /** From the end of all faults between two nodes until the one has told the other. */
+  /**
+   * The time allowed, once two nodes are healthy and connected, for one to tell the other of its
+   * rollback.
+   */
   private static final long NOTICE_WITHIN_NANOS = seconds(5);
 
   private static final class Snapshot {
@@ -49,8 +52,11 @@ public final class Rollbacks {
     /** For each partition, the nodes that the node would take for voters if it were put back. */
     final Set<List<Integer>> electorates;
 
-    /** Peers that have heard a later position, and how often their disks had then been changed. */
-    final Map<SimNode, Integer> witnesses = new LinkedHashMap<>();
+    /**
+     * The peers that have heard a later durable position, each with the number of times that its
+     * own disk had been tampered with by then.
+     */
+    final Map<SimNode, Integer> informedPeers = new LinkedHashMap<>();
 
     long outdatedAtNanos = Long.MAX_VALUE;
 
@@ -90,7 +96,7 @@ public final class Rollbacks {
         || settings.faults().contains(FaultKind.COPIED_FOLDER)) {
       simulation.nodes().forEach(this::takeSnapshot);
       simulation.world.every(SNAPSHOT_GAP_NANOS, () -> takeSnapshot(anyVictim()));
-      simulation.world.every(millis(100), () -> snapshots.forEach(this::findWitnesses));
+      simulation.world.every(millis(100), () -> snapshots.forEach(this::findInformedPeers));
     }
   }
 
@@ -99,7 +105,9 @@ public final class Rollbacks {
     return unnoticed;
   }
 
-  /** If so, some partition may stay down until an operator steps in. */
+  /**
+   * Whether some partition may have lost its majority, and so stay down until an operator steps in.
+   */
   public boolean majorityMayBeLost() {
     return majorityMayBeLost;
   }
@@ -137,8 +145,8 @@ public final class Rollbacks {
     if (old.isEmpty() || !lyingDisks.canForget(node)) {
       return;
     }
-    if (witnessesMayBeAway() && faults.isHealthy(node) && dice.chance(0.5)) {
-      revertWithWitnessesAway(node);
+    if (informedPeersMayBeAway() && faults.isHealthy(node) && dice.chance(0.5)) {
+      revertWithInformedPeersAway(node);
     } else {
       revert(dice.pick(old));
     }
@@ -146,9 +154,10 @@ public final class Rollbacks {
 
   /**
    * The worst case, which chance alone seldom brings about: a peer misses all that follows a
-   * snapshot, and returns just as the volume is rolled back and every witness drops out of reach.
+   * snapshot, and returns just as the volume is rolled back and every peer that could detect the
+   * rollback drops out of reach.
    */
-  private void revertWithWitnessesAway(SimNode node) {
+  private void revertWithInformedPeersAway(SimNode node) {
     long missedNanos = REMEMBERED_AFTER_NANOS + millis(400);
     List<SimNode> peers = simulation.nodes().stream().filter(any -> !any.equals(node)).toList();
     nemesis.inflict(FaultKind.ISOLATION, dice.pick(peers), missedNanos + millis(1));
@@ -161,7 +170,7 @@ public final class Rollbacks {
           nemesis.hold(false);
           if (isDecidable(snapshot) && lyingDisks.canForget(node)) {
             long awayNanos = dice.scaled(seconds(2), seconds(15));
-            witnessesOf(snapshot)
+            informedPeersOf(snapshot)
                 .forEach(peer -> nemesis.inflict(FaultKind.ISOLATION, peer, awayNanos));
             revert(snapshot);
             faults.struck();
@@ -171,45 +180,45 @@ public final class Rollbacks {
 
   private void revert(Snapshot snapshot) {
     SimNode node = snapshot.node;
-    List<SimNode> witnesses = witnessesOf(snapshot);
+    List<SimNode> informedPeers = informedPeersOf(snapshot);
     unnoticed = true;
-    node.trace(() -> "HAS ITS VOLUME ROLLED BACK, as " + witnesses + " can tell");
+    node.trace(() -> "HAS ITS VOLUME ROLLED BACK, as " + informedPeers + " can tell");
     node.restartOnSnapshot(snapshot.files);
-    if (witnessesMayBeAway()) {
+    if (informedPeersMayBeAway()) {
       long awayNanos =
           dice.scaled(seconds(2), settings.restartWaitNanos() - 2 * NOTICE_WITHIN_NANOS);
-      awaitNotice(snapshot, awayNanos, () -> bringTogether(snapshot, witnesses));
+      awaitNotice(snapshot, awayNanos, () -> bringTogether(snapshot, informedPeers));
     } else {
       requireNotice(snapshot);
     }
   }
 
-  private boolean witnessesMayBeAway() {
+  private boolean informedPeersMayBeAway() {
     return settings.restartWaitNanos() > 3 * NOTICE_WITHIN_NANOS;
   }
 
   /**
-   * Whether the node, in each of its partitions, will wait for a voter that can tell it. If the
-   * wait is short, such a voter must be within reach already.
+   * Whether the node, in each of its partitions, will wait for a voter that can detect the
+   * rollback. If the wait is short, such a voter must be within reach already.
    */
   private boolean isDecidable(Snapshot snapshot) {
     SimNode node = snapshot.node;
-    List<SimNode> witnesses = witnessesOf(snapshot);
+    List<SimNode> informedPeers = informedPeersOf(snapshot);
     Set<List<Integer>> electorates = electoratesOf(node);
     electorates.addAll(snapshot.electorates);
     return Integer.valueOf(snapshot.incarnation).equals(node.promises.incarnation())
         && !faults.isSuspect(node)
-        && !witnesses.isEmpty()
+        && !informedPeers.isEmpty()
         && electorates.stream()
-            .allMatch(voters -> witnesses.stream().anyMatch(peer -> voters.contains(peer.id())))
-        && (witnessesMayBeAway()
-            || witnesses.stream()
+            .allMatch(voters -> informedPeers.stream().anyMatch(peer -> voters.contains(peer.id())))
+        && (informedPeersMayBeAway()
+            || informedPeers.stream()
                 .anyMatch(peer -> faults.steadyForNanos(node, peer) >= ACQUAINTED_AFTER_NANOS));
   }
 
-  private void bringTogether(Snapshot snapshot, List<SimNode> witnesses) {
+  private void bringTogether(Snapshot snapshot, List<SimNode> informedPeers) {
     SimNode node = snapshot.node;
-    for (SimNode peer : witnesses) {
+    for (SimNode peer : informedPeers) {
       peer.host().rejoin();
       peer.host().mendTo(node.host());
       node.host().mendTo(peer.host());
@@ -220,7 +229,10 @@ public final class Rollbacks {
     requireNotice(snapshot);
   }
 
-  /** Holds new faults back, so that nothing comes between the node and its witnesses. */
+  /**
+   * Holds new faults back, so that nothing comes between the node and the peers that can detect its
+   * rollback.
+   */
   private void requireNotice(Snapshot snapshot) {
     nemesis.hold(true);
     holding = true;
@@ -229,7 +241,7 @@ public final class Rollbacks {
         NOTICE_WITHIN_NANOS,
         () -> {
           throw ROLLBACK_IS_NOTICED.broken(
-              "%s was heard by %s".formatted(snapshot.node, witnessesOf(snapshot)));
+              "%s was heard by %s".formatted(snapshot.node, informedPeersOf(snapshot)));
         });
   }
 
@@ -257,7 +269,7 @@ public final class Rollbacks {
     }
   }
 
-  private void findWitnesses(Snapshot snapshot) {
+  private void findInformedPeers(Snapshot snapshot) {
     SimNode node = snapshot.node;
     if (!node.isRunning() || node.store().incarnation() != snapshot.incarnation) {
       return;
@@ -270,21 +282,24 @@ public final class Rollbacks {
         if (!peer.equals(node)
             && faults.steadyForNanos(node, peer) >= ACQUAINTED_AFTER_NANOS
             && snapshot.electorates.stream().anyMatch(voters -> voters.contains(peer.id()))) {
-          snapshot.witnesses.put(peer, peer.tamperings());
+          snapshot.informedPeers.put(peer, peer.tamperings());
         }
       }
     }
   }
 
-  private List<SimNode> witnessesOf(Snapshot snapshot) {
-    return snapshot.witnesses.entrySet().stream()
-        .filter(witness -> witness.getKey().tamperings() == witness.getValue())
+  private List<SimNode> informedPeersOf(Snapshot snapshot) {
+    return snapshot.informedPeers.entrySet().stream()
+        .filter(informedPeer -> informedPeer.getKey().tamperings() == informedPeer.getValue())
         .map(Map.Entry::getKey)
         .filter(peer -> !faults.has(peer, FaultsInForce.Ailment.REMOVED))
         .toList();
   }
 
-  /** Each set of voters that includes the node: the present ones, its logs', and the founders. */
+  /**
+   * Each set of voters that includes the node: the present ones, those that its logs name, and each
+   * partition's first voters.
+   */
   private Set<List<Integer>> electoratesOf(SimNode node) {
     var electorates = new LinkedHashSet<List<Integer>>();
     for (Placement placement : simulation.metadata().placements()) {

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Machines and the wires between them. Connections behave as TCP's do: see {@link SimSocket}. */
 public final class SimNetwork {
-  /** What waits out a partition is sent again up to this long after it heals. */
+  /**
+   * Data that a network partition held up is sent again up to this long after the network heals.
+   */
   static final long MAX_RETRANSMIT_NANOS = millis(200);
 
   /** What fits in one packet of an ordinary network, about. */
@@ -54,7 +56,7 @@ public final class SimNetwork {
     this.jitterNanos = jitterNanos;
   }
 
-  /** Ends every partition, every stall and all loss of packets. */
+  /** Ends every network partition, every stall and all loss of packets. */
   public void heal() {
     for (Host host : hosts.values()) {
       host.cutFrom.clear();

@@ -12,8 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a TCP connection. What it sends arrives in order or not at all: a partition stalls it,
- * and an abort loses some suffix.
+ * One end of a TCP connection. What it sends arrives in order or not at all: a network partition
+ * stalls it, and an abort loses some suffix.
  */
 final class SimSocket implements Network.Connection {
   private static final long CONNECT_TIMEOUT_NANOS = seconds(3);
@@ -125,8 +125,8 @@ final class SimSocket implements Network.Connection {
   }
 
   /**
-   * Tells a data connection from one for heartbeats without reading the frames: after the greeting,
-   * heartbeats all have one length.
+   * Tells a data connection from a control connection without reading the frames: after the
+   * handshake, a control connection carries only heartbeats, which all have one length.
    */
   boolean carriesData() {
     return sentUnequalFrames || (other != null && other.sentUnequalFrames);

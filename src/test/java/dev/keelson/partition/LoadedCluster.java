@@ -17,17 +17,17 @@ import java.util.stream.IntStream;
 
 /**
  * Six nodes with 2 ms disks, under a steady load. Like a stock client, each producer stays with the
- * node that first led its stream.
+ * node that first led its partition.
  */
-public final class Depot {
+public final class LoadedCluster {
   public static final long STORE_BYTES = 4 << 20;
 
   public final Simulation cluster;
   public final List<String> partitions;
   private final Map<String, SimProducer> producers = new LinkedHashMap<>();
 
-  public Depot(int partitionCount, double perSecondEach) {
-    cluster = Simulation.setup(6).store(Depot::store).start();
+  public LoadedCluster(int partitionCount, double perSecondEach) {
+    cluster = Simulation.setup(6).store(LoadedCluster::store).start();
     cluster.nodes().forEach(node -> node.disk().setSyncNanos(millis(2)));
     cluster.withStreams("s", partitionCount).runFor(seconds(1));
     partitions = IntStream.range(0, partitionCount).mapToObj(i -> "s" + i).toList();
@@ -65,15 +65,17 @@ public final class Depot {
     return cluster.nodes().stream().flatMap(node -> node.events().stream()).filter(which).count();
   }
 
-  /** Whether every leader finds this node within a few entries of its commit. */
-  public boolean isLevel(SimNode node) {
+  /** Whether every leader finds this node within a few entries of its commit index. */
+  public boolean isCaughtUp(SimNode node) {
     return cluster.nodes().stream()
         .flatMap(leader -> leader.core().replicaManager().replicas().stream())
         .flatMap(replica -> replica.followers().stream())
         .allMatch(follower -> follower.node() != node.id() || follower.lagEntries() < 5);
   }
 
-  /** Stops the load. No producer may have seen an error, nor any of these streams a long wait. */
+  /**
+   * Stops the load. No producer may have seen an error, nor any of these partitions a long wait.
+   */
   public void assertNobodyNoticed(List<String> affected) {
     producers.values().forEach(SimProducer::stop);
     cluster.runFor(millis(100));

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Reads through a node that does not lead. */
-class FetchTest {
+class ForwardedFetchTest {
   private final Simulation cluster =
       Simulation.setup(3)
           .store(node -> SimDisk.settings(node, 16 << 20))

@@ -22,10 +22,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A disk is put back, and only the leader knows. While the wait lasts, nothing that befalls the
- * other nodes may let them go on before it returns.
+ * A disk is rolled back, and only the leader can detect that. While the restart wait lasts, no
+ * fault of the other nodes may let them go on before the leader returns.
  */
-class AbsentWitnessTest extends OnePartition {
+class RollbackWithAbsentPeerTest extends OnePartition {
 
   static IntStream seeds() {
     return IntStream.rangeClosed(1, 150);
@@ -33,7 +33,7 @@ class AbsentWitnessTest extends OnePartition {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void noHarmToTheOthersPassesForAWitness(int seed) {
+  void noFaultOfTheOtherNodesEndsTheWaitEarly(int seed) {
     var random = new SplittableRandom(seed);
     long waitNanos = seed % 2 == 0 ? FOR_EVER_NANOS : RestartWait.DEFAULT_NANOS;
     form(Simulation.setup(3).seed(seed).restartWaitNanos(waitNanos));
@@ -42,7 +42,8 @@ class AbsentWitnessTest extends OnePartition {
     Runnable staleReturns = takeAway(stale, random);
     cluster.runFor(random.nextLong(millis(1), seconds(3)));
     SimDisk.Backup backup = suspect.disk().syncedOnly();
-    // With an endless wait it would acknowledge nothing after this, while the stale node is away.
+    // With an endless wait the node would acknowledge nothing after this, for as long as the stale
+    // node is away.
     if (random.nextBoolean() && waitNanos != FOR_EVER_NANOS) {
       suspect.restart();
       cluster.runFor(seconds(3));
@@ -132,14 +133,14 @@ class AbsentWitnessTest extends OnePartition {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oldDiskAcknowledgesNothingToADeposedLeader(boolean witnessIsWiped) {
-    deposedLeaderMeetsAnOldDisk(witnessIsWiped);
+  void oldDiskAcknowledgesNothingToADeposedLeader(boolean informedPeerIsWiped) {
+    deposedLeaderMeetsAnOldDisk(informedPeerIsWiped);
 
     Publish rival = cluster.publish(leader, "scans", "another message");
     cluster.runFor(seconds(5));
 
     assertThat(rival.isSaved()).isFalse();
-    if (!witnessIsWiped) {
+    if (!informedPeerIsWiped) {
       stale.start();
       cluster.runFor(seconds(10));
       assertThat(cluster.readAll("scans")).contains(PARCEL);
@@ -160,7 +161,7 @@ class AbsentWitnessTest extends OnePartition {
   }
 
   @Test
-  void evenWithNoWaitAWitnessWithinReachHasTimeToSpeak() {
+  void evenWithNoWaitAPeerWithinReachHasTimeToReportTheRollback() {
     form(Simulation.setup(3).restartWaitNanos(0));
     SimDisk.Backup backup = saveParcelBehindTheLeadersBack();
     stale.host().setLagNanos(millis(100));
@@ -176,9 +177,9 @@ class AbsentWitnessTest extends OnePartition {
     assertThat(rival.isSaved()).isFalse();
   }
 
-  private void deposedLeaderMeetsAnOldDisk(boolean witnessIsWiped) {
+  private void deposedLeaderMeetsAnOldDisk(boolean informedPeerIsWiped) {
     SimDisk.Backup backup = saveParcelBehindTheLeadersBack();
-    if (witnessIsWiped) {
+    if (informedPeerIsWiped) {
       stale.wipe();
       stale.start();
     } else {
@@ -210,7 +211,7 @@ class AbsentWitnessTest extends OnePartition {
   }
 
   @Test
-  void peerThatHasLostItsOwnDiskIsNoWitness() {
+  void peerThatHasLostItsOwnDiskCannotRuleOutARollback() {
     stale.host().isolate();
     cluster.runFor(seconds(2));
     SimDisk.Backup backup = suspect.disk().backup();
