@@ -18,14 +18,14 @@ class ElectionTest {
     assertThat(fresh.runMillis(25))
         .isEqualTo(
             """
-            1>2 AskPreVote
+            1>2 RequestPreVote
             2>1 PreVote yes
-            1>2 AskVote
-            2>1 Vote
+            1>2 RequestVote
+            2>1 VoteGranted
             1>2 Probe at 0
-            2>1 Appended
+            2>1 AppendResponse
             1>2 Append [1]
-            2>1 Appended
+            2>1 AppendResponse
             1>2 Append []
             """);
     assertThat(fresh.member(1).raft.isEstablished()).isTrue();
@@ -40,7 +40,7 @@ class ElectionTest {
   void memberThatLosesOnlyItsLinkToTheLeaderCannotDeposeIt() {
     group.cut(3, 1);
 
-    assertThat(group.runMillis(2_000).lines()).containsOnly("3>2 AskPreVote", "2>3 PreVote no");
+    assertThat(group.runMillis(2_000).lines()).containsOnly("3>2 RequestPreVote", "2>3 PreVote no");
 
     group.mend(3, 1);
     group.deliver();
@@ -91,9 +91,9 @@ class ElectionTest {
     assertThat(group.runMillis(75))
         .startsWith(
             """
-            2>3 AskPreVote
+            2>3 RequestPreVote
             3>2 PreVote no
-            3>2 AskPreVote
+            3>2 RequestPreVote
             2>3 PreVote yes
             """);
     assertThat(third.raft.isEstablished()).isTrue();
@@ -109,7 +109,8 @@ class ElectionTest {
     assertThat(first.raft.isAccepting()).isFalse();
 
     assertThat(group.deliver())
-        .containsSubsequence("1>3 Append [2]", "1>3 TakeOver", "3>1 AskVote", "1>3 Vote")
+        .containsSubsequence(
+            "1>3 Append [2]", "1>3 TimeoutNow", "3>1 RequestVote", "1>3 VoteGranted")
         .doesNotContain("PreVote");
     assertThat(third.raft.isLeader()).isTrue();
     assertThat(third.terms()).containsExactly(1L, 1L, 2L);
@@ -132,7 +133,7 @@ class ElectionTest {
     group.cut(3, 1, 2);
     third.restart(1_000);
     group.mend(3, 1, 2);
-    assertThat(group.deliver()).isEqualTo("1>3 Probe at 1\n3>1 Outdated\n");
+    assertThat(group.deliver()).isEqualTo("1>3 Probe at 1\n3>1 StaleTerm\n");
 
     long index = first.propose();
     group.runMillis(1_000);

@@ -15,7 +15,7 @@ class ReplicationTest {
   void anyTwoDisksCommitAndOneDoesNot() {
     first.frozen = second.frozen = true;
     long index = first.propose();
-    assertThat(group.deliver()).isEqualTo("1>2 Append [2]\n1>3 Append [2]\n3>1 Appended\n");
+    assertThat(group.deliver()).isEqualTo("1>2 Append [2]\n1>3 Append [2]\n3>1 AppendResponse\n");
     assertThat(first.commitIndex()).isLessThan(index);
 
     second.frozen = false;
@@ -41,11 +41,11 @@ class ReplicationTest {
         .isEqualTo(
             """
             3>1 Probe at 6
-            1>3 Rejected
+            1>3 AppendRejected
             3>1 Probe at 1
-            1>3 Appended
+            1>3 AppendResponse
             3>1 Append [2, 3, 4, 5, 6]
-            1>3 Appended
+            1>3 AppendResponse
             """);
     assertThat(first.terms()).containsExactly(1L, 2L, 2L, 2L, 2L, 3L);
   }
@@ -63,11 +63,11 @@ class ReplicationTest {
         .isEqualTo(
             """
             1>3 Probe at 7
-            3>1 Rejected
-            1>3 Install
-            3>1 Appended
+            3>1 AppendRejected
+            1>3 InstallSnapshot
+            3>1 AppendResponse
             1>3 Append [6, 7]
-            3>1 Appended
+            3>1 AppendResponse
             """);
     assertThat(third.baseIndex()).isEqualTo(5);
     assertThat(third.commitIndex()).isEqualTo(7);

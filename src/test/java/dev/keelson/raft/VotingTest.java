@@ -108,7 +108,7 @@ class VotingTest {
         1, new InstallSnapshot(1, 5, 1, 7, second.raft.membership(), ByteBuffer.allocate(0)));
     group.cut(1, 2, 3);
 
-    assertThat(group.runMillis(500)).doesNotContain("2>3 AskPreVote");
+    assertThat(group.runMillis(500)).doesNotContain("2>3 RequestPreVote");
   }
 
   @Test
