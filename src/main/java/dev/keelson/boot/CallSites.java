@@ -11,10 +11,11 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
- * Rehearses the linking of a class's lambdas, pattern switches and record methods. The JVM links
- * each when it first runs, in a millisecond or more, and a node's first hand-off runs dozens for
- * the first time. A call site cannot be linked in advance, but linking a twin of it leaves the
- * JVM's method handle forms cached and its linker compiled, which is most of the cost.
+ * Warms up the linking of a class's lambdas, pattern switches and record methods. The JVM links
+ * each call site when it first runs, in a millisecond or more, and a node's first leadership
+ * transfer runs dozens for the first time. A call site cannot be linked in advance, but linking an
+ * identical one leaves the JVM's method handle forms cached and its linker compiled, which is most
+ * of the cost.
  */
 public final class CallSites implements BiConsumer<Class<?>, byte[]> {
   @Override

@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  * One group's cycle of rebalances, in Kafka's classic protocol: all members join, one of them
  * assigns the partitions, and all sync to learn their share.
  *
- * <p>A successor may load any prefix of the facts written here, so their order matters: the phase
- * is JOINING before the roster changes, and STABLE only after every assignment.
+ * <p>The next coordinator may load any prefix of the records written here, so their order matters:
+ * the phase is JOINING before the members change, and STABLE only after every assignment is
+ * written.
  */
 final class ClassicGroup {
   static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
@@ -60,17 +61,21 @@ final class ClassicGroup {
     return summary;
   }
 
-  /** With no members and no timers, all there is to know of it is in the table. */
+  /**
+   * An empty group has no members and no timers, so all of its state is in the table and this
+   * object can be dropped.
+   */
   boolean isEmpty() {
     return summary.phase() == Phase.EMPTY;
   }
 
-  /** Takes in a member that {@link JoinValidator} has passed, new or not. */
+  /** Adds or updates a member that {@link JoinValidator} has accepted. */
   void join(
       Membership applicant, String protocolType, GroupReply<? super JoinGroupResponseData> reply) {
     GroupMember known = members.inSlot(applicant.slot());
-    boolean restarted = known != null && !known.membership.memberId().equals(applicant.memberId());
-    boolean undisturbed = known != null && fitsGeneration(known.membership, applicant, restarted);
+    boolean restarted =
+        known != null && !known.membership().memberId().equals(applicant.memberId());
+    boolean undisturbed = known != null && fitsGeneration(known.membership(), applicant, restarted);
     if (known != null) {
       known.interrupt(
           restarted ? Errors.FENCED_INSTANCE_ID : Errors.REBALANCE_IN_PROGRESS, loop.nanos());
@@ -83,7 +88,7 @@ final class ClassicGroup {
       beginRebalance();
     }
     GroupMember member = members.put(applicant);
-    member.joining = reply;
+    member.awaitJoin(reply);
     if (undisturbed) {
       member.answerJoin(joinResponse(member), loop.nanos());
     } else {
@@ -92,9 +97,10 @@ final class ClassicGroup {
   }
 
   /**
-   * Whether a member that joins again can be told the present generation: it has missed an answer,
-   * or is static and has restarted with the same wishes. A stable group's leader otherwise joins
-   * because it wants to assign again.
+   * Whether a member that joins again can be given the present generation with no rebalance. That
+   * is so if it only missed an answer, or if it is a static member that restarted with the same
+   * topics. The exception is the leader of a stable group, which joins because it wants to assign
+   * again.
    */
   private boolean fitsGeneration(Membership known, Membership applicant, boolean restarted) {
     boolean unchanged = !restarted && known.protocols().equals(applicant.protocols());
@@ -120,10 +126,10 @@ final class ClassicGroup {
       reply.refuse(Errors.INCONSISTENT_GROUP_PROTOCOL);
     } else {
       member.interrupt(Errors.REBALANCE_IN_PROGRESS, loop.nanos());
-      member.syncing = reply;
+      member.awaitSync(reply);
       if (summary.phase() == Phase.STABLE) {
         member.answerSync(syncResponse(member), loop.nanos());
-      } else if (leads(member.membership)) {
+      } else if (leads(member.membership())) {
         assign(member, request);
       }
     }
@@ -136,8 +142,8 @@ final class ClassicGroup {
         members.all().stream()
             .map(
                 m ->
-                    m.membership.withAssignment(
-                        shares.getOrDefault(m.membership.memberId(), NO_BYTES)))
+                    m.membership()
+                        .withAssignment(shares.getOrDefault(m.membership().memberId(), NO_BYTES)))
             .toList();
     if (shares.values().stream().anyMatch(share -> share.remaining() > GroupLimits.MEMBER_BYTES)
         || !state.table().hasRoom(id, assigned.stream().mapToLong(members::growthBytes).sum())) {
@@ -157,7 +163,10 @@ final class ClassicGroup {
         : error;
   }
 
-  /** A member may commit as it gives up its partitions, but not before it has been given any. */
+  /**
+   * A member may commit while it gives up its partitions (JOINING), but not while it waits for its
+   * new assignment (SYNCING).
+   */
   Errors mayCommit(String memberId, @Nullable String instance, int generation) {
     if (generation < 0 && isEmpty()) {
       return Errors.NONE;
@@ -180,7 +189,10 @@ final class ClassicGroup {
     return Errors.NONE;
   }
 
-  /** An administrator removes a static member by its name alone. */
+  /**
+   * Removes a member. An administrator names a static member by its instance ID alone, with an
+   * empty member ID.
+   */
   Errors leave(String memberId, @Nullable String instance) {
     GroupMember member =
         memberId.isEmpty()
@@ -217,7 +229,7 @@ final class ClassicGroup {
     }
   }
 
-  /** Starts the next generation, if every member has joined or had its time. */
+  /** Starts the next generation, if every member has joined or the rebalance timeout has passed. */
   private void advance() {
     if (summary.phase() != Phase.JOINING
         || (!members.isEmpty() && loop.nanos() < initialDelayEndNanos)
@@ -225,13 +237,13 @@ final class ClassicGroup {
       return;
     }
     // A static member that is late keeps its place for as long as its session.
-    evict(member -> !member.isWaiting() && member.membership.instance() == null);
+    evict(member -> !member.isWaiting() && member.membership().instance() == null);
     GroupMember leader = members.inSlot(summary.leaderSlot());
     if (leader == null || !leader.isWaiting()) {
       leader = members.all().stream().filter(GroupMember::isWaiting).findFirst().orElse(null);
     }
     if (leader != null) {
-      enterNextGeneration(Phase.SYNCING, members.selectProtocol(), leader.membership.slot());
+      enterNextGeneration(Phase.SYNCING, members.selectProtocol(), leader.membership().slot());
       members.all().forEach(member -> member.answerJoin(joinResponse(member), loop.nanos()));
     } else if (members.isEmpty()) {
       enterNextGeneration(Phase.EMPTY, "", "");
@@ -241,7 +253,7 @@ final class ClassicGroup {
   private boolean isOverdue() {
     long allowedMillis =
         members.all().stream()
-            .mapToLong(member -> member.membership.rebalanceMillis())
+            .mapToLong(member -> member.membership().rebalanceMillis())
             .max()
             .orElse(0);
     return loop.nanos() - phaseBeganNanos > Nanos.millis(allowedMillis);
@@ -271,8 +283,8 @@ final class ClassicGroup {
     for (GroupMember other : assigns ? members.all() : List.<GroupMember>of()) {
       subscriptions.add(
           new JoinGroupResponseMember()
-              .setMemberId(other.membership.memberId())
-              .setGroupInstanceId(other.membership.instance())
+              .setMemberId(other.membership().memberId())
+              .setGroupInstanceId(other.membership().instance())
               .setMetadata(subscriptionOf(other)));
     }
     return new JoinGroupResponseData()
@@ -280,8 +292,8 @@ final class ClassicGroup {
         .setProtocolType(summary.protocolType())
         .setProtocolName(summary.protocol())
         .setLeader(
-            leader == null || (member == leader && !assigns) ? "" : leader.membership.memberId())
-        .setMemberId(member.membership.memberId())
+            leader == null || (member == leader && !assigns) ? "" : leader.membership().memberId())
+        .setMemberId(member.membership().memberId())
         .setMembers(subscriptions);
   }
 
@@ -289,7 +301,7 @@ final class ClassicGroup {
     return new SyncGroupResponseData()
         .setProtocolType(summary.protocolType())
         .setProtocolName(summary.protocol())
-        .setAssignment(Utils.toArray(member.membership.assignment()));
+        .setAssignment(Utils.toArray(member.membership().assignment()));
   }
 
   DescribedGroup describe() {
@@ -303,13 +315,13 @@ final class ClassicGroup {
     for (GroupMember member : members.all()) {
       var entry =
           new DescribedGroupMember()
-              .setMemberId(member.membership.memberId())
-              .setGroupInstanceId(member.membership.instance())
-              .setClientId(member.membership.caller().clientId())
-              .setClientHost(member.membership.caller().host());
+              .setMemberId(member.membership().memberId())
+              .setGroupInstanceId(member.membership().instance())
+              .setClientId(member.membership().caller().clientId())
+              .setClientHost(member.membership().caller().host());
       if (stable) {
         entry.setMemberMetadata(subscriptionOf(member));
-        entry.setMemberAssignment(Utils.toArray(member.membership.assignment()));
+        entry.setMemberAssignment(Utils.toArray(member.membership().assignment()));
       }
       described.members().add(entry);
     }
@@ -317,7 +329,7 @@ final class ClassicGroup {
   }
 
   private byte[] subscriptionOf(GroupMember member) {
-    ByteBuffer metadata = member.membership.metadataFor(summary.protocol());
+    ByteBuffer metadata = member.membership().metadataFor(summary.protocol());
     return Utils.toArray(metadata == null ? NO_BYTES : metadata);
   }
 

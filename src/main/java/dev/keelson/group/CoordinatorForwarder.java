@@ -64,7 +64,10 @@ final class CoordinatorForwarder {
   private @Nullable Target target;
   private boolean searching;
 
-  /** Counts searches. What was sent before the latest began is no longer listened to. */
+  /**
+   * Numbers the searches for the coordinator. Answers to what was sent before the latest search
+   * began are ignored.
+   */
   private long search;
 
   CoordinatorForwarder(
@@ -130,7 +133,10 @@ final class CoordinatorForwarder {
     probe(++search, loop.nanos());
   }
 
-  /** Asks every replica, since they learn of a hand-off sooner than gossip can tell of it. */
+  /**
+   * Asks every replica whether it is the coordinator, since replicas learn of a leadership transfer
+   * sooner than gossip reports it.
+   */
   private void probe(long thisSearch, long beganNanos) {
     if (thisSearch != search || !searching) {
       return;
@@ -165,7 +171,8 @@ final class CoordinatorForwarder {
     target = coordinator;
     searching = false;
     for (PendingRequest request : pending) {
-      // A coordinator that is on this node already is found within the cycle.
+      // A request counts as held only if it waited beyond the cycle in which it arrived. A
+      // coordinator that is already on this node is found within that cycle.
       if (loop.nanos() > request.takenAtNanos) {
         Envelope.markHeld(request.message);
       }

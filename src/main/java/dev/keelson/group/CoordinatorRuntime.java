@@ -18,16 +18,16 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Stands in front of a {@link GroupCoordinator} for one leadership, and decides when each request
- * may start and when its answer may leave. Requests start in order, once the ledger is loaded. An
- * answer leaves once all that it could reflect is saved. If the leadership ends first, it is
- * NOT_COORDINATOR.
+ * Runs a {@link GroupCoordinator} for as long as this node leads its partition, and decides when
+ * each request may start and when its answer may be sent. Requests start in order, once the {@link
+ * GroupStateLog} is loaded. An answer is sent once every change that it could reflect is committed.
+ * If the leadership ends first, the answer is NOT_COORDINATOR.
  */
 final class CoordinatorRuntime {
 
   private static final int REQUEST_OVERHEAD_BYTES = 256;
 
-  /** Tells this leadership from every other, on this node or another. */
+  /** A random number that tells this coordinator from all earlier and later ones, on any node. */
   final long id;
 
   private final Loop loop;
@@ -104,7 +104,8 @@ final class CoordinatorRuntime {
         && unstarted.element().envelope.metadataVersion() <= cluster.metadata().version()) {
       OpenRequest request = unstarted.remove();
       if (request.mayHaveLongAnswer() && !budget.hasRoomFor(-request.weightBytes)) {
-        // Such requests are small, so any number may have been let in while none could start.
+        // Requests with long answers are small themselves, so any number of them may have been
+        // admitted while none could start. Their answers must fit the budget too.
         request.send(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
       } else {
         coordinator.handle(request.envelope, request);
@@ -152,11 +153,12 @@ final class CoordinatorRuntime {
       weightBytes += answer.remaining();
       budget.charge(answer.remaining());
       if (api() == ApiKeys.HEARTBEAT) {
-        // It promises nothing that must last, so no disk may hold it up.
+        // A heartbeat's answer promises nothing durable, so it must not wait for a disk.
         send(answer);
       } else {
-        // Saving a batch that is appended after now proves that this node still led. If there is
-        // none to come, a majority must be asked, or a deposed leader could give a stale answer.
+        // A deposed leader could give a stale answer. Committing a batch that is appended after
+        // now proves that this node still leads. If no such batch is coming, ask a majority
+        // (ReadIndex).
         boolean proven = state.hasUnsentChanges();
         state.whenSaved(proven ? () -> send(answer) : () -> confirmAndSend(answer));
       }

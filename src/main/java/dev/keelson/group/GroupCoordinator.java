@@ -35,8 +35,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Carries out requests on the groups of one partition. It acts and answers as if every change were
- * saved at once: its {@link CoordinatorRuntime} holds the answers back. Each request names one
- * group.
+ * committed at once, and its {@link CoordinatorRuntime} holds each answer back until that is true.
+ * Each request names one group.
  */
 final class GroupCoordinator {
   private static final long REBALANCE_TICK_NANOS = Nanos.millis(50);
@@ -50,7 +50,10 @@ final class GroupCoordinator {
   private final GroupRecordTable table;
   private final OffsetManager offsets;
 
-  /** The groups that are not empty, and have been touched in this leadership. */
+  /**
+   * The groups that have members, and that have been used since this node became the leader. Only
+   * these have a timer running.
+   */
   private final Map<String, ClassicGroup> activeGroups = new HashMap<>();
 
   GroupCoordinator(Loop loop, Cluster cluster, LeaderHandle leadership, GroupStateLog state) {
@@ -161,7 +164,11 @@ final class GroupCoordinator {
     }
   }
 
-  /** The offset of a deleted topic would make a consumer skip the start of its namesake. */
+  /**
+   * Answers once this node has checked that its metadata is current. Stale metadata could let it
+   * give out the offset of a deleted topic, and a consumer would then skip the start of a new topic
+   * with the same name.
+   */
   private void fetchOffsets(
       OffsetFetchRequestData request, GroupReply<ApiMessage> reply, long deadlineNanos) {
     if (cluster.isSyncedWithController()) {

@@ -16,8 +16,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Walks a ledger once a minute, a little at a time. It removes expired offsets, those of deleted
- * topics and idle groups, and wakes the groups that have members, who may all be dead.
+ * Walks one partition's records once a minute, a few at a time. It removes expired offsets, the
+ * offsets of deleted topics, and groups that have long been empty. It also activates each group
+ * that has members, so that their sessions expire even if none of them ever calls this coordinator.
  */
 record GroupExpiry(
     Loop loop,

@@ -7,11 +7,14 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** A membership, with what only its present coordinator knows: its session and what it awaits. */
+/**
+ * A member's durable {@link Membership}, with what only the present coordinator knows: when it last
+ * heard from the member, and which of the member's requests it is holding.
+ */
 final class GroupMember {
-  Membership membership;
-  @Nullable GroupReply<? super JoinGroupResponseData> joining;
-  @Nullable GroupReply<? super SyncGroupResponseData> syncing;
+  private Membership membership;
+  private @Nullable GroupReply<? super JoinGroupResponseData> joining;
+  private @Nullable GroupReply<? super SyncGroupResponseData> syncing;
   private long heardNanos;
 
   GroupMember(Membership membership, long nowNanos) {
@@ -19,11 +22,33 @@ final class GroupMember {
     this.heardNanos = nowNanos;
   }
 
+  Membership membership() {
+    return membership;
+  }
+
+  void update(Membership next) {
+    membership = next;
+  }
+
+  /** Holds the member's JoinGroup request until {@link #answerJoin} or {@link #interrupt}. */
+  void awaitJoin(GroupReply<? super JoinGroupResponseData> reply) {
+    joining = reply;
+  }
+
+  /** Holds the member's SyncGroup request until {@link #answerSync} or {@link #interrupt}. */
+  void awaitSync(GroupReply<? super SyncGroupResponseData> reply) {
+    syncing = reply;
+  }
+
+  /** Starts the session timeout again. */
   void heard(long nowNanos) {
     heardNanos = nowNanos;
   }
 
-  /** A member that waits for an answer sends no heartbeats, and is excused. */
+  /**
+   * Whether a request of this member is held. It sends no heartbeats meanwhile, so its session does
+   * not expire.
+   */
   boolean isWaiting() {
     return joining != null || syncing != null;
   }
@@ -48,7 +73,7 @@ final class GroupMember {
     }
   }
 
-  /** Fails whatever it is waiting for. */
+  /** Answers any held request with {@code error}. */
   void interrupt(Errors error, long nowNanos) {
     answerJoin(new JoinGroupResponseData().setErrorCode(error.code()), nowNanos);
     answerSync(new SyncGroupResponseData().setErrorCode(error.code()), nowNanos);

@@ -18,14 +18,20 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Who is in a group, and what they offer and subscribe to. Changes are written to the ledger. */
+/**
+ * The members of one group, with the protocols that they offer and the topics that they subscribe
+ * to. Changes are written to the {@link GroupStateLog}.
+ */
 final class GroupMembers {
   private final String group;
   private final Loop loop;
   private final GroupStateLog state;
   private final Map<String, GroupMember> bySlot = new TreeMap<>();
 
-  /** Every session starts afresh: nobody is blamed for what an earlier coordinator did not hear. */
+  /**
+   * Loads the members. Every session starts afresh, since this coordinator cannot know when the
+   * previous one last heard from them.
+   */
   GroupMembers(String group, Loop loop, GroupStateLog state) {
     this.group = group;
     this.loop = loop;
@@ -51,13 +57,13 @@ final class GroupMembers {
   @Nullable GroupMember find(String memberId, @Nullable String instance) {
     GroupMember member = bySlot.get(Membership.slot(memberId, instance));
     if (member == null && instance == null) {
-      // Old versions of a request cannot carry a static member's name.
+      // Old versions of a request cannot carry a static member's instance ID.
       return all().stream()
-          .filter(m -> m.membership.memberId().equals(memberId))
+          .filter(m -> m.membership().memberId().equals(memberId))
           .findAny()
           .orElse(null);
     }
-    return member != null && member.membership.memberId().equals(memberId) ? member : null;
+    return member != null && member.membership().memberId().equals(memberId) ? member : null;
   }
 
   Errors whyNotFound(@Nullable String instance) {
@@ -76,20 +82,20 @@ final class GroupMembers {
   /** Adds a member, or updates the one in its slot. */
   GroupMember put(Membership membership) {
     GroupMember member = bySlot.get(membership.slot());
-    if (member == null || !member.membership.equals(membership)) {
+    if (member == null || !member.membership().equals(membership)) {
       state.put(GroupRecordKey.membership(group, membership.slot()), membership);
     }
     if (member == null) {
       member = new GroupMember(membership, loop.nanos());
       bySlot.put(membership.slot(), member);
     }
-    member.membership = membership;
+    member.update(membership);
     return member;
   }
 
   void remove(GroupMember member) {
-    bySlot.remove(member.membership.slot());
-    state.put(GroupRecordKey.membership(group, member.membership.slot()), null);
+    bySlot.remove(member.membership().slot());
+    state.put(GroupRecordKey.membership(group, member.membership().slot()), null);
     member.interrupt(Errors.UNKNOWN_MEMBER_ID, loop.nanos());
   }
 
@@ -103,13 +109,13 @@ final class GroupMembers {
   /** Of the protocols common to all, the first choice of the most members. */
   String selectProtocol() {
     Map<String, Integer> votes = new LinkedHashMap<>();
-    for (Protocol protocol : all().iterator().next().membership.protocols()) {
+    for (Protocol protocol : all().iterator().next().membership().protocols()) {
       if (all().stream().allMatch(member -> offers(member, protocol.name()))) {
         votes.put(protocol.name(), 0);
       }
     }
     for (GroupMember member : all()) {
-      member.membership.protocols().stream()
+      member.membership().protocols().stream()
           .filter(protocol -> votes.containsKey(protocol.name()))
           .findFirst()
           .ifPresent(protocol -> votes.merge(protocol.name(), 1, Integer::sum));
@@ -120,7 +126,7 @@ final class GroupMembers {
   /** The topics that any member reads, if the members are consumers. */
   Set<String> subscribedTopics() {
     Set<String> topics = new HashSet<>();
-    all().forEach(member -> topics.addAll(topicsOf(member.membership)));
+    all().forEach(member -> topics.addAll(topicsOf(member.membership())));
     return topics;
   }
 
@@ -136,6 +142,6 @@ final class GroupMembers {
   }
 
   private static boolean offers(GroupMember member, String protocol) {
-    return member.membership.metadataFor(protocol) != null;
+    return member.membership().metadataFor(protocol) != null;
   }
 }

@@ -3,8 +3,9 @@ package dev.keelson.group;
 import dev.keelson.loop.HeapAccount;
 
 /**
- * The bytes of requests in progress for one partition of groups, which also count against the
- * node's. One partition may take half of the node's, so one that is stuck leaves room for the rest.
+ * Bounds the bytes of the requests in progress for one partition of groups. They also count against
+ * a budget for the whole node. One partition may take only half of that, so a partition that is
+ * stuck leaves room for the rest.
  */
 final class GroupRequestBudget {
   private final HeapAccount.Share node;

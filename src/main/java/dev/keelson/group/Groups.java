@@ -34,7 +34,11 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** A node's part in consumer groups: it coordinates some, and takes requests for all. */
+/**
+ * The entry point to consumer groups on a node. It accepts requests for any group and forwards them
+ * to the group's coordinator, and it runs a coordinator for each partition of the internal topic
+ * that this node leads.
+ */
 public final class Groups {
   /** Created on first use. It has the name that Kafka's tools know, but a format of its own. */
   public static final String TOPIC = "__consumer_offsets";
@@ -215,7 +219,10 @@ public final class Groups {
                 }));
   }
 
-  /** A short request can have a long answer, and those must not pile up in a link. */
+  /**
+   * Replaces a long answer with a refusal while much is already queued for that peer. A short
+   * request can have a long answer, so the queue would otherwise have no bound.
+   */
   private ByteBuffer unlessBacklogged(int node, ByteBuffer answer) {
     return answer.remaining() > SHORT_ANSWER_BYTES && peers.rpc().queuedBytes(node) > partitionBytes
         ? Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS)
@@ -239,7 +246,11 @@ public final class Groups {
     }
   }
 
-  /** Also tried on each call, since a leadership may begin before the metadata names its topic. */
+  /**
+   * Starts a coordinator if the partition belongs to the internal topic and has none here. This is
+   * also tried on each request, since this node may become the leader before its metadata names the
+   * topic.
+   */
   private void coordinate(@Nullable LeaderHandle leadership) {
     Topic topic = topic();
     if (leadership == null

@@ -33,8 +33,9 @@ final class JoinValidator {
         nameless
             ? envelope.caller().clientId() + "-" + HexFormat.of().toHexDigits(envelope.nonce())
             : request.memberId();
-    // An ID says in which generation it was offered, so offers need not be stored or expired. One
-    // that has ever been given partitions is of an earlier generation, and cannot get back in.
+    // A member ID that is offered to a new member names the generation in which it was
+    // offered, so offers need not be stored or expired. A member that was given partitions and
+    // then removed has an ID of an earlier generation, and so cannot rejoin with it.
     String offerSuffix = "-g" + group.summary().generation();
     GroupMember known = group.members.inSlot(Membership.slot(memberId, instance));
     Membership applicant =
@@ -45,11 +46,11 @@ final class JoinValidator {
             request.sessionTimeoutMs(),
             envelope.version() == 0 ? request.sessionTimeoutMs() : request.rebalanceTimeoutMs(),
             protocolsOf(request),
-            known == null ? ClassicGroup.NO_BYTES : known.membership.assignment());
+            known == null ? ClassicGroup.NO_BYTES : known.membership().assignment());
     boolean recognised =
         known == null
             ? instance == null && memberId.endsWith(offerSuffix)
-            : known.membership.memberId().equals(memberId);
+            : known.membership().memberId().equals(memberId);
     Errors error =
         nameless || recognised
             ? validate(group, table, applicant, request.protocolType())

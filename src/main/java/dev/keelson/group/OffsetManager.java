@@ -31,7 +31,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Commits, fetches and deletes the offsets in one ledger. */
+/** Commits, fetches and deletes the offsets of the groups in one partition. */
 final class OffsetManager {
   private final Cluster cluster;
   private final GroupStateLog state;
@@ -44,8 +44,9 @@ final class OffsetManager {
   }
 
   /**
-   * Whether a commit would take back an offset that came through another node. If it was forwarded
-   * or held, its client may meanwhile have given up and gone elsewhere.
+   * Whether a commit would lower an offset that was committed through another node. If this commit
+   * was forwarded or held, its client may meanwhile have given up on it and committed a later
+   * offset elsewhere.
    */
   boolean mayHaveBeenOvertaken(OffsetCommitRequestData request, int via) {
     for (var topic : request.topics()) {
@@ -126,7 +127,10 @@ final class OffsetManager {
     return new OffsetFetchResponseData().setTopics(List.copyOf(topics.values()));
   }
 
-  /** Each once, or a small request could ask for an answer of any size. */
+  /**
+   * The keys that a request asks for, without duplicates: by repeating a key, a small request could
+   * ask for an answer of any size.
+   */
   private Collection<GroupRecordKey> keysOf(OffsetFetchRequestData request) {
     String group = request.groupId();
     if (request.topics() == null) {

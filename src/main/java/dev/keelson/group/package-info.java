@@ -1,12 +1,21 @@
 /**
  * Consumer groups and their committed offsets. Runs on the loop.
  *
- * <p>Each group belongs to one partition of an internal topic, and whoever leads that partition is
- * its {@link dev.keelson.group.GroupCoordinator}. Everything that a coordinator knows, except who
- * is waiting and for how long, is a {@link dev.keelson.group.GroupRecord} in that partition, so its
- * successor can carry on from the middle of a rebalance. Any node takes any group's requests, and
- * its {@link dev.keelson.group.CoordinatorForwarder} follows the coordinator from node to node on
- * the client's behalf.
+ * <p>Each group belongs to one partition of an internal topic, and the leader of that partition is
+ * the group's coordinator. Everything that a coordinator knows, except which members are waiting
+ * and for how long, is a record in that partition (see {@code group.state}). The next coordinator
+ * can therefore carry on from the middle of a rebalance.
+ *
+ * <p>A request takes this path:
+ *
+ * <ol>
+ *   <li>{@code Groups} accepts it on any node, and puts it in an {@code Envelope}.
+ *   <li>{@code CoordinatorForwarder} sends it to the coordinator, and follows the coordinator if it
+ *       moves.
+ *   <li>{@code CoordinatorRuntime} starts it, and holds the answer until the changes are committed.
+ *   <li>{@code GroupCoordinator} carries it out, on a {@code ClassicGroup} or the {@code
+ *       OffsetManager}.
+ * </ol>
  */
 @NullMarked
 package dev.keelson.group;

@@ -1,6 +1,7 @@
 /**
- * An SLF4J provider that never makes its caller wait: lines are queued, or dropped, and one thread
- * of its own writes them to standard error.
+ * An SLF4J provider that never makes its caller wait. Any thread may log: its line is queued, or
+ * dropped if the queue is full, and the thread {@code keelson-log} writes the queue to standard
+ * error.
  */
 @NullMarked
 package dev.keelson.logging;

@@ -5,17 +5,20 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's disk as the loop sees it. Every change to every log, and every note, goes into one
- * write-ahead log in the order of the calls, so a power cut leaves a prefix of them. What a cycle
- * wrote is handed to the disk at its end. No call blocks, and no callback runs inside the call that
- * asked for it.
+ * A node's disk as the loop sees it. It holds a log for each replica, and <i>notes</i>: small
+ * values under string keys that belong to the node as a whole.
+ *
+ * <p>Every change to a log or a note goes into one write-ahead log in the order of the calls, so a
+ * power cut leaves a prefix of the changes. What the loop wrote in one cycle is handed to the disk
+ * at the end of that cycle. No call blocks, and no callback runs inside the call that asked for it.
  */
 public interface Store {
   long UNKNOWN_MOUNT = 0;
 
   /**
-   * Names this disk's memory. It is drawn at random for an empty folder, and drawn again, durably,
-   * when recovery finds the folder damaged, or finds that it is a copy.
+   * A random number that changes whenever the folder may have lost something that the node had
+   * acknowledged. It is drawn for an empty folder, and drawn again, durably, when recovery finds
+   * that the folder is damaged or is a copy.
    */
   int incarnation();
 
@@ -26,9 +29,9 @@ public interface Store {
   boolean hasNewIncarnation();
 
   /**
-   * The same for two starts only if the file system stayed mounted between them and no older log
-   * was put in, so that nothing can have been rolled back. {@link #UNKNOWN_MOUNT} where the kernel
-   * cannot say.
+   * A number that is the same for two starts only if the file system stayed mounted between them
+   * and no older write-ahead log was copied in, so that nothing can have been rolled back. {@link
+   * #UNKNOWN_MOUNT} where the kernel cannot say.
    */
   long mountId();
 
@@ -41,7 +44,7 @@ public interface Store {
   /** The newest value put under {@code key}, durable or not. */
   byte @Nullable [] note(String key);
 
-  /** Keeps a value for the node as a whole. Most are tiny; a few megabytes are allowed. */
+  /** Stores a note, replacing any with the same key. Most are tiny; a few megabytes are allowed. */
   void putNote(String key, byte[] value, Runnable whenDurable);
 
   /** The end of everything written so far, in bytes since the folder was new. */
@@ -62,7 +65,10 @@ public interface Store {
   /** How long the oldest write that is not yet durable has waited; 0 if there is none. */
   long oldestPendingWriteNanos();
 
-  /** Reports how long each write-and-fsync of the log took, after its logs have been told. */
+  /**
+   * Reports how long each write and fsync of the write-ahead log took, after the logs that it made
+   * durable have told their owners.
+   */
   void onSync(LongConsumer durationNanos);
 
   /** Makes a tiny write, so that the speed of an idle disk can be learned. */

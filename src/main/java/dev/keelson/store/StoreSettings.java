@@ -8,9 +8,9 @@ import dev.keelson.loop.Nanos;
  * @param memoryBytes the most that the newest entries of all logs take up
  * @param chunkBytes the unit in which memory is taken, and the size of a large write or read
  * @param indexStrideBytes how much of a segment lies between two points of its index
- * @param checkpointBytes how much write-ahead log a checkpoint is due after
+ * @param checkpointBytes how much the write-ahead log grows before a checkpoint is due
  * @param reserveBytes the free space below which the disk counts as full
- * @param flushIntervalNanos the longest that entries wait to be moved to segments. The other
+ * @param flushIntervalNanos the longest that entries wait to be flushed to segments. The other
  *     background work is timed in multiples of it.
  */
 public record StoreSettings(

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * segment. An entry's records take the offsets that follow those of the entries before it.
  */
 public interface StoredLog extends Log {
-  /** What the entries up to {@code index} amount to, in the owner's encoding. */
+  /** The state machine after the entries up to {@code index}, in the owner's encoding. */
   record Snapshot(long index, byte[] state) {
     public static final Snapshot EMPTY = new Snapshot(0, new byte[0]);
   }
@@ -46,7 +46,10 @@ public interface StoredLog extends Log {
     record Damaged() implements Read {}
   }
 
-  /** Who is waiting for a read. Neither kind ever delays the write-ahead log. */
+  /**
+   * How soon a read is needed. Each priority has its own disk thread, so no read delays the
+   * write-ahead log.
+   */
   enum Priority {
     URGENT,
     BACKGROUND
@@ -101,9 +104,9 @@ public interface StoredLog extends Log {
   void reset(Base base, Snapshot snapshot);
 
   /**
-   * Lets whole segments go, now and from now on, if they are older than {@code ageMillis}, beyond
-   * the newest {@code bytes}, or below {@code startOffset}. -1 means no limit. This works on a full
-   * disk too. Until the first call nothing is dropped.
+   * Sets the retention. Whole segments are deleted once they are older than {@code ageMillis},
+   * beyond the newest {@code bytes}, or below {@code startOffset}. -1 means no limit. This works on
+   * a full disk too. Until the first call nothing is deleted.
    */
   void retain(long ageMillis, long bytes, long startOffset);
 
@@ -111,9 +114,10 @@ public interface StoredLog extends Log {
   void repair(List<Entry> entries, Runnable whenWritten);
 
   /**
-   * Gets past damage that no peer can mend, because retention has taken those entries there: this
-   * log will soon begin at the peer's base too. To find that place it needs some of the peer's
-   * entries, in order from the base on. Returns the index of the next that it needs, or 0.
+   * Gets past damage that no peer can repair, because retention has already removed those entries
+   * from the peers. This log will soon begin at the peer's base too. To find that place in its own
+   * segment it needs some of the peer's entries, in order from the base on. Returns the index of
+   * the next entry that it needs, or 0 if it needs no more.
    */
   long startAt(Base peersBase, List<Entry> entries);
 

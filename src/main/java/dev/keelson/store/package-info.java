@@ -1,16 +1,18 @@
 /**
- * What a node keeps on its disk: one write-ahead log for all partitions, and segments behind it.
- * Called on the loop; only disk threads, and start-up, touch files. See docs/storage.md.
+ * What a node keeps on its disk: one write-ahead log for all partitions, and each partition's
+ * segments behind it. This package holds the interfaces, which are called on the loop. Only disk
+ * threads, and start-up, touch files. See docs/storage.md.
+ *
+ * <p>The sub-packages, each of which imports only those after it:
  *
  * <ul>
- *   <li>Writing: {@code DiskLog} changes its {@code LogState} and appends to the {@code Wal}, whose
- *       {@code WalMemory} is also the cache. {@code WalWriter} makes that durable.
- *   <li>Behind it: {@code SegmentFlusher} moves entries to segments and frees memory, {@code
- *       Checkpointer} frees the log's files, and {@code Scrubber} finds and repairs damage.
- *   <li>Reading: {@code LogReader}, from memory or through {@code SegmentFiles}.
- *   <li>Starting: {@code StoreRecovery}, from {@code CheckpointFiles} and {@code WalReader}.
- *   <li>The outside: {@code Disk} and {@code DiskQueue}, which are real in {@code FileDisk} and
- *       {@code DiskThreads}, and slow on command in {@code FaultyDisk}.
+ *   <li>{@code engine} opens the store, recovers it, and flushes entries from memory to segments.
+ *   <li>{@code checkpoint} records the whole store, so that old write-ahead log files can be
+ *       reused.
+ *   <li>{@code log} holds one partition's log, reads it, and finds and repairs damage in it.
+ *   <li>{@code wal} is the shared write-ahead log, whose memory is also the read cache.
+ *   <li>{@code segment} is the format of the files that hold committed entries.
+ *   <li>{@code disk} is the files and threads, which the simulator replaces.
  * </ul>
  */
 @NullMarked

@@ -112,7 +112,10 @@ class CommittedOffsetsTest {
     assertThat(depot.await(reader.fetch(0))).isEqualTo(-1);
   }
 
-  /** Allows for two sweeps: one for the offsets, and one for the group that they leave bare. */
+  /**
+   * Allows for two walks of {@link GroupExpiry}: one removes the offsets, and the next the group
+   * that is left with none.
+   */
   private void passTime(Duration duration) {
     depot.skip(duration);
     depot.cluster.runFor(seconds(125));

@@ -65,7 +65,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The group APIs as bytes, through the door of the coordinator's node. */
+/** The group APIs as bytes, through the Kafka listener of the coordinator's node. */
 class GroupApisTest {
   private final GroupCluster depot = new GroupCluster();
   private final SimNode node = depot.coordinator();

@@ -19,7 +19,7 @@ import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Three simulated nodes, the topic "scans", and the stream of the group "dispatch". */
+/** Three simulated nodes, the topic "scans", and the partition that holds the group "dispatch". */
 final class GroupCluster {
   static final String GROUP = "dispatch";
   static final String TOPIC = "scans";

@@ -142,7 +142,10 @@ class MovingCoordinatorTest {
     assertThat(depot.await(north.fetch(0))).isEqualTo(1);
   }
 
-  /** Slows the coordinator's disk until it hands off; writes to the stream make it notice. */
+  /**
+   * Slows the coordinator's disk until it transfers its leadership. Writes to the partition make it
+   * notice.
+   */
   private void moveCoordinator() {
     SimNode slow = depot.coordinator();
     slow.disk().setSyncNanos(seconds(2));

@@ -30,7 +30,7 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** A consumer that sends what a story tells it to, to one node, and retries nothing. */
+/** A consumer that sends only what a test tells it to, to one node, and retries nothing. */
 final class ScriptedConsumer {
   /** What {@link #fetch} gives for an error. */
   static final long REFUSED = -2;

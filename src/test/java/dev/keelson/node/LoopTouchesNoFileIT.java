@@ -40,7 +40,7 @@ class LoopTouchesNoFileIT {
   void whateverANodeIsAskedToDo() throws Exception {
     Strace diskThread;
     try (var cluster = new SecureCluster(scratch.resolve("secrets"), 3, this::watch)) {
-      diskThread = new Strace(cluster.nodes().node(1).pid(), "disk-spill", scratch.resolve("disk"));
+      diskThread = new Strace(cluster.nodes().node(1).pid(), "disk-flush", scratch.resolve("disk"));
       cluster.keelson("stream create scans --partitions " + PARTITIONS);
       publishWithEveryCodec(cluster);
       consume(cluster);

@@ -4,14 +4,19 @@ import dev.keelson.partition.LeaderHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a ledger's partition short, by writing every live fact again and trimming what came before.
+ * Keeps the partition behind a {@link GroupStateLog} short, by writing every live record again and
+ * trimming what came before.
  *
- * <p>The copies go a piece at a time through the same queue as live changes, and each is the fact
- * as it stands at its place in that queue. So they change nothing, and a compaction can be
- * abandoned at any point. Once the last is saved, every fact has been written since the cut.
+ * <p>The copies go a piece at a time through the same queue as live changes, and each holds the
+ * record's value at its place in that queue. So they change nothing, and a compaction can be
+ * abandoned at any point. Once the last copy is committed, every live record lies after the offset
+ * at which the compaction began, and the partition is trimmed to there.
  */
 public final class Compaction {
-  /** Kept small, because commits wait while a new coordinator reads the partition. */
+  /**
+   * How much the partition may grow beyond its live records before a compaction. Kept small,
+   * because commits wait while a new coordinator reads the partition.
+   */
   private static final int SLACK_BYTES = 32 << 10;
 
   private final GroupStateLog state;
@@ -25,7 +30,7 @@ public final class Compaction {
   }
 
   public void startIfDue() {
-    // A fact weighs two or three times what it takes in the partition.
+    // A record's weight in memory is two or three times its size in the partition.
     long dueBytes = state.table().weightBytes() * 3 / 2 + SLACK_BYTES;
     if (!running && state.loggedBytes() - trimmedBytes > dueBytes) {
       running = true;

@@ -12,7 +12,7 @@ public final class GroupLimits {
   /** For a member's subscriptions together, and again for its assignment. */
   public static final int MEMBER_BYTES = 1 << 20;
 
-  /** For the facts in one partition, on a node that has memory enough. */
+  /** For the records in one partition, on a node that has memory enough. */
   public static final int MAX_PARTITION_BYTES = 32 << 20;
 
   private static final int MAX_GROUP_BYTES = 8 << 20;
@@ -28,7 +28,9 @@ public final class GroupLimits {
 
   private GroupLimits() {}
 
-  /** A group's members and offsets together; so also the most that one answer holds. */
+  /**
+   * The limit on one group's members and offsets together, and so also on the size of one answer.
+   */
   public static long groupBytes(long partitionBytes) {
     return Math.min(MAX_GROUP_BYTES, partitionBytes - partitionBytes / 4);
   }

@@ -5,11 +5,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thing that is durably known of a group. A fact replaces the last with the same {@link
- * GroupRecordKey}, so writing it again does no harm: retries and compaction both rest on that.
+ * One piece of a group's durable state. A record replaces the previous one with the same {@link
+ * GroupRecordKey}, so writing it again does no harm. Retries and compaction both rely on that.
  */
 public sealed interface GroupRecord {
-  /** What a fact costs in a table besides its strings, roughly. */
+  /** What a record costs in a table besides its strings, roughly. */
   int OVERHEAD_BYTES = 160;
 
   /** The memory to charge for it. */
@@ -90,7 +90,11 @@ public sealed interface GroupRecord {
       ByteBuffer assignment)
       implements GroupRecord {
 
-    /** A static member's slot outlasts its member IDs, so that one write replaces it. */
+    /**
+     * The key under which a member is stored in its group. For a static member it is the instance
+     * ID, which outlasts its member IDs, so that one write replaces the old member with the
+     * restarted one.
+     */
     public static String slot(String memberId, @Nullable String instance) {
       return instance == null ? "m" + memberId : "i" + instance;
     }

@@ -19,7 +19,9 @@ import java.util.function.BiConsumer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** How a change is stored as a record's value: a version, a key, and the fact unless it is gone. */
+/**
+ * How a change is stored as a record's value: a version, a key, and the record unless it is gone.
+ */
 final class GroupRecordFormat {
   private static final byte VERSION = 1;
 

@@ -13,7 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The latest fact for each key in one partition, and what they weigh. */
+/** The latest record for each key in one partition, and what they weigh. */
 public final class GroupRecordTable {
   private final NavigableMap<GroupRecordKey, GroupRecord> records = new TreeMap<>();
   private final NavigableMap<String, Summary> summaries = new TreeMap<>();
@@ -26,7 +26,7 @@ public final class GroupRecordTable {
     this.limitBytes = limitBytes;
   }
 
-  /** Sets a fact, or with null removes it. */
+  /** Sets a record, or with null removes it. */
   public void apply(GroupRecordKey key, @Nullable GroupRecord record) {
     int growthBytes = growthBytes(key, record);
     weightBytes += growthBytes;
@@ -54,7 +54,10 @@ public final class GroupRecordTable {
     return weightBytes(key, record) - weightBytes(key, records.get(key));
   }
 
-  /** What does not grow always fits, so that a full partition still serves the groups it has. */
+  /**
+   * Whether a change stays within the limits. A change that adds no bytes always fits, so that a
+   * full partition still serves the groups that it has.
+   */
   public boolean hasRoom(String group, long growthBytes) {
     return growthBytes <= 0
         || (bytesByGroup.getOrDefault(group, 0) + growthBytes <= GroupLimits.groupBytes(limitBytes)
@@ -63,7 +66,7 @@ public final class GroupRecordTable {
                 || summaries.size() < GroupLimits.GROUPS_PER_PARTITION));
   }
 
-  /** The latest time in any fact that it has held. */
+  /** The latest time in any record that it has held. */
   long latestMillis() {
     return latestMillis;
   }
@@ -110,7 +113,7 @@ public final class GroupRecordTable {
     }
   }
 
-  /** The next fact, or with null the first: a way to walk the table while it changes. */
+  /** The next record, or with null the first: a way to walk the table while it changes. */
   public Map.@Nullable Entry<GroupRecordKey, GroupRecord> after(@Nullable GroupRecordKey key) {
     return key == null ? records.firstEntry() : records.higherEntry(key);
   }

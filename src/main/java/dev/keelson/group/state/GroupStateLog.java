@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * so the table never has to be rolled back, and a successor always loads a prefix of the changes.
  */
 public final class GroupStateLog {
-  /** The most that is read, or gathered into a batch, in one turn of the loop. */
+  /** The most that is read, or gathered into a batch, in one cycle of the loop. */
   static final int PIECE_BYTES = 64 << 10;
 
   public static final long RETRY_NANOS = Nanos.millis(20);
@@ -58,7 +58,8 @@ public final class GroupStateLog {
   }
 
   /**
-   * The time for facts. Each coordinator goes on from the latest that it finds in the partition.
+   * The clock for the times in records. It is not the wall clock: each coordinator goes on from the
+   * latest time that it finds in the partition.
    */
   public long nowMillis() {
     return clock.millis();
@@ -69,7 +70,7 @@ public final class GroupStateLog {
     return table;
   }
 
-  /** Sets a fact, or with null removes it. */
+  /** Sets a record, or with null removes it. */
   public void put(GroupRecordKey key, @Nullable GroupRecord record) {
     table.apply(key, record);
     byte[] change = GroupRecordFormat.encode(key, record);

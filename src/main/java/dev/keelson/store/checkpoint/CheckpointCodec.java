@@ -27,8 +27,8 @@ import java.util.zip.CheckedOutputStream;
 /** The layout of a checkpoint. Reading trusts no length until the checksum at the end is seen. */
 public final class CheckpointCodec {
   /**
-   * A checkpoint that has been read. Its logs are not in it as images, but beside it, ready for the
-   * write-ahead log's changes.
+   * A checkpoint that has been read. Its own list of log images is empty: the logs are in {@code
+   * logs}, ready for the write-ahead log to be replayed on them.
    */
   public record Loaded(Checkpoint checkpoint, FolderFingerprint fingerprint, List<LogState> logs) {}
 
@@ -89,7 +89,7 @@ public final class CheckpointCodec {
     out.write(bytes);
   }
 
-  /** Throws if the partition is not a whole, sound checkpoint. */
+  /** Throws if the input is not a whole, sound checkpoint. */
   static Loaded read(InputStream stream) throws IOException {
     CRC32C crc = new CRC32C();
     DataInputStream in = new DataInputStream(new CheckedInputStream(stream, crc));

@@ -41,10 +41,13 @@ public final class CheckpointFiles {
   private final int nodeId;
   private final int bufferBytes;
 
-  /** One checkpoint is on its way at a time, and the loop orders its steps. */
+  /**
+   * The number of the newest {@link FolderFingerprint}. Two disk threads use it without a lock,
+   * since only one checkpoint is written at a time and the loop orders its steps.
+   */
   private long lastFingerprint;
 
-  /** No seal in the folder has a higher number than {@code lastFingerprint}. */
+  /** No fingerprint file in the folder may have a higher number than {@code lastFingerprint}. */
   public CheckpointFiles(Disk disk, StoreSettings settings, long lastFingerprint) {
     this.lastFingerprint = lastFingerprint;
     this.disk = disk;
@@ -60,13 +63,13 @@ public final class CheckpointFiles {
     return names.stream().filter(name -> COPIES.contains(name) || DRAFTS.contains(name)).toList();
   }
 
-  /** About how much space a draft of this catalog would take. */
+  /** About how much space the drafts of a checkpoint of {@code contents} would take. */
   static long estimateBytes(StoreContents contents) {
     long bytes = FreeSpace.BLOCK_BYTES;
-    for (byte[] note : contents.notes.values()) {
+    for (byte[] note : contents.notes().values()) {
       bytes += note.length;
     }
-    for (DiskLog log : contents.logs.values()) {
+    for (DiskLog log : contents.logs()) {
       LogState state = log.state();
       bytes += state.unflushedBytes() + 2L * state.snapshot().state().length;
       bytes += 64L * (2 + state.segments().size());
@@ -74,7 +77,7 @@ public final class CheckpointFiles {
     return DRAFTS.size() * bytes;
   }
 
-  /** Writes a checkpoint that does not count yet. */
+  /** Writes both copies under temporary names. Recovery ignores them until {@link #commit}. */
   public void writeDraft(Checkpoint checkpoint) throws IOException {
     for (String name : DRAFTS) {
       disk.delete(name);
@@ -91,7 +94,10 @@ public final class CheckpointFiles {
     }
   }
 
-  /** Makes the draft count. The contents of all files that it refers to must be durable. */
+  /**
+   * Syncs the drafts and renames them over the old checkpoint. The contents of all files that the
+   * new checkpoint refers to must be durable already.
+   */
   public void commit() throws IOException {
     disk.syncTogether(
         List.of(DRAFTS.getFirst(), DRAFTS.getLast(), FolderFingerprint.name(lastFingerprint)));

@@ -44,7 +44,10 @@ public final class Checkpointer {
 
   private static final int MAX_EARLY_SYNCS = 2;
 
-  /** At this pace a checkpoint's segments are sent well before it must be hurried. */
+  /**
+   * Segments are written back at this multiple of the write-ahead log's rate, so that a checkpoint
+   * normally ends well before it has to sync at full speed.
+   */
   private static final int TIMES_LOG_RATE = 3;
 
   private static final long SLOWEST_BYTES_PER_SECOND = 16 << 20;
@@ -90,7 +93,8 @@ public final class Checkpointer {
       DiskWorkers workers,
       Wal wal,
       StoreContents contents,
-      FreeSpace space) {
+      FreeSpace space,
+      CheckpointFiles files) {
     this.loop = loop;
     this.disk = disk;
     this.settings = settings;
@@ -98,7 +102,7 @@ public final class Checkpointer {
     this.wal = wal;
     this.contents = contents;
     this.space = space;
-    this.files = new CheckpointFiles(disk, settings, contents.firstFingerprint);
+    this.files = files;
     this.segmentFiles = new SegmentFiles(disk, settings);
     this.cutPosition = wal.end();
     this.cutNanos = loop.nanos();
@@ -113,7 +117,7 @@ public final class Checkpointer {
     return maxBytes - (wal.end() - committedPosition);
   }
 
-  /** True if a checkpoint should begin without waiting for the next timed sweep. */
+  /** True if a checkpoint should begin without waiting for the next timed flush. */
   public boolean isUrgent() {
     return !running
         && (!waiters.isEmpty() || wal.end() - cutPosition >= settings.checkpointBytes());
@@ -123,7 +127,11 @@ public final class Checkpointer {
     waiters.add(whenDurable);
   }
 
-  /** The lane keeps its order, so an early sync is over before any later checkpoint counts. */
+  /**
+   * Records that {@code bytes} were appended to a segment, and syncs it early if much is waiting.
+   * The maintenance thread keeps its order, so an early sync is over before any later checkpoint is
+   * committed.
+   */
   public void written(Segment segment, long bytes) {
     String name = segment.fileName();
     long from = unsyncedFrom.computeIfAbsent(name, _ -> segment.bytes() - bytes);
@@ -143,7 +151,10 @@ public final class Checkpointer {
     }
   }
 
-  /** A few times the rate at which the log has grown since the last checkpoint but one. */
+  /**
+   * The pace for syncing segments: a few times the rate at which the write-ahead log has grown
+   * since the last checkpoint but one.
+   */
   private long paceBytesPerSecond() {
     double seconds = Math.max(1, (loop.nanos() - earlierCutNanos) / 1e9);
     long pace = (long) (TIMES_LOG_RATE * (wal.end() - earlierCutPosition) / seconds);
@@ -155,8 +166,9 @@ public final class Checkpointer {
   }
 
   /**
-   * Called between sweeps. Until {@code resume} runs, nothing is spilled, so that every snapshot
-   * covers its log's segments, and no memory is released.
+   * Called at the end of each flush. Until {@code resume} runs, the caller must neither flush, so
+   * that every snapshot covers its log's segments, nor release memory, which the draft is written
+   * from. If a checkpoint begins, {@code whenOver} runs once it is durable.
    */
   public void beginIfDue(Runnable resume, Runnable whenOver) {
     if (running) {
@@ -167,7 +179,7 @@ public final class Checkpointer {
       boolean[] found = {false};
       Slices.forEach(
           loop,
-          contents.logs.values(),
+          contents.logs(),
           log -> found[0] |= hasSegmentsToDrop(log),
           () -> {
             if (found[0]) {
@@ -185,19 +197,19 @@ public final class Checkpointer {
       return;
     }
     running = true;
-    takeSnapshots(new ArrayDeque<>(contents.logs.values()), () -> draft(resume, whenOver));
+    takeSnapshots(new ArrayDeque<>(contents.logs()), () -> draft(resume, whenOver));
   }
 
   private boolean isDue() {
     return isUrgent()
-        || !contents.discarded.isEmpty()
+        || contents.hasDiscarded()
         || loop.nanos() >= dueNanos + MAX_IDLE_NANOS
         || (loop.nanos() >= dueNanos && wal.end() > cutPosition);
   }
 
   private boolean hasSegmentsToDrop(DiskLog log) {
     return log.state().hasFoundNewBase()
-        || log.retention().expired(log.state(), contents.clock.millis()) > 0;
+        || log.retention().expired(log.state(), contents.serviceMillis()) > 0;
   }
 
   private void takeSnapshots(Queue<DiskLog> left, Runnable then) {
@@ -228,15 +240,15 @@ public final class Checkpointer {
 
   private Checkpoint cut() {
     List<LogState.Image> images = new ArrayList<>();
-    for (DiskLog log : contents.logs.values()) {
+    for (DiskLog log : contents.logs()) {
       LogState state = log.state();
-      contents.discarded.addAll(state.moveToNewBase());
+      contents.discard(state.moveToNewBase());
       List<Segment> segments = state.segments();
       long covered = state.snapshot().index();
       int droppable =
           BinarySearch.last(segments.size(), i -> segments.get(i).lastIndex() <= covered) + 1;
-      int expired = log.retention().expired(state, contents.clock.millis());
-      contents.discarded.addAll(state.dropOldest(Math.min(expired, droppable)));
+      int expired = log.retention().expired(state, contents.serviceMillis());
+      contents.discard(state.dropOldest(Math.min(expired, droppable)));
       images.add(state.image(wal.memory().view()));
     }
     earlierCutPosition = cutPosition;
@@ -244,34 +256,39 @@ public final class Checkpointer {
     cutPosition = wal.end();
     cutNanos = loop.nanos();
     dueNanos = loop.nanos() + FLUSHES_BETWEEN_CHECKPOINTS * settings.flushIntervalNanos();
-    contents.discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
     return new Checkpoint(
-        contents.incarnation,
+        contents.incarnation(),
         cutPosition,
         wal.salt(),
         settings.walFileBytes(),
         wal.durable(),
-        contents.nextSegmentSerial,
-        contents.clock.millis(),
-        new TreeMap<>(contents.notes),
+        contents.nextSegmentSerial(),
+        contents.serviceMillis(),
+        new TreeMap<>(contents.notes()),
         images);
   }
 
   private Pending takePending(Checkpoint checkpoint) {
+    List<Segment> discarded = contents.takeDiscarded();
+    discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
     Pending pending =
         new Pending(
             checkpoint.position(),
             checkpoint.replayFrom(),
             new LinkedHashMap<>(unsyncedFrom),
-            new ArrayDeque<>(contents.discarded),
+            new ArrayDeque<>(discarded),
             List.copyOf(waiters));
     unsyncedFrom.clear();
-    contents.discarded.clear();
+
     waiters.clear();
     return pending;
   }
 
-  /** One at a time and gently, so that the log's own syncs hardly feel it, unless in a hurry. */
+  /**
+   * Syncs the checkpoint's segments, and then commits it. They go one at a time and paced, so that
+   * the write-ahead log's syncs are hardly delayed, unless the checkpoint is late or a caller waits
+   * for it.
+   */
   private void syncSegments(Pending pending, Runnable whenOver) {
     SequencedMap<String, Long> left = pending.unsyncedFrom();
     if (left.isEmpty()) {

@@ -8,9 +8,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * An empty file whose {@link Disk#stamp} a checkpoint records, so that copying the folder breaks
- * it. Each checkpoint has its own: a tool that restores only what differs would pass over one that
- * never changed.
+ * An empty file whose {@link Disk#stamp} a checkpoint records. A copy of the file has another
+ * stamp, so a start can tell that the folder has been copied. Each checkpoint makes a new file,
+ * because a tool that restores only what differs would skip a file that never changed.
  */
 public record FolderFingerprint(long number, long stamp) {
   private static final Pattern NAME = Pattern.compile("([0-9]{1,18})\\.seal");
@@ -19,7 +19,7 @@ public record FolderFingerprint(long number, long stamp) {
     return number + ".seal";
   }
 
-  /** The numbers of the seals among {@code names}. */
+  /** The numbers of the fingerprint files among {@code names}. */
   public static List<Long> numbers(List<String> names) {
     return names.stream()
         .map(NAME::matcher)

@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** The operator's word that a data folder was rolled back, which the folder itself cannot show. */
+/**
+ * Lets an operator declare that a data folder was rolled back, as by a volume snapshot, which
+ * leaves no trace in the folder itself.
+ */
 public final class RestoredFolder {
   private RestoredFolder() {}
 

@@ -1,4 +1,9 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * Checkpoints: images of the whole store, from which a start replays the write-ahead log. {@code
+ * Checkpointer} runs on the loop and decides when to take one. {@code CheckpointFiles} and {@code
+ * CheckpointCodec} write it on a disk thread, and read it during start-up. {@code
+ * FolderFingerprint} lets a start see that the folder has been copied.
+ */
 @NullMarked
 package dev.keelson.store.checkpoint;
 

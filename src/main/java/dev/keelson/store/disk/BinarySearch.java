@@ -2,7 +2,7 @@ package dev.keelson.store.disk;
 
 import java.util.function.IntPredicate;
 
-/** Binary search. */
+/** Binary search over anything that can be indexed. */
 public final class BinarySearch {
   private BinarySearch() {}
 

@@ -8,7 +8,10 @@ import java.util.zip.CRC32C;
 public final class Checksum {
   private Checksum() {}
 
-  /** A checksum can match by chance. Counts that pass this too can be added to without overflow. */
+  /**
+   * Whether counts that were read from a file are in a sane range. A checksum can match by chance,
+   * and counts that pass this check too can be added to without overflow.
+   */
   public static boolean arePlausible(long... counts) {
     return Arrays.stream(counts).allMatch(count -> count >= 0 && count < 1L << 62);
   }

@@ -67,8 +67,9 @@ public interface Disk {
   long createStamped(String name) throws IOException;
 
   /**
-   * A number that a seal keeps for as long as it is left alone, and that no copy of it has. Throws
-   * {@link java.nio.file.NoSuchFileException} if there is no such file.
+   * A number that a file from {@link #createStamped} keeps for as long as it is left alone, and
+   * that no copy of the file has. Throws {@link java.nio.file.NoSuchFileException} if there is no
+   * such file.
    */
   long stamp(String name) throws IOException;
 

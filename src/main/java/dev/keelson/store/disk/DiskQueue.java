@@ -12,7 +12,7 @@ public interface DiskQueue {
     void run(long tookNanos);
   }
 
-  /** Where lanes come from. */
+  /** Starts a disk thread with the given name. */
   interface Factory {
     DiskQueue open(String name);
   }

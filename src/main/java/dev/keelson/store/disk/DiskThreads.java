@@ -5,7 +5,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 
-/** Real lanes: a thread for each. The loop shares no lock with them. */
+/**
+ * The real {@link DiskQueue}s, each with a thread of its own. The loop shares no lock with those
+ * threads.
+ */
 public final class DiskThreads implements DiskQueue.Factory {
   private final Executor loop;
 

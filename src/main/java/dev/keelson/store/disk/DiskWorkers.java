@@ -1,6 +1,5 @@
 package dev.keelson.store.disk;
 
-import dev.keelson.store.wal.WalWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,17 +22,29 @@ public final class DiskWorkers {
     void accept(T result, long tookNanos);
   }
 
+  /**
+   * With two syncs under way, half a sync apart, an entry waits only a quarter of a sync to start.
+   */
+  public static final int WAL_THREADS = 2;
+
   /** These write and sync the write-ahead log, and nothing else. */
   public final List<Worker> wal = new ArrayList<>();
 
-  /** Copies from memory to files. It never syncs, so memory is freed at the page cache's speed. */
+  /**
+   * Copies entries from memory to segments. It never syncs, so memory is freed at the page cache's
+   * speed.
+   */
   public final Worker flush;
 
-  /** Syncs, deletes, scrubs and repairs. Their order keeps a deleted file from being recreated. */
+  /**
+   * Syncs, deletes, scrubs and repairs. These share one thread, so that they stay in order and a
+   * repair cannot recreate a file that was deleted.
+   */
   public final Worker maintenance;
 
   /**
-   * Touches new memory for the first time. It uses no file, so it works while the disk is stalled.
+   * Allocates memory and takes its first page faults. It uses no file, so it works while the disk
+   * is stalled.
    */
   public final Worker memory;
 
@@ -46,11 +57,11 @@ public final class DiskWorkers {
 
   public DiskWorkers(DiskQueue.Factory queues, Consumer<Throwable> onFatal) {
     this.onFatal = onFatal;
-    while (wal.size() < WalWriter.THREADS) {
+    while (wal.size() < WAL_THREADS) {
       wal.add(new Worker(queues.open("wal" + wal.size())));
     }
-    this.flush = new Worker(queues.open("spill"));
-    this.maintenance = new Worker(queues.open("upkeep"));
+    this.flush = new Worker(queues.open("flush"));
+    this.maintenance = new Worker(queues.open("maintenance"));
     this.memory = new Worker(queues.open("memory"));
     this.urgentReads = new Worker(queues.open("urgent"));
     this.backgroundReads = new Worker(queues.open("read"));

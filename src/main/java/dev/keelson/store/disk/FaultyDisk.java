@@ -63,7 +63,10 @@ public final class FaultyDisk implements Disk {
     }
   }
 
-  /** A park would be woken by each job queued for the thread, which a real sync is not. */
+  /**
+   * Sleeps rather than parks: each job queued for this thread unparks it, which would not wake a
+   * real sync.
+   */
   private static void sleep(long nanos) throws IOException {
     try {
       Thread.sleep(Duration.ofNanos(nanos));

@@ -172,7 +172,10 @@ public final class FileDisk implements Disk, Closeable {
     return identity.mountId(folder, fileSystem.type());
   }
 
-  /** The smallest of any device. It is part of the log's format, so the device is not asked. */
+  /**
+   * The smallest sector of any device. The size is part of the write-ahead log's format, so the
+   * device is not asked.
+   */
   @Override
   public int sectorBytes() {
     return 512;

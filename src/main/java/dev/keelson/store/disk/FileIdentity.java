@@ -62,8 +62,9 @@ final class FileIdentity {
   }
 
   /**
-   * The birth time of a file that still has its reserved space. Failing either, the time of the
-   * inode's last change, which a new owner or mode alters too. No tool can set either time.
+   * The birth time of a file that still has its reserved space. If the file system keeps no birth
+   * time, or the space is gone, it is the time of the inode's last change, which a new owner or
+   * mode alters too. No tool can set either time.
    */
   long stamp(Path file) throws IOException {
     MemorySegment status = statx(file, STATX_BTIME | STATX_BLOCKS);

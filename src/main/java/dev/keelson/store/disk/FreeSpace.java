@@ -14,10 +14,11 @@ public final class FreeSpace {
   private boolean full;
   private boolean wasShort;
 
-  /** Blocks for the first look. */
-  public FreeSpace(Disk disk, StoreSettings settings, DiskWorkers workers) throws IOException {
+  /** Blocks while it reads the free space for the first time. */
+  public FreeSpace(Disk disk, StoreSettings settings, DiskWorkers.Worker worker)
+      throws IOException {
     this.disk = disk;
-    this.worker = workers.flush;
+    this.worker = worker;
     this.reserveBytes = settings.reserveBytes();
     update(disk.freeBytes());
   }
@@ -43,7 +44,7 @@ public final class FreeSpace {
     return true;
   }
 
-  /** Whether a claim has been refused since the last look. */
+  /** Whether a claim has been refused since the free space was last read. */
   public boolean wasShort() {
     return wasShort;
   }
@@ -57,7 +58,10 @@ public final class FreeSpace {
         });
   }
 
-  /** A full disk needs a quarter more than the reserve to count as well, so it does not flap. */
+  /**
+   * A full disk stays full until it has a quarter more than the reserve, so that the state does not
+   * flap.
+   */
   private void update(long bytes) {
     freeBytes = bytes;
     wasShort = false;

@@ -21,7 +21,10 @@ final class PacedWriteback {
   /** Cloud disks count this much as one operation, so pieces cost no more of them. */
   private static final long PIECE_BYTES = 256 << 10;
 
-  /** The rest is then left to the sync, so that a backlog cannot outgrow the trickle. */
+  /**
+   * After this long the rest of the file is left to the sync, so that a file which grows faster
+   * than the pace is still synced.
+   */
   private static final long LONGEST_NANOS = Nanos.millis(500);
 
   private static final int READ_ONLY = 0;

@@ -1,9 +1,13 @@
 package dev.keelson.store.engine;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.ServiceClock;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
+import dev.keelson.store.checkpoint.Checkpoint;
+import dev.keelson.store.checkpoint.CheckpointFiles;
+import dev.keelson.store.checkpoint.Checkpointer;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskQueue;
 import dev.keelson.store.disk.DiskWorkers;
@@ -24,7 +28,10 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The store on a {@link Disk}. */
+/**
+ * The {@link Store} on a {@link Disk}. It builds the store's parts, and passes each call to the
+ * part that owns the answer.
+ */
 public final class DiskStore implements Store {
   private final Loop loop;
   private final StoreSettings settings;
@@ -45,15 +52,26 @@ public final class DiskStore implements Store {
     this.loop = loop;
     this.settings = settings;
     this.workers = workers;
-    this.contents = new StoreContents(loop, start);
-    this.incarnation = contents.incarnation;
+    Checkpoint checkpoint = start.checkpoint();
+    this.contents =
+        new StoreContents(
+            new ServiceClock(loop, checkpoint.serviceMillis()),
+            checkpoint.notes(),
+            checkpoint.incarnation(),
+            start.firstNewSegmentSerial(),
+            checkpoint.nextSegmentSerial());
+    this.incarnation = contents.incarnation();
     this.hasNewIncarnation = start.hasNewIncarnation();
     this.mountId = start.mountId();
-    this.wal = new Wal(loop, disk, settings, workers, start.checkpoint());
-    this.space = new FreeSpace(disk, settings, workers);
-    this.flusher = new SegmentFlusher(loop, disk, settings, workers, wal, contents, space);
+    this.wal = new Wal(loop, disk, settings, workers, checkpoint.salt(), checkpoint.replayFrom());
+    this.space = new FreeSpace(disk, settings, workers.flush);
+    var checkpointFiles = new CheckpointFiles(disk, settings, start.fingerprintNumber());
+    var checkpointer =
+        new Checkpointer(loop, disk, settings, workers, wal, contents, space, checkpointFiles);
+    this.flusher =
+        new SegmentFlusher(loop, disk, settings, workers.flush, wal, contents, space, checkpointer);
     SegmentFiles files = new SegmentFiles(disk, settings);
-    this.scrubber = new Scrubber(loop, settings, workers, files, contents);
+    this.scrubber = new Scrubber(loop, settings, workers.maintenance, files, contents);
     this.reader = new LogReader(loop, workers, files, wal.memory(), scrubber);
   }
 
@@ -99,7 +117,7 @@ public final class DiskStore implements Store {
   @Override
   public void renewIncarnation(Runnable whenDurable) {
     int drawn = loop.random().nextInt();
-    contents.incarnation = drawn;
+    contents.setIncarnation(drawn);
     wal.write(new WalRecord.Incarnation(drawn));
     wal.whenDurable(
         () -> {
@@ -120,12 +138,12 @@ public final class DiskStore implements Store {
 
   @Override
   public Collection<StoredLog> logs() {
-    return List.copyOf(contents.logs.values());
+    return List.copyOf(contents.logs());
   }
 
   @Override
   public StoredLog create(long id, long generation) {
-    if (contents.logs.containsKey(id)) {
+    if (contents.hasLog(id)) {
       throw new IllegalStateException("log " + id + " exists already");
     }
     wal.write(new WalRecord.Create(id, generation));
@@ -134,19 +152,19 @@ public final class DiskStore implements Store {
 
   private DiskLog add(LogState state) {
     DiskLog log = new DiskLog(state, wal, contents, reader, scrubber);
-    contents.logs.put(state.id(), log);
+    contents.addLog(log);
     return log;
   }
 
   @Override
   public byte @Nullable [] note(String key) {
-    return contents.notes.get(key);
+    return contents.notes().get(key);
   }
 
   @Override
   public void putNote(String key, byte[] value, Runnable whenDurable) {
     wal.write(new WalRecord.Note(key, ByteBuffer.wrap(value)));
-    contents.notes.put(key, value.clone());
+    contents.putNote(key, value.clone());
     wal.whenDurable(whenDurable);
   }
 
@@ -170,7 +188,10 @@ public final class DiskStore implements Store {
     return flusher.roomBytes();
   }
 
-  /** The entries that were moved to the heap because they have waited long for a commit. */
+  /**
+   * The bytes of the entries that were moved to the heap because they have waited long for a
+   * commit.
+   */
   public long heapBytes() {
     return flusher.heapBytes();
   }
@@ -185,7 +206,10 @@ public final class DiskStore implements Store {
     wal.onSync(durationNanos);
   }
 
-  /** A write that is already under way will tell as much, so a frozen disk collects no probes. */
+  /**
+   * Does nothing while a write is pending, since that write measures the disk just as well. So
+   * probes do not pile up on a stalled disk.
+   */
   @Override
   public void probe() {
     if (durablePosition() == appendedPosition()) {

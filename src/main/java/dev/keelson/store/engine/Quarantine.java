@@ -18,7 +18,11 @@ final class Quarantine {
   private static final String SUFFIX = ".damaged-";
   private static final Pattern NAME = Pattern.compile(".*\\.damaged-([0-9]{1,9})");
 
-  /** Once the new checkpoint counts, only this tells a later start that there was damage. */
+  /**
+   * A file that exists from when damage is found until all files are set aside. If this start
+   * crashes after committing its checkpoint, only this file tells the next start that there was
+   * damage.
+   */
   private static final String MARKER = "damage-found";
 
   private final Disk disk;

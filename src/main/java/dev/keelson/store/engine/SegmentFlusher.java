@@ -23,9 +23,10 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Frees memory. A sweep goes through all logs in small steps, moving what is committed and durable
- * to segments; then it releases the oldest memory, and begins a checkpoint if one is due. It never
- * waits for a sync, and only it releases memory, so its own jobs can read memory in place.
+ * Frees the write-ahead log's memory. A flush goes through all logs in small steps, and appends the
+ * entries that are committed and durable to segments, without syncing them. It then releases the
+ * oldest memory, and begins a checkpoint if one is due. Only this class releases memory, so its own
+ * disk jobs can read that memory in place.
  */
 final class SegmentFlusher {
   private static final int CHUNKS_PER_STEP = 2;
@@ -60,36 +61,41 @@ final class SegmentFlusher {
       Loop loop,
       Disk disk,
       StoreSettings settings,
-      DiskWorkers workers,
+      DiskWorkers.Worker worker,
       Wal wal,
       StoreContents contents,
-      FreeSpace space) {
+      FreeSpace space,
+      Checkpointer checkpointer) {
     this.loop = loop;
     this.settings = settings;
-    this.worker = workers.flush;
+    this.worker = worker;
     this.wal = wal;
     this.contents = contents;
     this.space = space;
     this.files = new SegmentFiles(disk, settings);
-    this.checkpointer = new Checkpointer(loop, disk, settings, workers, wal, contents, space);
+    this.checkpointer = checkpointer;
     this.buffer = disk.allocate(settings.chunkBytes());
     this.flushedPosition = wal.end();
   }
 
-  /** Nodes that start together should not all sweep at the same moment. */
+  /**
+   * Starts the timer at a random phase, so that nodes which start together do not all flush at the
+   * same moment.
+   */
   void start() {
     long periodNanos = settings.flushIntervalNanos();
     loop.schedule(loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::flush));
     wal.onSync(_ -> flushIfNeeded());
-    if (!contents.logs.isEmpty()) {
-      // Recovery has written segments that no snapshot covers. By the next cycle there are owners.
+    if (!contents.logs().isEmpty()) {
+      // Recovery has written segments that no snapshot covers, so take a checkpoint soon. By the
+      // next cycle the logs have owners, which supply the snapshots.
       loop.schedule(0, () -> checkpointNow(() -> {}));
     }
   }
 
   /**
-   * Entries that wait on the heap for a commit count for half the memory at most, so that
-   * partitions with no majority cannot stop the others.
+   * How much more may be appended. Entries that wait on the heap for a commit count for half the
+   * memory at most, so that partitions with no majority cannot stop the others.
    */
   long roomBytes() {
     long capacity = settings.memoryBytes();
@@ -118,7 +124,7 @@ final class SegmentFlusher {
     if (!running) {
       running = true;
       targetPosition = wal.durable().position();
-      left.addAll(contents.logs.values());
+      left.addAll(contents.logs());
       space.refresh(this::step);
     }
   }
@@ -130,7 +136,7 @@ final class SegmentFlusher {
     } else if (writes.isEmpty()) {
       release();
     } else if (space.claim(writes.stream().mapToLong(Write::diskBytes).sum())) {
-      long nowMillis = contents.clock.millis();
+      long nowMillis = contents.serviceMillis();
       worker.call(() -> write(writes, nowMillis), grown -> onWritten(writes, grown));
     } else {
       left.clear();
@@ -155,7 +161,8 @@ final class SegmentFlusher {
         continue;
       }
       Segment segment = segmentFor(log);
-      long room = log.retention().roomIn(segment, settings.segmentBytes(), contents.clock.millis());
+      long room =
+          log.retention().roomIn(segment, settings.segmentBytes(), contents.serviceMillis());
       long limit = Math.min(budgetBytes, room);
       long next = first;
       long bytes = 0;
@@ -175,14 +182,14 @@ final class SegmentFlusher {
 
   private Segment segmentFor(DiskLog log) {
     LogState state = log.state();
-    long nowMillis = contents.clock.millis();
+    long nowMillis = contents.serviceMillis();
     Segment last = state.segmentAt(state.flushedIndex());
     if (last != null
-        && last.serial() >= contents.firstNewSegmentSerial
+        && contents.isAppendable(last)
         && log.retention().roomIn(last, settings.segmentBytes(), nowMillis) > 0) {
       return last;
     }
-    return state.nextSegment(contents.nextSegmentSerial++, nowMillis);
+    return state.nextSegment(contents.takeSegmentSerial(), nowMillis);
   }
 
   private List<Segment> write(List<Write> writes, long nowMillis) throws IOException {
@@ -201,7 +208,7 @@ final class SegmentFlusher {
         write.state().flushed(segment);
         checkpointer.written(segment, segment.bytes() - write.segment().bytes());
       } else {
-        contents.discarded.add(segment);
+        contents.discard(List.of(segment));
       }
     }
     boolean pressed = roomBytes() < settings.memoryBytes() / 2 || checkpointer.isUrgent();
@@ -209,9 +216,10 @@ final class SegmentFlusher {
   }
 
   /**
-   * About one sweep's worth stays cached, for followers and consumers that are a little behind. The
-   * cache gives way to entries that wait for a commit. Together they could leave less room than it
-   * takes to bring on the next sweep, and every partition would then wait for the timer.
+   * Releases the oldest memory. About one flush's worth stays cached, for followers and consumers
+   * that are a little behind. Less is kept if many entries wait on the heap for a commit: the two
+   * together could leave less room than it takes to trigger the next flush, and every partition
+   * would then wait for the timer.
    */
   private void release() {
     long capacity = settings.memoryBytes();
@@ -239,7 +247,7 @@ final class SegmentFlusher {
     long[] onHeap = {0};
     Slices.forEach(
         loop,
-        contents.logs.values(),
+        contents.logs(),
         log ->
             onHeap[0] +=
                 log.state().tail().evictBefore(position, log.state().flushedIndex(), memory.view()),
@@ -250,7 +258,10 @@ final class SegmentFlusher {
         });
   }
 
-  /** A sweep that was short of disk space leaves its cause in place, and must not spin on it. */
+  /**
+   * Ends a flush, and starts the next if it is needed already. A flush that lacked disk space has
+   * freed nothing, so it waits for the timer rather than spin.
+   */
   private void finish() {
     running = false;
     if (!space.wasShort()) {

@@ -38,13 +38,13 @@ import org.slf4j.LoggerFactory;
  * it for good; so it is written again and synced, not merely synced (safety rule 5). Until the new
  * checkpoint is durable nothing that the old one needs is changed, so a crash here changes nothing.
  */
-public final class StoreRecovery {
+final class StoreRecovery {
   /**
    * The durable state from which the store runs: the new checkpoint, and its logs.
    *
    * @param firstNewSegmentSerial segments with a lower one are from before this start
    */
-  public record Result(
+  record Result(
       Checkpoint checkpoint,
       boolean hasNewIncarnation,
       long mountId,
@@ -123,15 +123,16 @@ public final class StoreRecovery {
     loaded.logs().forEach(log -> logs.put(log.id(), log));
     serviceMillis = checkpoint.serviceMillis();
 
-    // Segments newer than the checkpoint only repeat the write-ahead log, if that is whole.
-    WalReader trial = new WalReader(disk, checkpoint);
+    // Segments newer than the checkpoint can be deleted only if the write-ahead log, which
+    // holds the same entries, is whole. So read the log once before deleting anything.
+    WalReader trial = readerAfter(checkpoint);
     trial.read(walFiles, (_, _) -> true);
     if (trial.damage() != null || trial.end() < checkpoint.position()) {
       quarantine.damageFound();
     }
     discardStraySegments();
 
-    WalReader reader = new WalReader(disk, checkpoint);
+    WalReader reader = readerAfter(checkpoint);
     reader.read(walFiles, this::replayFrame);
     nextWalFile = Math.max(nextWalFile, reader.highestFile() + 1);
     String damage = reader.damage();
@@ -149,7 +150,8 @@ public final class StoreRecovery {
   }
 
   /**
-   * A copy may be older than what the node acknowledged, and nothing in it can show that it is not.
+   * Draws a new incarnation if the folder is a copy. A copy may be older than what the node
+   * acknowledged, and nothing in it can prove otherwise.
    */
   private void checkFingerprint(FolderFingerprint fingerprint) throws IOException {
     if (fingerprint.isBroken(disk)) {
@@ -160,6 +162,11 @@ public final class StoreRecovery {
       // Whatever made the copy may have left it in the page cache.
       logs.values().forEach(log -> log.segments().forEach(old -> unsynced.add(old.fileName())));
     }
+  }
+
+  private WalReader readerAfter(Checkpoint checkpoint) {
+    return new WalReader(
+        disk, checkpoint.salt(), checkpoint.walFileBytes(), checkpoint.replayFrom());
   }
 
   private void drawIncarnation() {
@@ -285,7 +292,10 @@ public final class StoreRecovery {
     }
   }
 
-  /** The log's file gets a new number: taking that of a missing one would hide that it was gone. */
+  /**
+   * Commits a new checkpoint, and begins an empty write-ahead log. Its first file gets a number
+   * that was never used, because reusing the number of a missing file would hide the loss.
+   */
   private Result startAnew(List<Integer> oldWalFiles) throws IOException {
     WalFiles.fill(disk, nextWalFile, 0, settings.walFileBytes(), settings.chunkBytes());
     unsynced.add(WalFiles.name(nextWalFile));
@@ -324,7 +334,10 @@ public final class StoreRecovery {
         List.copyOf(logs.values()));
   }
 
-  /** A log that was put back file by file counts as a new mount, though the volume stayed. */
+  /**
+   * Mixes in the stamp of the {@link WalEndFile}, so that an older write-ahead log that was copied
+   * back counts as a new mount, even though the volume stayed mounted.
+   */
   private long mountId() throws IOException {
     long stamp = WalEndFile.check(disk, foundFiles, position);
     long mountId = disk.mountId();

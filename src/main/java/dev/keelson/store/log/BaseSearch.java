@@ -9,8 +9,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The search for a peer's base in this log, where damage hides the way to it from the front. It is
- * measured back from the end of its segment, by the sizes of the peer's copies.
+ * Finds where a peer's base lies in this log's segment, when damage prevents scanning to it from
+ * the front. The position is measured back from the end of the segment, by adding up the sizes of
+ * the peer's copies of the entries after the base.
  */
 final class BaseSearch {
   final Base base;
@@ -28,7 +29,10 @@ final class BaseSearch {
     return point;
   }
 
-  /** Returns the index of the next entry that it needs, or 0. The log has segments. */
+  /**
+   * Counts more of the peer's entries. Returns the index of the next entry needed, or 0 once the
+   * place is found. The log must have segments.
+   */
   long measure(LogState log, List<Entry> entries) {
     Segment segment = log.segmentAt(base.index() + 1);
     if (segment == null) {

@@ -40,7 +40,10 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     this.durableIndex = state.lastIndex();
   }
 
-  /** A reset or a deletion replaces it, which is how work under way learns that it is stale. */
+  /**
+   * The present state. A reset or a deletion replaces this object, so background work compares it
+   * with the state that it began on to learn that it is stale.
+   */
   public LogState state() {
     return state;
   }
@@ -49,7 +52,10 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     return retention;
   }
 
-  /** Nothing leaves memory until there is an owner, whose next snapshot will cover it. */
+  /**
+   * The last entry that may be flushed to a segment. Nothing is flushed until the log has an owner,
+   * because the next checkpoint needs the owner's snapshot to cover the segments.
+   */
   public long flushableIndex() {
     return owner == null ? 0 : Math.min(state.commitIndex(), durableIndex);
   }
@@ -69,7 +75,10 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     }
   }
 
-  /** A truncated entry takes its position with it, so a write under way cannot vouch for it. */
+  /**
+   * Goes by each entry's position in the write-ahead log. An entry that replaced a truncated one
+   * has a later position, so the sync of the old entry cannot make it count as durable.
+   */
   @Override
   public boolean advance(long durablePosition) {
     if (resetEndPosition > durablePosition) {
@@ -264,7 +273,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
       deleted = true;
       owner = null;
       wal.write(new WalRecord.Delete(state.id()));
-      contents.logs.remove(state.id());
+      contents.removeLog(state.id());
       Base end = new Base(lastIndex(), termAt(lastIndex()), endOffset());
       replaceState(end, Snapshot.EMPTY);
     }
@@ -275,7 +284,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   private void replaceState(Base base, Snapshot snapshot) {
-    contents.discarded.addAll(state.segments());
+    contents.discard(state.segments());
     state = new LogState(state.id(), state.generation(), base, snapshot);
     durableIndex = 0;
     durableIndexRose = false;

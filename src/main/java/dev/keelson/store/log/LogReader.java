@@ -21,7 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Reads committed entries: from memory if they are there, and otherwise on a read lane. */
+/** Reads committed entries: from memory if they are there, and otherwise on a read disk queue. */
 public final class LogReader {
   private record AtIndex(long index) implements Target {
     @Override

@@ -185,7 +185,10 @@ public final class LogState {
     this.snapshot = snapshot;
   }
 
-  /** More of the tail is now in {@code segment}, which is the last one grown, or a new one. */
+  /**
+   * Records that more of the tail has been flushed to {@code segment}, which is either the last
+   * segment, now longer, or a new one.
+   */
   public void flushed(Segment segment) {
     long added = segment.bytes();
     if (!segments.isEmpty() && segments.getLast().serial() == segment.serial()) {
@@ -222,7 +225,10 @@ public final class LogState {
     return baseSearch != null && baseSearch.point() != null;
   }
 
-  /** Drops all before a start that has been found, and returns the segments that go with it. */
+  /**
+   * Moves the base to the place that {@link #searchForBase} found, once a snapshot covers it.
+   * Returns the segments that this drops.
+   */
   public List<Segment> moveToNewBase() {
     Point point = baseSearch == null ? null : baseSearch.point();
     if (point == null || point.index() - 1 > snapshot.index()) {

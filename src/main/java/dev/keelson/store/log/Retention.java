@@ -6,7 +6,9 @@ import dev.keelson.store.segment.Segment;
 public record Retention(long ageMillis, long bytes, long startOffset) {
   static final Retention KEEP_ALL = new Retention(-1, -1, -1);
 
-  /** Segments go whole, so each is kept to this fraction of a limit. */
+  /**
+   * Only whole segments are deleted, so a segment is kept to a quarter of the age or size limit.
+   */
   private static final int SEGMENTS_PER_LIMIT = 4;
 
   /** How many of the oldest segments may go. */

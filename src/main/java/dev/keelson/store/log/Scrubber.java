@@ -19,8 +19,8 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * Finds damage in segments before a reader does, by slowly reading them all, and keeps reporting it
- * until it has been repaired. Indexes are put right on the way.
+ * Finds damage in segments before a reader does, by slowly reading them all in rounds, and keeps
+ * reporting the damage until it has been repaired. It rebuilds damaged indexes as it goes.
  */
 public final class Scrubber {
   private static final int CHUNKS_PER_STEP = 2;
@@ -40,17 +40,20 @@ public final class Scrubber {
   private final Set<Long> awaitingReminder = new HashSet<>();
   private final Set<Long> rebuilding = new HashSet<>();
 
-  /** Where this start's rounds begin. A node that restarts often might never finish one. */
+  /**
+   * The fraction of the way through the segments at which rounds begin. It is drawn at each start,
+   * because a node that restarts often might otherwise never reach its last segments.
+   */
   private final double rotation;
 
   public Scrubber(
       Loop loop,
       StoreSettings settings,
-      DiskWorkers workers,
+      DiskWorkers.Worker worker,
       SegmentFiles files,
       StoreContents contents) {
     this.loop = loop;
-    this.worker = workers.maintenance;
+    this.worker = worker;
     this.rotation = loop.random().nextDouble();
     this.files = files;
     this.contents = contents;
@@ -58,7 +61,10 @@ public final class Scrubber {
     this.flushIntervalNanos = settings.flushIntervalNanos();
   }
 
-  /** A round can take days, but a file that is short or missing shows without being read. */
+  /**
+   * Checks at once for files that are short or missing, which needs no reading, and schedules the
+   * first round, which can take days.
+   */
   public void start() {
     List<LogSegment> items = allSegments();
     if (!items.isEmpty()) {
@@ -77,7 +83,7 @@ public final class Scrubber {
 
   private List<LogSegment> allSegments() {
     List<LogSegment> items = new ArrayList<>();
-    for (DiskLog log : contents.logs.values()) {
+    for (DiskLog log : contents.logs()) {
       log.state().segments().forEach(segment -> items.add(new LogSegment(log, segment)));
     }
     return items;

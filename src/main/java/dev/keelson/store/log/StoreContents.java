@@ -1,49 +1,115 @@
 package dev.keelson.store.log;
 
-import dev.keelson.loop.Loop;
 import dev.keelson.loop.ServiceClock;
-import dev.keelson.store.checkpoint.Checkpoint;
-import dev.keelson.store.engine.StoreRecovery;
 import dev.keelson.store.segment.Segment;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** What the running store holds, beside the write-ahead log: all that a checkpoint must record. */
+/**
+ * What the running store holds apart from the write-ahead log, which is all that a checkpoint must
+ * record: the logs, the notes, the incarnation, and the numbering of segments.
+ */
 public final class StoreContents {
-  public final NavigableMap<Long, DiskLog> logs = new TreeMap<>();
-  public final Map<String, byte[]> notes;
+  private final NavigableMap<Long, DiskLog> logs = new TreeMap<>();
+  private final Map<String, byte[]> notes;
+  private final List<Segment> discarded = new ArrayList<>();
+  private final ServiceClock clock;
+  private final long firstNewSegmentSerial;
+  private long nextSegmentSerial;
+  private int incarnation;
 
-  /** The newest incarnation written, which may not be in effect yet. */
-  public int incarnation;
+  /** Starts with what recovery found, and no logs. */
+  public StoreContents(
+      ServiceClock clock,
+      Map<String, byte[]> notes,
+      int incarnation,
+      long firstNewSegmentSerial,
+      long nextSegmentSerial) {
+    this.clock = clock;
+    this.notes = new TreeMap<>(notes);
+    this.incarnation = incarnation;
+    this.firstNewSegmentSerial = firstNewSegmentSerial;
+    this.nextSegmentSerial = nextSegmentSerial;
+  }
 
-  /** The number of the seal that this start made. */
-  public final long firstFingerprint;
+  /** A live view, in order of ID. */
+  public Collection<DiskLog> logs() {
+    return Collections.unmodifiableCollection(logs.values());
+  }
+
+  public boolean hasLog(long id) {
+    return logs.containsKey(id);
+  }
+
+  public void addLog(DiskLog log) {
+    logs.put(log.id(), log);
+  }
+
+  void removeLog(long id) {
+    logs.remove(id);
+  }
+
+  /** A live view, in order of key. */
+  public Map<String, byte[]> notes() {
+    return Collections.unmodifiableMap(notes);
+  }
+
+  public void putNote(String key, byte[] value) {
+    notes.put(key, value);
+  }
+
+  /** The newest incarnation written, which may not be durable, and so in effect, yet. */
+  public int incarnation() {
+    return incarnation;
+  }
+
+  public void setIncarnation(int value) {
+    incarnation = value;
+  }
+
+  /** How long this folder has been in service. Segments age by this clock, not the wall clock. */
+  public long serviceMillis() {
+    return clock.millis();
+  }
+
+  /** The serial that the next new segment will get. */
+  public long nextSegmentSerial() {
+    return nextSegmentSerial;
+  }
+
+  public long takeSegmentSerial() {
+    return nextSegmentSerial++;
+  }
 
   /**
-   * Segments from before this start never grow. Their files may hold more than the checkpoint knew
-   * of, and a power cut could bring those index slots back over new ones.
+   * Segments from before this start are never appended to. Their files may hold more than the
+   * checkpoint knew of, and a power cut could bring those old index slots back over new ones.
    */
-  public final long firstNewSegmentSerial;
+  public boolean isAppendable(Segment segment) {
+    return segment.serial() >= firstNewSegmentSerial;
+  }
 
-  public long nextSegmentSerial;
+  /**
+   * Takes segments that no log holds any more. The last checkpoint may still refer to them, so
+   * their files stay until the next checkpoint is durable.
+   */
+  public void discard(List<Segment> segments) {
+    discarded.addAll(segments);
+  }
 
-  /** Segments that no log has any more, but the last checkpoint may. */
-  public final List<Segment> discarded = new ArrayList<>();
+  public boolean hasDiscarded() {
+    return !discarded.isEmpty();
+  }
 
-  /** By which segments age. */
-  public final ServiceClock clock;
-
-  public StoreContents(Loop loop, StoreRecovery.Result start) {
-    Checkpoint checkpoint = start.checkpoint();
-    this.clock = new ServiceClock(loop, checkpoint.serviceMillis());
-    this.notes = new TreeMap<>(checkpoint.notes());
-    this.incarnation = checkpoint.incarnation();
-
-    this.firstFingerprint = start.fingerprintNumber();
-    this.firstNewSegmentSerial = start.firstNewSegmentSerial();
-    this.nextSegmentSerial = checkpoint.nextSegmentSerial();
+  /** Hands the discarded segments to a checkpoint, which deletes their files once it is durable. */
+  public List<Segment> takeDiscarded() {
+    List<Segment> taken = List.copyOf(discarded);
+    discarded.clear();
+    return taken;
   }
 }

@@ -9,8 +9,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of one log that are in memory. Most are places in {@link WalMemory}, held in a ring
- * of primitives. One that outstays its place there, waiting for a commit, is moved to the heap.
+ * The entries of one log that are in memory. Most are positions in {@link WalMemory}, held in a
+ * ring of primitives. An entry that has not been flushed when that memory is released, usually
+ * because it still waits for a commit, is copied to the heap.
  */
 public final class Tail {
   /** Small, because most of the logs on a crowded node are idle. */
@@ -124,8 +125,9 @@ public final class Tail {
   }
 
   /**
-   * Leaves the memory before {@code position}: entries up to {@code flushedIndex} are forgotten,
-   * and the others moved to the heap. Returns the bytes now held there.
+   * Stops using the write-ahead log's memory before {@code position}. Entries there up to {@code
+   * flushedIndex} are dropped, and the others are copied to the heap. Returns the bytes that this
+   * tail now holds on the heap.
    */
   public long evictBefore(long position, long flushedIndex, WalMemory.View view) {
     long lastAffected =

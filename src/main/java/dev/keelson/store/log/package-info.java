@@ -1,4 +1,11 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * One partition's log, and the set of all logs ({@code StoreContents}). {@code DiskLog} applies
+ * each change to its {@code LogState} and appends it to the write-ahead log. {@code LogReader}
+ * serves reads from memory or from segments, and {@code Scrubber} finds and repairs damage in
+ * segments.
+ *
+ * <p>All state here belongs to the loop. Disk threads are given only immutable segments and copies.
+ */
 @NullMarked
 package dev.keelson.store.log;
 

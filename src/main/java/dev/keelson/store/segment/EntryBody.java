@@ -10,6 +10,9 @@ import java.nio.ByteBuffer;
 public final class EntryBody {
   public static final int HEADER_BYTES = 37;
 
+  /** A bound on every length that is read from a file before a checksum has verified it. */
+  public static final int MAX_BYTES = 32 << 20;
+
   private static final int TERM = 8;
   private static final int OFFSET = 16;
   private static final int TIME = 24;

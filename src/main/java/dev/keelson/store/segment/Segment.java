@@ -9,10 +9,11 @@ import java.util.regex.Pattern;
  * What it holds is known from checkpoints, never from the file, so damage cannot move its bounds.
  *
  * @param serial tells it from every other segment in the folder
- * @param start at position 0, unless damage that could not be repaired has been left behind
- * @param createdMillis by {@link StoreContents#clock}, as is {@code writtenMillis}. Retention goes
- *     by these, so that a device with a wrong clock can neither lose its messages nor keep them for
- *     ever.
+ * @param start at position 0, unless the log's base was moved past damage that could not be
+ *     repaired
+ * @param createdMillis in the folder's time in service, as is {@code writtenMillis}. Retention goes
+ *     by these and not by the times in messages, so that a device with a wrong clock can neither
+ *     lose its messages nor keep them for ever.
  */
 public record Segment(
     long log, long serial, Point start, Point end, long createdMillis, long writtenMillis) {

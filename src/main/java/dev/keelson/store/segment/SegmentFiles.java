@@ -141,7 +141,9 @@ public final class SegmentFiles {
     }
   }
 
-  /** Checks about {@code bytes} of entries, and puts their part of the index right. */
+  /**
+   * Verifies about {@code bytes} of entries, and rewrites their part of the index if it is wrong.
+   */
   public Checked check(Segment segment, Point from, long bytes) throws IOException {
     SegmentIndex index = index(segment);
     try (var scanner = new SegmentScanner(disk, segment, from, chunkBytes / 2)) {
@@ -156,8 +158,10 @@ public final class SegmentFiles {
   }
 
   /**
-   * Writes good copies in place: an entry is the same bytes on every replica. Returns the point at
-   * which checking should go on, which is before any earlier damage that hid their place.
+   * Overwrites entries in place with a peer's copies, which works because an entry is the same
+   * bytes on every replica. Returns the point from which the segment should be checked again. If
+   * earlier damage hides the place of the entries, nothing is written, and that damage is the point
+   * returned.
    */
   public Point repair(Segment segment, List<Entry> entries) throws IOException {
     Point from;

@@ -33,7 +33,10 @@ final class SegmentIndex {
     this.strideBytes = strideBytes;
   }
 
-  /** A late point that is still {@code early}, which must hold for the earlier points too. */
+  /**
+   * The latest indexed point that passes {@code early}, or an earlier one if slots are damaged. If
+   * a point passes, all points before it must pass too.
+   */
   Point seek(Predicate<Point> early) {
     Point[] best = {segment.start()};
     int slots = (int) ((segment.bytes() - 1) / strideBytes);
@@ -66,7 +69,10 @@ final class SegmentIndex {
     return damaged;
   }
 
-  /** Takes note of the entry between two points, which follows the last one passed. */
+  /**
+   * Collects the slots of the entry between two points, for {@link #save}. Entries must be passed
+   * in order, with no gaps.
+   */
   void pass(Point before, Point after) {
     long multiple = Math.max(1, Math.ceilDiv(before.position(), strideBytes));
     if (passed.isEmpty()) {

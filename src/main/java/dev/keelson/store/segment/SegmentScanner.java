@@ -2,7 +2,6 @@ package dev.keelson.store.segment;
 
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.segment.Segment.Point;
-import dev.keelson.store.wal.WalRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -66,7 +65,7 @@ final class SegmentScanner implements Closeable {
       return null;
     }
     int length = window.getInt(start() + Integer.BYTES);
-    if (length < 0 || length > WalRecord.MAX_BYTES || !load(header + length)) {
+    if (length < 0 || length > EntryBody.MAX_BYTES || !load(header + length)) {
       return null;
     }
     int checksum = segment.checksum(window, start() + Integer.BYTES, Integer.BYTES + length);

@@ -4,7 +4,6 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
-import dev.keelson.store.checkpoint.Checkpoint;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.segment.EntryBody;
@@ -21,10 +20,13 @@ import org.jspecify.annotations.Nullable;
 public final class Wal {
   /** A log that has writes under way. */
   public interface Watcher {
-    /** Takes note of the new durable position. True while more of its writes lie beyond. */
+    /** Learns the new durable position. Returns true if this log still has writes beyond it. */
     boolean advance(long durablePosition);
 
-    /** Follows {@link #advance}, once that has been called on every log. */
+    /**
+     * Tells the log's owner. It is called only once every log has been advanced, so that an owner
+     * finds all logs up to date.
+     */
     void announce();
   }
 
@@ -32,7 +34,10 @@ public final class Wal {
 
   private record Waiter(long position, Runnable task) {}
 
-  /** One write and sync. It counts only once all earlier ones have succeeded too. */
+  /**
+   * One write and sync that is queued or under way. Its result counts only once all earlier syncs
+   * have succeeded too.
+   */
   private static final class PendingSync {
     final long queuedAtNanos;
     WalWriter.@Nullable Synced synced;
@@ -63,13 +68,15 @@ public final class Wal {
   private boolean publishScheduled;
   private Place durable;
 
-  public Wal(Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, Checkpoint start) {
+  /** The log goes on at {@code start}, and marks its frames with {@code salt}. */
+  public Wal(
+      Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, long salt, Place start) {
     this.loop = loop;
     this.workers = workers.wal;
-    this.salt = start.salt();
-    this.durable = start.replayFrom();
-    this.memory = new WalMemory(disk, settings, workers, durable.position());
-    this.files = new WalFiles(disk, settings, workers, durable.file());
+    this.salt = salt;
+    this.durable = start;
+    this.memory = new WalMemory(disk, settings, workers.memory, durable.position());
+    this.files = new WalFiles(disk, settings, workers.maintenance, durable.file());
     this.writer = new WalWriter(disk, settings, memory, files, salt, durable);
   }
 
@@ -127,7 +134,10 @@ public final class Wal {
     syncListeners.add(durationNanos);
   }
 
-  /** A turn is queued by the first write that the turn before it does not take. */
+  /**
+   * The age of the oldest pending sync. A sync is queued by the first write that the previous sync
+   * does not cover, so this is also the age of the oldest write that is not durable.
+   */
   public long oldestPendingWriteNanos() {
     return pendingSyncs.isEmpty() || durable.position() == end()
         ? 0
@@ -154,7 +164,11 @@ public final class Wal {
     }
   }
 
-  /** Overlapping syncs help only if they are spread evenly. Left alone, they start in a bunch. */
+  /**
+   * Gives a sync to the next thread, and sets the earliest time for the sync after it. Overlapping
+   * syncs shorten the wait only if they are spread evenly, and without the gap they would start
+   * together.
+   */
   private void submit(PendingSync sync) {
     int thread = nextThread;
     nextThread = (thread + 1) % workers.size();

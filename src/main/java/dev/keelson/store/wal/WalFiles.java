@@ -40,10 +40,10 @@ public final class WalFiles {
   private boolean preparing;
 
   /** The log starts in file {@code first}, and there is no other. */
-  WalFiles(Disk disk, StoreSettings settings, DiskWorkers workers, int first) {
+  WalFiles(Disk disk, StoreSettings settings, DiskWorkers.Worker maintenance, int first) {
     this.disk = disk;
     this.settings = settings;
-    this.maintenance = workers.maintenance;
+    this.maintenance = maintenance;
     this.nextNumber = first + 1;
     inUse.add(first);
   }
@@ -61,7 +61,7 @@ public final class WalFiles {
         .toList();
   }
 
-  /** Enough for the log to go round between checkpoints without a new file. */
+  /** Enough spare files that the log needs no new file between two checkpoints. */
   private int maxSpares() {
     return (int) (settings.checkpointBytes() / settings.walFileBytes()) + 2 * WANTED_SPARES;
   }
@@ -78,9 +78,9 @@ public final class WalFiles {
   }
 
   /**
-   * Called by one of the log's own threads. With no spare ready, it makes a sparse file itself.
-   * Letting the present file grow would be quicker, but then one that was cut short could pass for
-   * a torn one.
+   * Returns the number of the file in which the log goes on. Called by one of the log's own
+   * threads. With no spare file ready, it makes a sparse file itself. Letting the present file grow
+   * would be quicker, but recovery could then mistake a truncated file for a torn write.
    */
   int take() throws IOException {
     Integer spare = spares.poll();
@@ -99,7 +99,9 @@ public final class WalFiles {
     return nextNumber++;
   }
 
-  /** The log has gone on in these files. */
+  /**
+   * Records that the log has moved into these files, and prepares a spare file if too few are left.
+   */
   void entered(List<Integer> numbers) {
     inUse.addAll(numbers);
     if (!preparing && spares.size() < WANTED_SPARES) {

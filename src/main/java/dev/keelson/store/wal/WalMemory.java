@@ -72,9 +72,9 @@ public final class WalMemory {
   private long start;
   private long end;
 
-  WalMemory(Disk disk, StoreSettings settings, DiskWorkers workers, long position) {
+  WalMemory(Disk disk, StoreSettings settings, DiskWorkers.Worker worker, long position) {
     this.disk = disk;
-    this.worker = workers.memory;
+    this.worker = worker;
     this.chunkBytes = settings.chunkBytes();
     this.maxChunks = settings.memoryBytes() / chunkBytes + 1;
     int shift = Integer.numberOfTrailingZeros(chunkBytes);

@@ -1,6 +1,5 @@
 package dev.keelson.store.wal;
 
-import dev.keelson.store.checkpoint.Checkpoint;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.wal.WalFrame.Place;
 import java.io.IOException;
@@ -8,7 +7,10 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the write-ahead log at start-up, and judges how it ends. */
+/**
+ * Reads the write-ahead log at start-up, and decides whether it ends in a torn write, which is
+ * harmless, or in damage.
+ */
 public final class WalReader {
   /** Takes the records of a frame. False if they make no sense, which ends the log. */
   public interface Visitor {
@@ -26,12 +28,16 @@ public final class WalReader {
   private int highestFile;
   private @Nullable String damage;
 
-  public WalReader(Disk disk, Checkpoint checkpoint) {
+  /**
+   * Reads the frames with {@code salt} from {@code start} on, in files of {@code fileBytes} or
+   * more.
+   */
+  public WalReader(Disk disk, long salt, long fileBytes, Place start) {
     this.disk = disk;
     this.sectors = new WalSectors(disk);
-    this.salt = checkpoint.salt();
-    this.fileBytes = checkpoint.walFileBytes();
-    this.place = checkpoint.replayFrom();
+    this.salt = salt;
+    this.fileBytes = fileBytes;
+    this.place = start;
   }
 
   /** The end of the longest sound prefix. */
@@ -116,8 +122,9 @@ public final class WalReader {
   }
 
   /**
-   * The first sector that is not sound decides. Syncs count only in order, so if that one was never
-   * finished, nothing from there on was called durable.
+   * Whether a sector is sound; if it is damaged, records that. The first sector that is not sound
+   * decides how the log ends. Syncs count only in order, so if the write of that sector never
+   * finished, nothing from there on was reported as durable.
    */
   private boolean isSound(ByteBuffer frame, int index) {
     int at = index * sectors.sectorBytes;
@@ -140,9 +147,10 @@ public final class WalReader {
   }
 
   /**
-   * A sector that the disk has zeroed, or never stored, looks unfinished. A power cut can leave
-   * sound frames after such a one, but none that was written after its sync returned. That frame
-   * would be later in the same file, or early in another.
+   * Looks for proof that the frame at which reading stopped had been synced. A sector that the disk
+   * has zeroed, or never stored, looks like an unfinished write. A power cut can leave sound frames
+   * after an unfinished sector, but no frame that was written after that sector's sync returned.
+   * Such a frame would be later in the same file, or early in another.
    */
   private void lookForLaterSync(int number) throws IOException {
     try (Disk.File file = disk.open(WalFiles.name(number))) {

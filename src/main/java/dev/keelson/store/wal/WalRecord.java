@@ -2,6 +2,7 @@ package dev.keelson.store.wal;
 
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Snapshot;
+import dev.keelson.store.segment.EntryBody;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One change in the write-ahead log, laid out as its whole length, its type, and its fields. */
 public sealed interface WalRecord {
-  /** A bound on every length that is read from a file, before its checksum can vouch for it. */
-  int MAX_BYTES = 32 << 20;
+  /** The longest record, and so the longest frame that recovery accepts. */
+  int MAX_BYTES = EntryBody.MAX_BYTES;
 
   /** What precedes the {@link EntryBody} in an {@link Append}. */
   int APPEND_PREFIX_BYTES = 21;
@@ -28,7 +29,10 @@ public sealed interface WalRecord {
     GENERATION
   }
 
-  /** The commit index rides behind the entries that it covers, and so is never ahead of them. */
+  /**
+   * A new entry, with the log's commit index at that time. The commit index is written after the
+   * entries that it covers, so a recovered one is never ahead of the recovered entries.
+   */
   record Append(long log, long commitIndex, ByteBuffer body) implements WalRecord {
     /** Appending is the hot path, so its fields go to memory without passing through a record. */
     static ByteBuffer putPrefix(ByteBuffer into, long log, long commitIndex, int bodyBytes) {

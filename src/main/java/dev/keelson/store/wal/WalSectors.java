@@ -73,7 +73,10 @@ final class WalSectors {
     into.flip();
   }
 
-  /** Judges the sector at {@code at}, as number {@code index} of the frame at {@code position}. */
+  /**
+   * Classifies the sector at {@code at}, expecting number {@code index} of the frame at {@code
+   * position}.
+   */
   State classify(ByteBuffer bytes, int at, long position, int index) {
     long first = bytes.getLong(at);
     long last = bytes.getLong(at + sectorBytes - MARK_BYTES);
@@ -103,7 +106,10 @@ final class WalSectors {
     return (int) crc.getValue();
   }
 
-  /** A frame has more bytes than sectors, so none of its marks exceeds the next one's position. */
+  /**
+   * The mark of a frame's sector. A frame has more bytes than sectors, so none of its marks exceeds
+   * the position of the next frame.
+   */
   private static long mark(long position, int index) {
     return (position + 1 + index) * SCRAMBLE;
   }

@@ -2,6 +2,7 @@ package dev.keelson.store.wal;
 
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.wal.WalFrame.Place;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,15 +11,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the write-ahead log's threads do, in turns: one write and one sync for all that the loop has
- * published.
+ * The work of the write-ahead log's threads. Each job is a group commit: one write and one sync for
+ * all that the loop has published so far.
  */
-public final class WalWriter {
-  /** With two syncs under way, half a sync apart, an entry waits a quarter of one for its turn. */
-  public static final int THREADS = 2;
+final class WalWriter {
 
   /**
-   * What one turn made durable, and the files that it moved on to.
+   * What one job made durable, and the files that it moved on to.
    *
    * @param syncs one for each file that it wrote to
    */
@@ -52,14 +51,15 @@ public final class WalWriter {
     this.published = start.position();
     this.confirmed = start.position();
     this.place = start;
-    while (handles.size() < THREADS) {
+    while (handles.size() < DiskWorkers.WAL_THREADS) {
       handles.add(new Handle());
     }
   }
 
   /**
-   * Called on the loop. True if a turn must be queued; otherwise one that has yet to start will
-   * take this too, so a busy thread goes from sync to sync without waiting for the loop.
+   * Called on the loop, to offer everything before {@code position} for writing. Returns true if
+   * the caller must queue a job. Otherwise a job that has yet to start will write these bytes too,
+   * so a busy thread goes from sync to sync without waiting for the loop.
    */
   boolean publish(long position) {
     published = position;
@@ -75,7 +75,7 @@ public final class WalWriter {
     confirmed = position;
   }
 
-  /** Turns write one at a time, but their syncs may overlap. */
+  /** One job. The threads write one at a time, but their syncs may overlap. */
   Synced writeAndSync(int thread) throws IOException {
     Handle handle = handles.get(thread);
     Synced synced = write(handle);
@@ -135,8 +135,8 @@ public final class WalWriter {
   }
 
   /**
-   * One thread's own descriptor. The kernel reports a failed write once to each, so with a shared
-   * one a sync could succeed because another had taken its error.
+   * One thread's own file descriptor. The kernel reports a failed write once to each descriptor, so
+   * with a shared one a sync could succeed because another had taken its error.
    */
   private final class Handle {
     private Disk.@Nullable File file;

@@ -78,7 +78,7 @@ public final class SimDisk implements Disk {
         Nanos.millis(200));
   }
 
-  /** Lanes for one process, whose completions run on {@code node}. */
+  /** Disk queues for one process, whose completions run on {@code node}. */
   public DiskQueue.Factory queues(Loop node) {
     return _ -> queues.open(node);
   }

@@ -56,7 +56,7 @@ final class SimDiskQueues {
     }
   }
 
-  /** Ends every lane opened so far. */
+  /** Ends every disk queue opened so far. */
   void kill() {
     process++;
     busyUntilNanos = 0;

@@ -21,8 +21,9 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * No later write vouches for a log's last one, so its own bytes must tell damage from a tear. Each
- * story is told of a write over zeros, and of one over the old frames of a reused file.
+ * No later write proves that the write-ahead log's last write was synced, so its own bytes must
+ * tell damage from a torn write. Each test runs on a write over zeros, and on a write over the old
+ * frames of a reused file.
  */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})

@@ -87,7 +87,7 @@ class RealFilesTest {
       long beganNanos = System.nanoTime();
       long sentBytes = disk.syncPaced("grown", 100, 10 << 20);
 
-      // Only lower bounds: on a slow machine it gives up trickling, and syncs the rest.
+      // Only lower bounds: on a slow machine it gives up pacing, and syncs the rest.
       assertThat(sentBytes).isBetween(256L << 10, (long) bytes);
       assertThat(System.nanoTime() - beganNanos)
           .isGreaterThan(Nanos.seconds(sentBytes - (512 << 10)) / (10 << 20));
