@@ -13,103 +13,103 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class CommittedOffsetsTest {
-  private final GroupCluster depot = new GroupCluster();
-  private final ScriptedConsumer reader = depot.reader();
+  private final GroupCluster rig = new GroupCluster();
+  private final ScriptedConsumer consumer = rig.consumer();
 
   @Test
   void unsavedCommitIsNeitherAcknowledgedNorTold() {
-    depot.form(reader);
-    depot.otherNodes().forEach(node -> node.disk().freeze());
+    rig.form(consumer);
+    rig.otherNodes().forEach(node -> node.disk().freeze());
 
-    var committed = reader.commit(7);
-    var fetched = reader.fetch(0);
-    var beat = reader.heartbeat();
-    depot.cluster.runFor(seconds(3));
+    var committed = consumer.commit(7);
+    var fetched = consumer.fetch(0);
+    var beat = consumer.heartbeat();
+    rig.cluster.runFor(seconds(3));
 
     assertThat(committed).isNotDone();
     assertThat(fetched).isNotDone();
     assertThat(beat).isCompletedWithValue(Errors.NONE);
 
-    depot.cluster.nodes().forEach(node -> node.disk().thaw());
-    assertThat(depot.await(committed)).isEqualTo(Errors.NONE);
-    assertThat(depot.await(fetched)).isEqualTo(7);
+    rig.cluster.nodes().forEach(node -> node.disk().thaw());
+    assertThat(rig.await(committed)).isEqualTo(Errors.NONE);
+    assertThat(rig.await(fetched)).isEqualTo(7);
   }
 
   @Test
   void groupAndOffsetsOutliveAPowerCutOfEveryNode() {
-    depot.form(reader);
-    depot.await(reader.commit(7));
+    rig.form(consumer);
+    rig.await(consumer.commit(7));
 
-    depot.cluster.nodes().forEach(SimNode::cutPower);
-    depot.cluster.nodes().forEach(SimNode::start);
-    depot.findCoordinator();
+    rig.cluster.nodes().forEach(SimNode::cutPower);
+    rig.cluster.nodes().forEach(SimNode::start);
+    rig.findCoordinator();
 
-    assertThat(depot.await(reader.fetch(0))).isEqualTo(7);
-    assertThat(depot.await(reader.heartbeat())).isEqualTo(Errors.NONE);
+    assertThat(rig.await(consumer.fetch(0))).isEqualTo(7);
+    assertThat(rig.await(consumer.heartbeat())).isEqualTo(Errors.NONE);
   }
 
   @Test
   void offsetsOfADeletedTopicNeverApplyToItsNamesake() {
-    depot.await(reader.commit(7));
+    rig.await(consumer.commit(7));
 
-    var topic = requireNonNull(depot.cluster.metadata().topic(GroupCluster.TOPIC));
-    depot.cluster.submit(reader.via, new DeleteTopics(List.of(topic.id())));
-    assertThat(depot.await(reader.commit(8))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
-    depot.createTopic();
+    var topic = requireNonNull(rig.cluster.metadata().topic(GroupCluster.TOPIC));
+    rig.cluster.submit(consumer.via, new DeleteTopics(List.of(topic.id())));
+    assertThat(rig.await(consumer.commit(8))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    rig.createTopic();
 
-    assertThat(depot.await(reader.fetch(0))).isEqualTo(-1);
+    assertThat(rig.await(consumer.fetch(0))).isEqualTo(-1);
     passTime(Duration.ofHours(1));
-    assertThat(depot.describe().groupState()).isEqualTo("Dead");
+    assertThat(rig.describe().groupState()).isEqualTo("Dead");
   }
 
   @Test
   void offsetsExpireAWeekAfterTheLastMemberLeaves() {
-    depot.form(reader);
-    depot.await(reader.commit(7));
-    depot.skip(Duration.ofDays(30));
-    depot.await(reader.leave());
+    rig.form(consumer);
+    rig.await(consumer.commit(7));
+    rig.skip(Duration.ofDays(30));
+    rig.await(consumer.leave());
 
     passTime(Duration.ofDays(6));
-    assertThat(depot.await(reader.fetch(0))).isEqualTo(7);
+    assertThat(rig.await(consumer.fetch(0))).isEqualTo(7);
 
     passTime(Duration.ofDays(2));
-    assertThat(depot.await(reader.fetch(0))).isEqualTo(-1);
-    assertThat(depot.describe().groupState()).isEqualTo("Dead");
+    assertThat(rig.await(consumer.fetch(0))).isEqualTo(-1);
+    assertThat(rig.describe().groupState()).isEqualTo("Dead");
   }
 
   @Test
   void clocksThatJumpExpireNothingEvenAtTheNextCoordinator() {
-    depot.await(reader.commit(7));
+    rig.await(consumer.commit(7));
 
     long yearMillis = Duration.ofDays(365).toMillis();
-    depot.cluster.nodes().forEach(node -> node.loop().jumpWallClock(yearMillis));
-    depot.cluster.runFor(seconds(65));
-    depot.coordinator().crash();
-    depot.cluster.runFor(seconds(65));
+    rig.cluster.nodes().forEach(node -> node.loop().jumpWallClock(yearMillis));
+    rig.cluster.runFor(seconds(65));
+    rig.coordinator().crash();
+    rig.cluster.runFor(seconds(65));
 
-    assertThat(depot.await(depot.reader().fetch(0))).isEqualTo(7);
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(7);
   }
 
   @Test
   void offsetsKeepTheirAgeAtTheNextCoordinator() {
-    depot.await(reader.commit(7));
+    rig.await(consumer.commit(7));
     passTime(Duration.ofDays(4));
-    depot.await(reader.commit(1, 9, ""));
-    depot.coordinator().crash();
-    depot.cluster.runFor(seconds(5));
+    rig.await(consumer.commit(1, 9, ""));
+    rig.coordinator().crash();
+    rig.cluster.runFor(seconds(5));
 
     passTime(Duration.ofDays(4));
 
-    assertThat(depot.await(depot.reader().fetch(0))).isEqualTo(-1);
-    assertThat(depot.await(depot.reader().fetch(1))).isEqualTo(9);
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(-1);
+    assertThat(rig.await(rig.consumer().fetch(1))).isEqualTo(9);
   }
 
   @Test
   void oversizedMetadataIsRefused() {
-    var committed = reader.commit(0, 7, "x".repeat(GroupLimits.OFFSET_METADATA_CHARS + 1));
+    var committed = consumer.commit(0, 7, "x".repeat(GroupLimits.OFFSET_METADATA_CHARS + 1));
 
-    assertThat(depot.await(committed)).isEqualTo(Errors.OFFSET_METADATA_TOO_LARGE);
-    assertThat(depot.await(reader.fetch(0))).isEqualTo(-1);
+    assertThat(rig.await(committed)).isEqualTo(Errors.OFFSET_METADATA_TOO_LARGE);
+    assertThat(rig.await(consumer.fetch(0))).isEqualTo(-1);
   }
 
   /**
@@ -117,7 +117,7 @@ class CommittedOffsetsTest {
    * that is left with none.
    */
   private void passTime(Duration duration) {
-    depot.skip(duration);
-    depot.cluster.runFor(seconds(125));
+    rig.skip(duration);
+    rig.cluster.runFor(seconds(125));
   }
 }

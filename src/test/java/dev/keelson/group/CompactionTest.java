@@ -33,49 +33,49 @@ class CompactionTest {
   @MethodSource("seeds")
   void partitionStaysShortAndPowerCutsAtAnyPointLoseNothing(long seed) {
     var random = new SplittableRandom(seed);
-    var depot = new GroupCluster(seed);
-    var topic = requireNonNull(depot.cluster.metadata().topic(GroupCluster.TOPIC));
-    ScriptedConsumer reader = depot.reader();
-    depot.cluster.submit(reader.via, new AddPartitions(topic.id(), PARTITIONS));
+    var rig = new GroupCluster(seed);
+    var topic = requireNonNull(rig.cluster.metadata().topic(GroupCluster.TOPIC));
+    ScriptedConsumer consumer = rig.consumer();
+    rig.cluster.submit(consumer.via, new AddPartitions(topic.id(), PARTITIONS));
     for (int partition = 0; partition < PARTITIONS; partition++) {
-      assertThat(depot.await(reader.commit(partition, 0, METADATA))).isEqualTo(Errors.NONE);
+      assertThat(rig.await(consumer.commit(partition, 0, METADATA))).isEqualTo(Errors.NONE);
     }
 
     for (int round = 0; round < 8; round++) {
-      reader.via = depot.cluster.node(random.nextInt(1, 4));
+      consumer.via = rig.cluster.node(random.nextInt(1, 4));
       for (int commits = random.nextInt(100, 400); commits > 0; commits--) {
-        commit(reader, random.nextInt(2));
+        commit(consumer, random.nextInt(2));
         if (random.nextInt(200) == 0) {
-          reader.via.host().resetConnections();
+          consumer.via.host().resetConnections();
         }
-        depot.cluster.runFor(random.nextLong(micros(100), millis(1)));
+        rig.cluster.runFor(random.nextLong(micros(100), millis(1)));
       }
-      var victims = random.nextBoolean() ? depot.cluster.nodes() : List.of(depot.coordinator());
+      var victims = random.nextBoolean() ? rig.cluster.nodes() : List.of(rig.coordinator());
       victims.forEach(SimNode::cutPower);
       victims.forEach(SimNode::start);
-      depot.findCoordinator();
+      rig.findCoordinator();
 
       long atLeastFirst = acknowledged[0];
       // This one is asked in the instant of the power cut, so it may be refused. No later one may.
-      assertThat(depot.await(reader.fetch(0)))
+      assertThat(rig.await(consumer.fetch(0)))
           .satisfiesAnyOf(
               offset -> assertThat(offset).isEqualTo(ScriptedConsumer.REFUSED),
               offset -> assertThat(offset).isBetween(atLeastFirst, sent[0]));
       for (int partition = 0; partition < PARTITIONS; partition++) {
         long atLeast = acknowledged[partition];
-        assertThat(depot.await(reader.fetch(partition))).isBetween(atLeast, sent[partition]);
+        assertThat(rig.await(consumer.fetch(partition))).isBetween(atLeast, sent[partition]);
       }
     }
 
-    LeaderHandle leadership = requireNonNull(depot.coordinator().leadership(depot.partitionId));
+    LeaderHandle leadership = requireNonNull(rig.coordinator().leadership(rig.partitionId));
     assertThat(leadership.endOffset()).isGreaterThan(1500);
     assertThat(leadership.endOffset() - leadership.startOffset()).isLessThan(500);
   }
 
-  private void commit(ScriptedConsumer reader, int partition) {
+  private void commit(ScriptedConsumer consumer, int partition) {
     long offset = ++sent[partition];
     var _ =
-        reader
+        consumer
             .commit(partition, offset, METADATA)
             .thenAccept(
                 error -> {

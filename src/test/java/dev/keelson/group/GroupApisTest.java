@@ -67,8 +67,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The group APIs as bytes, through the Kafka listener of the coordinator's node. */
 class GroupApisTest {
-  private final GroupCluster depot = new GroupCluster();
-  private final SimNode node = depot.coordinator();
+  private final GroupCluster rig = new GroupCluster();
+  private final SimNode node = rig.coordinator();
   private final Set<String> forbidden = new HashSet<>();
   private final Map<ApiKeys, ApiVersion> advertised = new EnumMap<>(ApiKeys.class);
   private final EmbeddedChannel channel = new EmbeddedChannel();
@@ -88,7 +88,7 @@ class GroupApisTest {
             Runnable::run,
             Runnable::run,
             node.loop());
-    GroupApis.register(listener, depot.groupsOn(node));
+    GroupApis.register(listener, rig.groupsOn(node));
     listener.guard(
         new KafkaAuthorizer() {
           @Override
@@ -112,15 +112,15 @@ class GroupApisTest {
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
   void groupLivesAndDiesInEveryVersion(int nearestVersion) {
     version = nearestVersion;
-    assertThat(findCoordinator()).isEqualTo(depot.coordinator().id());
-    ScriptedConsumer other = depot.reader();
+    assertThat(findCoordinator()).isEqualTo(rig.coordinator().id());
+    ScriptedConsumer other = rig.consumer();
     other.instance = "other";
     String me = version >= 4 ? join("").memberId() : "";
     var _ = other.join();
     JoinGroupResponseData joined = join(me);
     me = joined.memberId();
     int generation = joined.generationId();
-    depot.cluster.runFor(millis(10));
+    rig.cluster.runFor(millis(10));
     var _ = other.sync();
     SyncGroupResponseData synced =
         ask(
@@ -145,7 +145,7 @@ class GroupApisTest {
     assertThat(deleteGroup()).isEqualTo(Errors.NON_EMPTY_GROUP);
 
     leave(me);
-    depot.await(other.leave());
+    rig.await(other.leave());
     assertThat(deleteOffset()).isEqualTo(Errors.NONE);
     assertThat(fetch().committedOffset()).isEqualTo(-1);
     assertThat(deleteGroup()).isEqualTo(Errors.NONE);
@@ -251,7 +251,7 @@ class GroupApisTest {
             () ->
                 channel.writeInbound(
                     Unpooled.buffer().writeInt(body.remaining()).writeBytes(body)));
-    depot.cluster.await("an answer to " + key, () -> !channel.outboundMessages().isEmpty());
+    rig.cluster.await("an answer to " + key, () -> !channel.outboundMessages().isEmpty());
     ByteBuf frame = channel.readOutbound();
     var response =
         AbstractResponse.parseResponse(frame.skipBytes(Integer.BYTES).nioBuffer(), header);

@@ -90,14 +90,14 @@ final class GroupCluster {
   }
 
   /** A consumer that is connected to the present coordinator. */
-  ScriptedConsumer reader() {
+  ScriptedConsumer consumer() {
     return new ScriptedConsumer(this, coordinator());
   }
 
   /** Has the readers join together, and sync. */
-  void form(ScriptedConsumer... readers) {
-    List.of(readers).stream().map(ScriptedConsumer::join).toList().forEach(this::await);
-    List.of(readers).stream().map(ScriptedConsumer::sync).toList().forEach(this::await);
+  void form(ScriptedConsumer... consumers) {
+    List.of(consumers).stream().map(ScriptedConsumer::join).toList().forEach(this::await);
+    List.of(consumers).stream().map(ScriptedConsumer::sync).toList().forEach(this::await);
   }
 
   DescribedGroup describe() {

@@ -20,37 +20,36 @@ import org.junit.jupiter.api.Test;
 class GroupMemoryTest {
   private static final int MEMBER_BYTES = 500_000;
 
-  private final GroupCluster depot = new GroupCluster();
+  private final GroupCluster rig = new GroupCluster();
 
   @Test
   void membersBeyondThePartitionsShareAreRefused() {
     List<CompletableFuture<JoinGroupResponseData>> joins =
         IntStream.range(0, 12).mapToObj(this::join).toList();
 
-    assertThat(joins.stream().map(depot::await).filter(joined -> joined.errorCode() == 0))
+    assertThat(joins.stream().map(rig::await).filter(joined -> joined.errorCode() == 0))
         .hasSizeBetween(1, (int) (GroupCluster.STATE_BYTES / 8 / MEMBER_BYTES));
   }
 
   @Test
   void crowdThatAsksForALargeAnswerIsToldToTryAgain() {
-    JoinGroupResponseData joined = depot.await(join(0));
+    JoinGroupResponseData joined = rig.await(join(0));
     var sync =
         new SyncGroupRequestData().setGroupId(GroupCluster.GROUP).setMemberId(joined.memberId());
     sync.setGenerationId(joined.generationId());
-    depot.await(depot.call(depot.coordinator(), sync, 3, _ -> new SyncGroupResponseData()));
+    rig.await(rig.call(rig.coordinator(), sync, 3, _ -> new SyncGroupResponseData()));
     var describe = new DescribeGroupsRequestData().setGroups(List.of(GroupCluster.GROUP));
 
     List<CompletableFuture<DescribeGroupsResponseData>> answers =
         Stream.generate(
                 () ->
-                    depot.call(
-                        depot.coordinator(), describe, 5, _ -> new DescribeGroupsResponseData()))
+                    rig.call(rig.coordinator(), describe, 5, _ -> new DescribeGroupsResponseData()))
             .limit(100)
             .toList();
 
-    assertThat(answers.stream().map(depot::await).filter(answer -> !answer.groups().isEmpty()))
+    assertThat(answers.stream().map(rig::await).filter(answer -> !answer.groups().isEmpty()))
         .hasSizeBetween(1, 6);
-    assertThat(depot.describe().members()).hasSize(1);
+    assertThat(rig.describe().members()).hasSize(1);
   }
 
   private CompletableFuture<JoinGroupResponseData> join(int member) {
@@ -60,7 +59,7 @@ class GroupMemoryTest {
     request.setGroupInstanceId("member " + member);
     var protocol = new JoinGroupRequestProtocol().setName("range");
     request.protocols().add(protocol.setMetadata("x".repeat(MEMBER_BYTES).getBytes(UTF_8)));
-    return depot.call(
-        depot.coordinator(), request, 5, e -> new JoinGroupResponseData().setErrorCode(e.code()));
+    return rig.call(
+        rig.coordinator(), request, 5, e -> new JoinGroupResponseData().setErrorCode(e.code()));
   }
 }

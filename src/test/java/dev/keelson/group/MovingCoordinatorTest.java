@@ -16,10 +16,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MovingCoordinatorTest {
-  private final GroupCluster depot = new GroupCluster();
-  private final SimNode first = depot.coordinator();
-  private final ScriptedConsumer north = depot.reader();
-  private final ScriptedConsumer south = depot.reader();
+  private final GroupCluster rig = new GroupCluster();
+  private final SimNode first = rig.coordinator();
+  private final ScriptedConsumer north = rig.consumer();
+  private final ScriptedConsumer south = rig.consumer();
   private final List<CompletableFuture<Errors>> answers = new ArrayList<>();
   private final List<Long> commitNanos = new ArrayList<>();
   private long committed;
@@ -27,18 +27,18 @@ class MovingCoordinatorTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void slowDiskStartsNoRebalanceAndDelaysNoCommit(boolean frozen) {
-    depot.form(north, south);
+    rig.form(north, south);
     if (frozen) {
       first.disk().freeze();
     } else {
       first.disk().setSyncNanos(seconds(2));
     }
     workFor(seconds(15));
-    assertThat(depot.coordinator()).isNotEqualTo(first);
+    assertThat(rig.coordinator()).isNotEqualTo(first);
 
     first.disk().thaw();
     first.disk().setSyncNanos(millis(2));
-    workUntil(() -> first.equals(depot.cluster.currentLeaderOf(depot.partitionId)));
+    workUntil(() -> first.equals(rig.cluster.currentLeaderOf(rig.partitionId)));
     workFor(seconds(1));
 
     assertUndisturbed();
@@ -47,8 +47,8 @@ class MovingCoordinatorTest {
 
   @Test
   void membersOfADeadCoordinatorKeepTheirGeneration() {
-    north.via = south.via = depot.otherNodes().getFirst();
-    depot.form(north, south);
+    north.via = south.via = rig.otherNodes().getFirst();
+    rig.form(north, south);
     workFor(seconds(1));
 
     first.cutPower();
@@ -61,18 +61,18 @@ class MovingCoordinatorTest {
   /** Before version 4 a member has no ID while it waits, so a resent join might add a ghost. */
   @Test
   void successorFinishesTheRebalanceThatItInherits() {
-    depot.form(north);
+    rig.form(north);
     south.joinVersion = 3;
     var joined = south.join();
     moveCoordinator();
-    assertThat(depot.describe().members()).hasSize(2);
-    assertThat(depot.await(north.join())).isEqualTo(Errors.NONE);
-    assertThat(depot.await(joined)).isEqualTo(Errors.NONE);
+    assertThat(rig.describe().members()).hasSize(2);
+    assertThat(rig.await(north.join())).isEqualTo(Errors.NONE);
+    assertThat(rig.await(joined)).isEqualTo(Errors.NONE);
 
     var synced = south.sync();
     moveCoordinator();
-    assertThat(depot.await(north.sync())).isEqualTo(Errors.NONE);
-    assertThat(depot.await(synced)).isEqualTo(Errors.NONE);
+    assertThat(rig.await(north.sync())).isEqualTo(Errors.NONE);
+    assertThat(rig.await(synced)).isEqualTo(Errors.NONE);
 
     assertThat(south.generation).isEqualTo(2);
     assertThat(south.assignment).isEqualTo(south.expectedAssignment());
@@ -80,66 +80,66 @@ class MovingCoordinatorTest {
 
   @Test
   void successorRemovesMembersThatNeverCallIt() {
-    depot.form(north);
+    rig.form(north);
 
     first.crash();
-    depot.cluster.runFor(seconds(12));
+    rig.cluster.runFor(seconds(12));
 
-    assertThat(depot.describe().groupState()).isEqualTo("Empty");
+    assertThat(rig.describe().groupState()).isEqualTo("Empty");
   }
 
   @Test
   void deposedCoordinatorTellsNoStaleOffset() {
-    depot.await(north.commit(1));
-    south.via = depot.otherNodes().getFirst();
+    rig.await(north.commit(1));
+    south.via = rig.otherNodes().getFirst();
     first.pause();
     first.host().isolate();
-    assertThat(depot.await(south.commit(2))).isEqualTo(Errors.NONE);
+    assertThat(rig.await(south.commit(2))).isEqualTo(Errors.NONE);
 
     var fetched = north.fetch(0);
     first.resume();
 
-    assertThat(depot.await(fetched)).isEqualTo(ScriptedConsumer.REFUSED);
+    assertThat(rig.await(fetched)).isEqualTo(ScriptedConsumer.REFUSED);
   }
 
   @Test
   void commitThatAPausedNodeHeldDoesNotUndoLaterOnes() {
     first.pause();
     var givenUp = north.commit(1);
-    north.via = depot.cluster.node(first.id() % 3 + 1);
-    assertThat(depot.await(north.commit(2))).isEqualTo(Errors.NONE);
+    north.via = rig.cluster.node(first.id() % 3 + 1);
+    assertThat(rig.await(north.commit(2))).isEqualTo(Errors.NONE);
 
     first.resume();
 
-    assertThat(depot.await(givenUp)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
-    assertThat(depot.await(north.fetch(0))).isEqualTo(2);
+    assertThat(rig.await(givenUp)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    assertThat(rig.await(north.fetch(0))).isEqualTo(2);
   }
 
   @Test
   void commitThatWaitedOnTheCoordinatorsOwnNodeDoesNotUndoLaterOnes() {
-    List<SimNode> others = depot.otherNodes();
+    List<SimNode> others = rig.otherNodes();
     others.forEach(SimNode::cutPower);
     var givenUp = north.commit(1);
-    depot.cluster.runFor(seconds(2));
+    rig.cluster.runFor(seconds(2));
     others.forEach(SimNode::start);
-    assertThat(depot.coordinator()).isEqualTo(first);
+    assertThat(rig.coordinator()).isEqualTo(first);
 
     north.via = others.getFirst();
-    assertThat(depot.await(north.commit(2))).isEqualTo(Errors.NONE);
+    assertThat(rig.await(north.commit(2))).isEqualTo(Errors.NONE);
 
     assertThat(givenUp).isNotDone();
-    depot.await(givenUp);
-    assertThat(depot.await(north.fetch(0))).isEqualTo(2);
+    rig.await(givenUp);
+    assertThat(rig.await(north.fetch(0))).isEqualTo(2);
   }
 
   @Test
   void offsetCanBeTakenBackThroughTheSameNodeOrAtTheCoordinator() {
-    south.via = depot.otherNodes().getFirst();
-    depot.await(south.commit(3));
+    south.via = rig.otherNodes().getFirst();
+    rig.await(south.commit(3));
 
-    assertThat(depot.await(south.commit(2))).isEqualTo(Errors.NONE);
-    assertThat(depot.await(north.commit(1))).isEqualTo(Errors.NONE);
-    assertThat(depot.await(north.fetch(0))).isEqualTo(1);
+    assertThat(rig.await(south.commit(2))).isEqualTo(Errors.NONE);
+    assertThat(rig.await(north.commit(1))).isEqualTo(Errors.NONE);
+    assertThat(rig.await(north.fetch(0))).isEqualTo(1);
   }
 
   /**
@@ -147,36 +147,35 @@ class MovingCoordinatorTest {
    * notice.
    */
   private void moveCoordinator() {
-    SimNode slow = depot.coordinator();
+    SimNode slow = rig.coordinator();
     slow.disk().setSyncNanos(seconds(2));
-    var _ = depot.cluster.publish(GroupCluster.TOPIC, "parcel");
-    depot.cluster.await("a hand-off", () -> !depot.coordinator().equals(slow));
+    var _ = rig.cluster.publish(GroupCluster.TOPIC, "parcel");
+    rig.cluster.await("a hand-off", () -> !rig.coordinator().equals(slow));
     slow.disk().setSyncNanos(millis(2));
-    depot.cluster.runFor(seconds(3));
+    rig.cluster.runFor(seconds(3));
   }
 
   private void assertUndisturbed() {
-    assertThat(answers)
-        .allSatisfy(answer -> assertThat(depot.await(answer)).isEqualTo(Errors.NONE));
-    assertThat(depot.await(south.fetch(0))).isEqualTo(committed);
-    assertThat(depot.describe().groupState()).isEqualTo("Stable");
+    assertThat(answers).allSatisfy(answer -> assertThat(rig.await(answer)).isEqualTo(Errors.NONE));
+    assertThat(rig.await(south.fetch(0))).isEqualTo(committed);
+    assertThat(rig.describe().groupState()).isEqualTo("Stable");
   }
 
   private void workFor(long durationNanos) {
-    long endNanos = depot.cluster.nanos() + durationNanos;
-    workUntil(() -> depot.cluster.nanos() >= endNanos);
+    long endNanos = rig.cluster.nanos() + durationNanos;
+    workUntil(() -> rig.cluster.nanos() >= endNanos);
   }
 
   /** Every 3 ms one member commits and the other beats, without waiting for the last answer. */
   private void workUntil(BooleanSupplier done) {
     while (!done.getAsBoolean()) {
-      long sentNanos = depot.cluster.nanos();
+      long sentNanos = rig.cluster.nanos();
       assertThat(sentNanos).isLessThan(seconds(300));
       var commit = north.commit(++committed);
-      var _ = commit.thenRun(() -> commitNanos.add(depot.cluster.nanos() - sentNanos));
+      var _ = commit.thenRun(() -> commitNanos.add(rig.cluster.nanos() - sentNanos));
       answers.add(commit);
       answers.add(south.heartbeat());
-      depot.cluster.runFor(millis(3));
+      rig.cluster.runFor(millis(3));
     }
   }
 }

@@ -35,7 +35,7 @@ final class ScriptedConsumer {
   /** What {@link #fetch} gives for an error. */
   static final long REFUSED = -2;
 
-  private final GroupCluster depot;
+  private final GroupCluster rig;
   SimNode via;
   @Nullable String instance;
   String protocol = "range";
@@ -45,8 +45,8 @@ final class ScriptedConsumer {
   String assignment = "";
   private List<JoinGroupResponseMember> led = List.of();
 
-  ScriptedConsumer(GroupCluster depot, SimNode via) {
-    this.depot = depot;
+  ScriptedConsumer(GroupCluster rig, SimNode via) {
+    this.rig = rig;
     this.via = via;
   }
 
@@ -56,8 +56,8 @@ final class ScriptedConsumer {
     request.setMemberId(memberId).setGroupInstanceId(instance);
     request.setSessionTimeoutMs(10_000).setRebalanceTimeoutMs(30_000);
     request.protocols().add(new JoinGroupRequestProtocol().setName(protocol));
-    return depot
-        .call(via, request, joinVersion, e -> new JoinGroupResponseData().setErrorCode(e.code()))
+    return rig.call(
+            via, request, joinVersion, e -> new JoinGroupResponseData().setErrorCode(e.code()))
         .thenCompose(
             response -> {
               Errors error = Errors.forCode(response.errorCode());
@@ -82,8 +82,8 @@ final class ScriptedConsumer {
       var share = new SyncGroupRequestAssignment().setMemberId(member.memberId());
       request.assignments().add(share.setAssignment(shareOf(member.memberId()).getBytes(UTF_8)));
     }
-    return depot
-        .call(via, request, 3, error -> new SyncGroupResponseData().setErrorCode(error.code()))
+    return rig.call(
+            via, request, 3, error -> new SyncGroupResponseData().setErrorCode(error.code()))
         .thenApply(
             response -> {
               assignment = new String(response.assignment(), UTF_8);
@@ -106,15 +106,15 @@ final class ScriptedConsumer {
   CompletableFuture<Errors> heartbeat() {
     var request = new HeartbeatRequestData().setGroupId(GROUP).setGenerationId(generation);
     request.setMemberId(memberId).setGroupInstanceId(instance);
-    return depot
-        .call(via, request, 3, error -> new HeartbeatResponseData().setErrorCode(error.code()))
+    return rig.call(
+            via, request, 3, error -> new HeartbeatResponseData().setErrorCode(error.code()))
         .thenApply(response -> Errors.forCode(response.errorCode()));
   }
 
   CompletableFuture<Errors> leave() {
     var request = new LeaveGroupRequestData().setGroupId(GROUP).setMemberId(memberId);
-    return depot
-        .call(via, request, 1, error -> new LeaveGroupResponseData().setErrorCode(error.code()))
+    return rig.call(
+            via, request, 1, error -> new LeaveGroupResponseData().setErrorCode(error.code()))
         .thenApply(response -> Errors.forCode(response.errorCode()));
   }
 
@@ -131,8 +131,7 @@ final class ScriptedConsumer {
     request
         .topics()
         .add(new OffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(position)));
-    return depot
-        .call(via, request, 7, ScriptedConsumer::failedCommit)
+    return rig.call(via, request, 7, ScriptedConsumer::failedCommit)
         .thenApply(r -> Errors.forCode(r.topics().getFirst().partitions().getFirst().errorCode()));
   }
 
@@ -146,8 +145,7 @@ final class ScriptedConsumer {
     var topic =
         new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(partition));
     var request = new OffsetFetchRequestData().setGroupId(GROUP).setTopics(List.of(topic));
-    return depot
-        .call(via, request, 7, _ -> new OffsetFetchResponseData())
+    return rig.call(via, request, 7, _ -> new OffsetFetchResponseData())
         .thenApply(
             response ->
                 response.topics().isEmpty()

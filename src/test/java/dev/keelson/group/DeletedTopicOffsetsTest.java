@@ -11,14 +11,14 @@ import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
-class StaleMetadataTest {
+class DeletedTopicOffsetsTest {
   @Test
   void offsetOfADeletedTopicIsNotGivenOutByNodesThatForgotTheDeletion() {
-    var depot = new GroupCluster(Simulation.ofNodes(9));
-    Simulation cluster = depot.cluster;
+    var rig = new GroupCluster(Simulation.ofNodes(9));
+    Simulation cluster = rig.cluster;
     List<SimNode> seeds = cluster.nodes().subList(0, 3);
     List<SimNode> others = cluster.nodes().subList(3, 9);
-    assertThat(depot.await(depot.reader().commit(7))).isEqualTo(Errors.NONE);
+    assertThat(rig.await(rig.consumer().commit(7))).isEqualTo(Errors.NONE);
     cluster.runFor(seconds(2));
 
     others.forEach(node -> node.disk().freeze());
@@ -29,11 +29,11 @@ class StaleMetadataTest {
     others.forEach(SimNode::start);
     cluster.runFor(seconds(10));
 
-    assertThat(depot.coordinator().metadata().topic(GroupCluster.TOPIC)).isNotNull();
-    assertThat(depot.await(depot.reader().fetch(0))).isEqualTo(ScriptedConsumer.REFUSED);
+    assertThat(rig.coordinator().metadata().topic(GroupCluster.TOPIC)).isNotNull();
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(ScriptedConsumer.REFUSED);
 
     seeds.forEach(SimNode::start);
     cluster.runFor(seconds(5));
-    assertThat(depot.await(depot.reader().fetch(0))).isEqualTo(-1);
+    assertThat(rig.await(rig.consumer().fetch(0))).isEqualTo(-1);
   }
 }
