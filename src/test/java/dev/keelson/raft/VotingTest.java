@@ -148,6 +148,6 @@ class VotingTest {
 
     String whileTheOrderIsOnItsWay = group.runMillisExcept(50, (to, _) -> to == 2);
 
-    assertThat(whileTheOrderIsOnItsWay).doesNotContain("AskVote");
+    assertThat(whileTheOrderIsOnItsWay).doesNotContain("RequestVote");
   }
 }
