@@ -30,3 +30,26 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Cluster** | [the controller](cluster-controller.md) · [using a name again](cluster-name-reuse.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) · [racks before load](cluster-racks.md) |
 | **Real machines** | [why the first runs missed](fleet-first-runs.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) |
 | **Doors** | [errors](kafka-errors.md) · [a false gap](kafka-false-gap.md) · [fetches](kafka-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [HTTP](http-door.md) · [status](http-status.md) · [signing in](security-sign-in.md) · [an operator's trial](operator-trial.md) |
+
+## Old and new names
+
+The pages keep the words of their time. [The glossary](../docs/glossary.md) has today's.
+
+| in the journal | now |
+|---|---|
+| stream (one Raft group); the package `stream` | partition; `partition`. A stream is now always a topic. |
+| door; stranger; lobby | the Kafka or HTTP listener; unauthenticated connection; `UnauthenticatedConnections` |
+| seat; plan; level; tenure; canvass | replica slot; assignment; caught up; leadership; pre-vote |
+| witness; `Witness` | a peer that can detect a rollback; `RollbackDetector` |
+| formation; greeting; `Visits` | bootstrap; handshake; `BootstrapRpc` |
+| sweep; seal; `Recovery` (of the store) | segment flush; folder fingerprint; `StoreRecovery` |
+| `Ledger`; `Producers` | `PartitionState`, or for groups `GroupStateLog`; `ProducerStates` |
+| `Feeder`; `Pace`; `Window`; `Receipts` | `Replicator`; `CatchUpThrottle`; `CatchUpWindow`; `CatchUpAcks` |
+| `Writer`; `Laggards`; `Rota` | `LeaderAppender`; `StalledPartitions`; `ActiveReplicas` |
+| `Leadership`; `Reading`; `Replays` | `LocalLeader`; `FetchRouter`; `ColdReadThrottle` |
+| `Succession`; `Reseating`; `Ramp` | `LeaderBalancer`; `Reconfiguration`; `HandBackThrottle` |
+| `Takeovers`; `Introductions` | `IdClaims`; `RegistrationForwarder` |
+| `Couriers`; `Turns`; `LongAnswers` | `ResponseWriters`; `RequestThrottle`; `SlowResponses` |
+| the simulator's `Majority`; `TENURE_LEAVES_NO_GAP` | `HealthyMajority`; `LEADERSHIP_LEAVES_NO_GAP` |
+| `FormationTest`; `WitnessTest`; `AbsentWitnessTest` | `BootstrapTest`; `RollbackDetectorTest`; `RollbackWithAbsentPeerTest` |
+| `RegivenSeatTest`; `StuckStreamsTest`; `ReadingTest` (of partitions) | `RegivenSlotTest`; `StuckPartitionsTest`; `ForwardedFetchTest` |
