@@ -10,7 +10,7 @@ import dev.keelson.http.network.HttpConnection;
 import dev.keelson.http.network.HttpWorkers;
 import dev.keelson.http.network.Route;
 import dev.keelson.http.network.Router;
-import dev.keelson.http.routes.ControllerCommands;
+import dev.keelson.http.routes.CommandSubmitter;
 import dev.keelson.http.routes.FaultRoutes;
 import dev.keelson.http.routes.FileRoutes;
 import dev.keelson.http.routes.NodeRoutes;
@@ -97,7 +97,7 @@ public final class HttpListener {
     routes.addAll(new PublishRoutes(loop, node.partitions(), topics, monitor).routes());
     routes.addAll(new ReadRoutes(loop, node.partitions(), topics, pages, tails).routes());
     routes.addAll(new StreamRoutes(cluster, topics, collector).routes());
-    routes.addAll(new NodeRoutes(new ControllerCommands(cluster), collector).routes());
+    routes.addAll(new NodeRoutes(new CommandSubmitter(cluster), collector).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, collector).routes());
     routes.addAll(new FaultRoutes(node.peers(), cluster, faults).routes());

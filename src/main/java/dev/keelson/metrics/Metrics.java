@@ -1,6 +1,6 @@
 package dev.keelson.metrics;
 
-import dev.keelson.status.LatencyHistogram;
+import dev.keelson.status.DurationHistogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -114,10 +114,10 @@ public final class Metrics {
         });
   }
 
-  void histogram(String name, String help, Supplier<LatencyHistogram> copy) {
+  void histogram(String name, String help, Supplier<DurationHistogram> copy) {
     meters.add(
         () -> {
-          LatencyHistogram now = copy.get();
+          DurationHistogram now = copy.get();
           return () ->
               HistogramSnapshot.builder()
                   .name("keelson_" + name)

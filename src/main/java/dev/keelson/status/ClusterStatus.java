@@ -98,7 +98,7 @@ public record ClusterStatus(
       List<NodeReport> reports) {
     int partitions = placements.size();
     var heard = new TreeMap<Integer, NodeStatus>();
-    var latencies = new LatencyHistogram();
+    var latencies = new DurationHistogram();
     var lag = new HashMap<Integer, Long>();
     for (NodeReport report : reports) {
       if (heard.putIfAbsent(report.status().node(), report.status()) == null) {

@@ -5,8 +5,8 @@ package dev.keelson.status;
  * fsync, but this is the figure that an operator can check against the device.
  */
 final class FsyncStats {
-  private final LatencyHistogram earlier = new LatencyHistogram();
-  private LatencyHistogram thisSecond = new LatencyHistogram();
+  private final DurationHistogram earlier = new DurationHistogram();
+  private DurationHistogram thisSecond = new DurationHistogram();
   private double lastMeanSeconds;
   private long lastEndedNanos;
 
@@ -18,7 +18,7 @@ final class FsyncStats {
   void endSecond() {
     lastMeanSeconds = meanSeconds();
     earlier.add(thisSecond);
-    thisSecond = new LatencyHistogram();
+    thisSecond = new DurationHistogram();
   }
 
   /** The mean of the latest second in which any sync ended. */
@@ -34,8 +34,8 @@ final class FsyncStats {
     return Math.min(oldestPendingWriteNanos, nowNanos - lastEndedNanos);
   }
 
-  LatencyHistogram sinceStart() {
-    LatencyHistogram all = earlier.copy();
+  DurationHistogram sinceStart() {
+    DurationHistogram all = earlier.copy();
     all.add(thisSecond);
     return all;
   }

@@ -207,7 +207,7 @@ public final class NodeMonitor {
     return publishes;
   }
 
-  public LatencyHistogram syncs() {
+  public DurationHistogram syncs() {
     return syncs.sinceStart();
   }
 

@@ -15,7 +15,7 @@ import java.util.TreeMap;
  *     be added up, which quantiles cannot.
  * @param divergence says which replicas on the node disagree with their leaders; empty if none do
  */
-record NodeReport(NodeStatus status, LatencyHistogram latencies, String divergence) {
+record NodeReport(NodeStatus status, DurationHistogram latencies, String divergence) {
   ByteBuffer encode() {
     int eventBytes = status.events().stream().mapToInt(event -> 25 + event.kind().length()).sum();
     WaitingPartitions waiting = status.waiting();
@@ -64,7 +64,7 @@ record NodeReport(NodeStatus status, LatencyHistogram latencies, String divergen
     for (int left = in.getInt(); left > 0; left--) {
       lag.put(in.getInt(), in.getLong());
     }
-    LatencyHistogram latencies = LatencyHistogram.readFrom(in);
+    DurationHistogram latencies = DurationHistogram.readFrom(in);
     Traffic traffic = Traffic.of(in.getLong(), in.getLong(), in.getLong(), latencies);
     var events = new ArrayList<Event>();
     for (int left = in.getInt(); left > 0; left--) {

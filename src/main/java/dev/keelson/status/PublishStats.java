@@ -19,16 +19,16 @@ public final class PublishStats {
   }
 
   private final long[] outcomes = new long[Kind.values().length];
-  private final LatencyHistogram earlier = new LatencyHistogram();
+  private final DurationHistogram earlier = new DurationHistogram();
   private long messages;
   private long bytes;
 
-  private LatencyHistogram thisSecond = new LatencyHistogram();
+  private DurationHistogram thisSecond = new DurationHistogram();
   private long messagesBefore;
   private long bytesBefore;
   private long failuresThisSecond;
 
-  private LatencyHistogram lastSecond = new LatencyHistogram();
+  private DurationHistogram lastSecond = new DurationHistogram();
   private Traffic traffic = Traffic.of(0, 0, 0, lastSecond);
 
   /**
@@ -68,7 +68,7 @@ public final class PublishStats {
             thisSecond);
     earlier.add(thisSecond);
     lastSecond = thisSecond;
-    thisSecond = new LatencyHistogram();
+    thisSecond = new DurationHistogram();
     messagesBefore = messages;
     bytesBefore = bytes;
     failuresThisSecond = 0;
@@ -81,12 +81,12 @@ public final class PublishStats {
   /**
    * The histogram of the last whole second. It no longer changes, so another thread may read it.
    */
-  LatencyHistogram lastSecond() {
+  DurationHistogram lastSecond() {
     return lastSecond;
   }
 
-  public LatencyHistogram sinceStart() {
-    LatencyHistogram all = earlier.copy();
+  public DurationHistogram sinceStart() {
+    DurationHistogram all = earlier.copy();
     all.add(thisSecond);
     return all;
   }

@@ -13,7 +13,7 @@ public record Traffic(
     double p50Millis,
     double p99Millis) {
 
-  static Traffic of(long messages, long bytes, long failures, LatencyHistogram latencies) {
+  static Traffic of(long messages, long bytes, long failures, DurationHistogram latencies) {
     return new Traffic(
         messages, bytes, failures, latencies.quantileMillis(0.5), latencies.quantileMillis(0.99));
   }

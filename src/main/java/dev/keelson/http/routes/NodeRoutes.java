@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 
 /** The cluster's members: listing, draining and removing them. */
-public record NodeRoutes(ControllerCommands commands, StatusCollector collector) {
+public record NodeRoutes(CommandSubmitter commands, StatusCollector collector) {
   public List<Route> routes() {
     return List.of(
         Route.of("GET /v1/nodes", Route.onCluster(DESCRIBE), this::list),

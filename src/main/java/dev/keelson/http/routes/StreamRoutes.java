@@ -76,13 +76,13 @@ public final class StreamRoutes {
 
   private final Cluster cluster;
   private final TopicLookup topics;
-  private final ControllerCommands commands;
+  private final CommandSubmitter commands;
   private final StatusCollector collector;
 
   public StreamRoutes(Cluster cluster, TopicLookup topics, StatusCollector collector) {
     this.cluster = cluster;
     this.topics = topics;
-    this.commands = new ControllerCommands(cluster);
+    this.commands = new CommandSubmitter(cluster);
     this.collector = collector;
   }
 
@@ -116,7 +116,7 @@ public final class StreamRoutes {
   private void created(Exchange exchange, CreateRequest wanted, Verdict verdict) {
     String name = exchange.request().name();
     if (verdict != Verdict.ALREADY_EXISTS) {
-      ControllerCommands.expectDone(verdict, TopicLookup.noSuchStream(name));
+      CommandSubmitter.expectDone(verdict, TopicLookup.noSuchStream(name));
     }
     Topic topic = cluster.metadata().topic(name);
     Placement first = topic == null ? null : cluster.metadata().placement(topic.partitionId(0));

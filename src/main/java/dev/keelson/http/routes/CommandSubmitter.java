@@ -10,7 +10,7 @@ import dev.keelson.http.network.Response;
 import java.util.function.Consumer;
 
 /** Submits a request's command to the controller, and turns a failure into an HTTP problem. */
-public record ControllerCommands(Cluster cluster) {
+public record CommandSubmitter(Cluster cluster) {
   void submit(Exchange exchange, Command command, Consumer<Verdict> decided) {
     cluster.submit(command, result -> exchange.attempt(() -> decided.accept(verdictOf(result))));
   }

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * can both add up the histograms of many nodes. They are finest below the 20 ms that Keelson
  * promises.
  */
-public final class LatencyHistogram {
+public final class DurationHistogram {
   private static final long[] BOUNDS_MICROS = {
     250,
     500,
@@ -47,15 +47,15 @@ public final class LatencyHistogram {
     sumNanos += nanos;
   }
 
-  void add(LatencyHistogram other) {
+  void add(DurationHistogram other) {
     for (int i = 0; i < counts.length; i++) {
       counts[i] += other.counts[i];
     }
     sumNanos += other.sumNanos;
   }
 
-  LatencyHistogram copy() {
-    var copy = new LatencyHistogram();
+  DurationHistogram copy() {
+    var copy = new DurationHistogram();
     copy.add(this);
     return copy;
   }
@@ -100,8 +100,8 @@ public final class LatencyHistogram {
     }
   }
 
-  static LatencyHistogram readFrom(ByteBuffer in) {
-    var latencies = new LatencyHistogram();
+  static DurationHistogram readFrom(ByteBuffer in) {
+    var latencies = new DurationHistogram();
     Arrays.setAll(latencies.counts, _ -> in.getInt());
     return latencies;
   }
