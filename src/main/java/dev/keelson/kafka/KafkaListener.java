@@ -9,18 +9,20 @@ import dev.keelson.kafka.admin.DescribeClusterApi;
 import dev.keelson.kafka.admin.DescribeConfigsApi;
 import dev.keelson.kafka.admin.IncrementalAlterConfigsApi;
 import dev.keelson.kafka.admin.MetadataApi;
+import dev.keelson.kafka.budget.RequestBudget;
+import dev.keelson.kafka.budget.RequestHeap;
+import dev.keelson.kafka.budget.RequestThrottle;
+import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.fetch.FetchApi;
 import dev.keelson.kafka.fetch.ListOffsetsApi;
 import dev.keelson.kafka.fetch.OffsetForLeaderEpochApi;
 import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.ApiRegistry;
 import dev.keelson.kafka.network.Dispatcher;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.network.KafkaConnection;
 import dev.keelson.kafka.network.ReadSizes;
-import dev.keelson.kafka.network.RequestBudget;
-import dev.keelson.kafka.network.RequestHeap;
-import dev.keelson.kafka.network.RequestThrottle;
-import dev.keelson.kafka.network.ResponseBudget;
+import dev.keelson.kafka.network.ResponseFlusher;
 import dev.keelson.kafka.network.ResponseWriters;
 import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.produce.InitProducerIdApi;
@@ -41,10 +43,10 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Speaks Kafka's protocol on the connections that it is given. Use it only on the loop. */
-public final class KafkaListener {
+public final class KafkaListener implements ApiRegistry {
   public static final int SENDERS = ResponseWriters.THREADS;
 
-  private static final long PATROL_NANOS = Nanos.millis(50);
+  private static final long EVICTION_INTERVAL_NANOS = Nanos.millis(50);
 
   private final Loop loop;
   private final Partitions partitions;
@@ -53,15 +55,17 @@ public final class KafkaListener {
   private final Dispatcher dispatcher = new Dispatcher();
   private final RequestBudget requestBudget;
   private final ResponseBudget responseBudget;
+  private final ResponseFlusher flusher;
   private final RequestHeap heap;
-  private final RequestThrottle turns;
+  private final RequestThrottle throttle;
   private final Set<KafkaConnection> connections = new LinkedHashSet<>();
   private final Consumer<KafkaConnection> onClosed = connections::remove;
   private final ProduceApi produce;
   private boolean wasReady;
 
   /**
-   * Makes a door that serves topics. {@link Codecs#load} must have been called.
+   * Makes a listener with the APIs for topics. Those for groups and security are registered
+   * afterwards. {@link Codecs#load} must have been called.
    *
    * @param limitBytes the size of each of four budgets: for requests that have not fully arrived or
    *     cannot start yet, for requests in progress, for fetch sessions, and for answers that
@@ -85,14 +89,15 @@ public final class KafkaListener {
     this.cluster = cluster;
 
     this.requestBudget = new RequestBudget(loop, partitions, limitBytes);
-    this.responseBudget = new ResponseBudget(loop, limitBytes, senders);
+    this.responseBudget = new ResponseBudget(loop, limitBytes);
+    this.flusher = new ResponseFlusher(loop, responseBudget, senders);
 
     this.heap = new RequestHeap(loop, account.share(limitBytes));
-    this.turns = new RequestThrottle(loop);
+    this.throttle = new RequestThrottle(loop);
     var metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
-    var unpacker = new BatchValidator(loop, background, onLoop);
-    this.produce = new ProduceApi(loop, partitions, routing, metadataWaiters, unpacker);
+    var validator = new BatchValidator(loop, background, onLoop);
+    this.produce = new ProduceApi(loop, partitions, routing, metadataWaiters, validator);
     register(produce);
     register(new InitProducerIdApi(loop));
     register(
@@ -102,7 +107,7 @@ public final class KafkaListener {
             metadataWaiters,
             responseBudget,
             account.lastingShare(limitBytes + limitBytes / 4)));
-    register(new ListOffsetsApi(loop, routing, unpacker));
+    register(new ListOffsetsApi(loop, routing, validator));
     register(new OffsetForLeaderEpochApi(routing));
     register(new DeleteRecordsApi(routing));
     register(
@@ -114,16 +119,17 @@ public final class KafkaListener {
     register(new CreatePartitionsApi(cluster, metadataWaiters));
     register(new DescribeConfigsApi(cluster, metadataWaiters));
     register(new IncrementalAlterConfigsApi(cluster, metadataWaiters));
-    loop.every(PATROL_NANOS, this::patrol);
+    loop.every(EVICTION_INTERVAL_NANOS, this::evictConnections);
   }
 
+  @Override
   public void register(Api<?> api) {
     dispatcher.register(api);
   }
 
-  /** Replaces {@link KafkaAuthorizer#OPEN}. */
-  public void guard(KafkaAuthorizer guard) {
-    dispatcher.guard(guard);
+  @Override
+  public void authorizeWith(KafkaAuthorizer authorizer) {
+    dispatcher.authorizeWith(authorizer);
   }
 
   public void onPublish(PublishListener listener) {
@@ -140,7 +146,15 @@ public final class KafkaListener {
     }
     var connection =
         new KafkaConnection(
-            loop, channel, dispatcher, requestBudget, responseBudget, heap, turns, onClosed);
+            loop,
+            channel,
+            dispatcher,
+            requestBudget,
+            responseBudget,
+            flusher,
+            heap,
+            throttle,
+            onClosed);
     connections.add(connection);
     channel.config().setRecvByteBufAllocator(new ReadSizes(connection, requestBudget));
     channel.pipeline().addLast(connection);
@@ -151,7 +165,10 @@ public final class KafkaListener {
     produce.redirect();
   }
 
-  /** For its last moments: stores nothing more, so that no outcome need be left unknown. */
+  /**
+   * For a node's last moments: refuses every further publish, so that the node can stop without
+   * leaving a producer in doubt whether its batch was saved.
+   */
   public void refusePublishes() {
     produce.refuseAll();
   }
@@ -171,7 +188,7 @@ public final class KafkaListener {
         dispatcher.failures());
   }
 
-  private void patrol() {
+  private void evictConnections() {
     if (partitions.isCutOff()) {
       dismissClients();
     }

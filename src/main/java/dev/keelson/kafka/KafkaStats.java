@@ -1,7 +1,7 @@
 package dev.keelson.kafka;
 
 /**
- * The Kafka door at one moment.
+ * The Kafka listener's load at one moment.
  *
  * @param waitingConnections those that are not being read because the node is short of memory
  * @param requestBytes held for requests that have not fully arrived, or cannot go on yet

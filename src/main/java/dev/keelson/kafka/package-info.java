@@ -1,17 +1,18 @@
 /**
- * The Kafka front door, which owns client connections.
+ * The Kafka listener. {@link dev.keelson.kafka.KafkaListener} wires the packages below together and
+ * owns the set of client connections. From the bottom up:
  *
  * <ul>
- *   <li>A {@code KafkaConnection} cuts requests from its {@code RequestBuffer}, and the {@code
- *       Dispatcher} gives each, as a {@code Call}, to the class for its {@code Api}.
- *   <li>{@code RequestBudget}, {@code RequestHeap} and {@code ResponseBudget} bound what all
- *       connections hold together: before a request starts, until it is answered, and until the
- *       answer has left.
- *   <li>{@code Routing} finds a partition's partition and leader, and {@code MetadataWaiters} waits
- *       for word of either.
+ *   <li>{@code budget} bounds the memory and the loop's time that all connections take together.
+ *   <li>{@code network} turns a socket's bytes into calls, and sends their responses in order.
+ *   <li>{@code routing} finds the partition that a request names, and its leader.
+ *   <li>{@code produce}, {@code fetch}, {@code admin}, {@code groups} and {@code security} have one
+ *       class for each of Kafka's APIs.
  * </ul>
  *
- * <p>It runs on the loop. Only {@code BatchValidator}, {@code SlowResponses} and {@code
+ * <p>To add an API, implement {@code Api} and register it in {@code KafkaListener}.
+ *
+ * <p>Everything runs on the loop. Only {@code BatchValidator}, {@code SlowResponses} and {@code
  * ResponseWriters} give work to other threads.
  */
 @NullMarked

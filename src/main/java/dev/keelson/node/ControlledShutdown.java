@@ -37,7 +37,7 @@ record ControlledShutdown(
 
   /** {@code exit} ends the process. */
   void begin(Runnable exit) {
-    LOG.info("Stopping: handing off streams");
+    LOG.info("Stopping: handing off partitions");
     listeners.redirectClients();
     replicaManager.leave(() -> giveNotice(exit));
   }
@@ -46,7 +46,7 @@ record ControlledShutdown(
     long kept = replicaManager.replicas().stream().filter(r -> !r.followers().isEmpty()).count();
     if (kept > 0) {
       LOG.warn(
-          "Could not hand off {} of its streams: their other replicas are down, behind or stopping"
+          "Could not hand off {} of its partitions: their other replicas are down, behind or stopping"
               + " too. They have no leader until a majority of their replicas is up.",
           kept);
     }

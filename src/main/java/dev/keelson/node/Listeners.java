@@ -29,7 +29,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/** The Kafka and HTTP doors, wired to a node's core. */
+/** The Kafka and HTTP listeners, wired to a node's core. */
 final class Listeners {
   private static final long RECOUNT_NANOS = Nanos.millis(100);
 
@@ -47,7 +47,7 @@ final class Listeners {
       HeapDivision heap,
       @Nullable Accounts accounts,
       @Nullable FaultyDisk faults) {
-    // Apart from the HTTP door's, whose readers could otherwise delay a large publish.
+    // Not shared with the HTTP listener, whose readers could otherwise delay a large publish.
     Executor workers = threads("keelson-work-", 2);
     Executor senders = threads("keelson-send-", KafkaListener.SENDERS);
     long kafkaBytes = memory.kafkaListenerBytes();
@@ -183,7 +183,7 @@ final class Listeners {
     http.stopKeepingAlive();
   }
 
-  /** The HTTP door needs no telling: each of its connections ends with its next answer. */
+  /** Only Kafka's listener is told. Each HTTP connection already ends with its next response. */
   void refusePublishes() {
     kafka.refusePublishes();
   }

@@ -77,7 +77,8 @@ final class Preload {
   }
 
   /**
-   * Snappy would leave the library that it unpacks behind, since a node halts rather than exits.
+   * Loads the compression libraries from a temporary folder, and deletes it. Snappy deletes the
+   * library that it unpacks only on a normal exit, and a node halts instead.
    */
   private static void loadCodecs() {
     try {

@@ -34,13 +34,16 @@ public final class Server {
   private static final long USUAL_START_NANOS = Nanos.seconds(15);
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
 
-  /** A little more, and peers take the node for dead. The log then tells a stall from a network. */
+  /**
+   * A stall that is a little longer makes peers take the node for dead. Logging it lets an operator
+   * tell a stalled node from a network fault.
+   */
   private static final long NOTABLE_STALL_NANOS = Nanos.millis(200);
 
   private final NodeSettings settings;
   private final EventLoop loop;
   private final Core core;
-  private final ControlledShutdown departure;
+  private final ControlledShutdown controlledShutdown;
   private long tickedAtNanos;
 
   private Server(NodeSettings settings) throws IOException {
@@ -91,7 +94,7 @@ public final class Server {
     var ports = new ClientPorts(loop, wire, settings.memory(), heap.account());
     listeners.measureConnections(ports, callers);
     listeners.open(ports, settings.listen());
-    departure =
+    controlledShutdown =
         new ControlledShutdown(loop, core.replicaManager(), ports, listeners, network, store);
     if (secrets != null) {
       watchExpiry(secrets.expiry());
@@ -108,7 +111,7 @@ public final class Server {
   }
 
   private void serve() {
-    Runtime.getRuntime().addShutdownHook(new Thread(this::depart, "keelson-stop"));
+    Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown, "keelson-stop"));
     LOG.info(
         "Node {} (Keelson {}) is listening: Kafka on {}, peers on {}, HTTP on {}",
         settings.id(),
@@ -122,7 +125,8 @@ public final class Server {
   }
 
   private void tick() {
-    // A slow node forwards its publishes. They wait for no disk here, so a gap would only add time.
+    // A node with a slow disk forwards its publishes. They wait for no disk here, so spacing out
+    // the cycles would only add latency.
     DiskReport disk = core.replicaManager().disk();
     loop.paceFor(disk.fitness() == DiskReport.Fitness.SLOW ? 0 : disk.typicalSyncNanos());
     long lateNanos = loop.nanos() - Links.TICK_NANOS - tickedAtNanos;
@@ -158,11 +162,13 @@ public final class Server {
     loop.schedule(Duration.ofDays(1).toNanos(), () -> watchExpiry(expiry));
   }
 
-  /** Runs as a shutdown hook, and holds the JVM open while the loop takes its leave. */
-  private void depart() {
+  /**
+   * Runs as a shutdown hook, and holds the JVM open while the loop runs the controlled shutdown.
+   */
+  private void shutDown() {
     loop.execute(
         () ->
-            departure.begin(
+            controlledShutdown.begin(
                 () -> {
                   LOG.info("Node {} has stopped", settings.id());
                   halt(0);

@@ -11,7 +11,10 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Scans batches: on the loop when that is quicker than a change of thread, and else off it. */
+/**
+ * Checks the records in batches with a {@link RecordScan}: on the loop when that is quicker than
+ * handing over to another thread, and otherwise in the background.
+ */
 public final class BatchValidator {
   /** About half a millisecond. Compressed batches share this much in each cycle. */
   private static final long LOOP_WORK = 256 << 10;
@@ -53,8 +56,9 @@ public final class BatchValidator {
   }
 
   /**
-   * Leave {@code bytes} alone until {@code done}, which runs on the loop. Running the result
-   * abandons a scan that has not begun, and lets go of its memory.
+   * Scans in the background. Leave {@code bytes} alone until {@code done}, which runs on the loop.
+   *
+   * @return a task that abandons the scan if it has not begun, and lets go of its memory
    */
   public Runnable scanLater(
       ByteBuffer bytes, RecordScan.Sought sought, Consumer<RecordScan.Result> done) {

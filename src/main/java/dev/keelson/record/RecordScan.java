@@ -71,7 +71,7 @@ public final class RecordScan extends InputStream {
     return work;
   }
 
-  /** If so, the result means nothing. */
+  /** Whether the scan stopped at its limit of work, in which case its result means nothing. */
   boolean ranOutOfWork() {
     return work > maxWork;
   }

@@ -1,4 +1,9 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * Kafka's record batches, which are what every partition stores, whichever protocol they came by.
+ * {@code RecordBatches} builds a batch and checks its header, and {@code RecordScan} checks the
+ * records in it; any thread may use those. {@code BatchValidator} belongs to the loop, and moves
+ * scans that are too long for the loop to an executor.
+ */
 @NullMarked
 package dev.keelson.record;
 

@@ -30,7 +30,10 @@ public final class Accounts {
     this.administrator = administrator;
   }
 
-  /** False on a node that has yet to join: it would refuse good passwords, and take old ones. */
+  /**
+   * Whether this node knows the users yet. Before it has joined the cluster it would refuse good
+   * passwords, and accept old ones.
+   */
   public boolean areKnown() {
     return cluster.metadata().node(cluster.self()) != null;
   }

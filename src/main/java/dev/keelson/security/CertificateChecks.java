@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a node checks of its own certificate before it starts. With a bad one it would be refused by
- * its peers, which cannot say why, or worse, lead streams that no client could then reach.
+ * its peers, which cannot say why, or worse, lead partitions that no client could then reach.
  */
 final class CertificateChecks {
   /** What is wrong, and what to do about it. */

@@ -73,7 +73,7 @@ public final class Passwords {
       done.accept(new NotNow());
     } else {
       waiting++;
-      // A fleet that shares one user costs one hash.
+      // Many clients that sign in together with one user and password share one hash.
       Check check = newestChecks.get(user);
       if (check == null || !MessageDigest.isEqual(check.digest(), digest)) {
         begin(new Check(user, digest, new ArrayList<>(List.of(done))), password);

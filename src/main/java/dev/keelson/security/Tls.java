@@ -29,7 +29,7 @@ public final class Tls {
   Tls(List<X509Certificate> chain, PrivateKey key, X509TrustManager authority)
       throws GeneralSecurityException, IOException {
     KeyManager[] keys = keyManagers(chain, key);
-    // Apart, so that a session begun at a client port cannot be resumed at the peer port.
+    // Two contexts, so that a session begun at a client port cannot be resumed at the peer port.
     forClients = context(keys, authority);
     forPeers = context(keys, new NodeTrust(authority));
     clientSuites =
@@ -56,7 +56,8 @@ public final class Tls {
   }
 
   /**
-   * Checks no host name: any node is trusted as much as any other, and says its id when it greets.
+   * Checks no host name: any node is trusted as much as any other, and says its id in the peer
+   * handshake.
    */
   public SSLEngine dialPeer() {
     return engine(forPeers, true, PEER_PROTOCOLS);

@@ -89,7 +89,7 @@ class GroupApisTest {
             Runnable::run,
             node.loop());
     GroupApis.register(listener, rig.groupsOn(node));
-    listener.guard(
+    listener.authorizeWith(
         new KafkaAuthorizer() {
           @Override
           public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {

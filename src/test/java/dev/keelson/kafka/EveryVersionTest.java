@@ -22,7 +22,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 
-/** Tries every version that the door advertises, since each encodes different fields. */
+/** Tries every version that the listener advertises, since each encodes different fields. */
 class EveryVersionTest {
   record Sample(ApiMessage request, short version) {}
 
@@ -80,7 +80,7 @@ class EveryVersionTest {
 
   @Test
   void doesNothingToATopicWithoutPermission() {
-    node.listener.guard(
+    node.listener.authorizeWith(
         new KafkaAuthorizer() {
           @Override
           public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
@@ -102,7 +102,7 @@ class EveryVersionTest {
                     NOT_ABOUT_TOPICS.contains(api)
                         ? Errors.NONE
                         : Errors.TOPIC_AUTHORIZATION_FAILED));
-    assertThat(node.streams.publishes).isEmpty();
+    assertThat(node.memoryPartitions.publishes).isEmpty();
     assertThat(node.cluster.commands).isEmpty();
   }
 }

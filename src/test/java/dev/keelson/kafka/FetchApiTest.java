@@ -253,7 +253,7 @@ class FetchApiTest {
   }
 
   /**
-   * A deleted stream's leadership lasts until the node has saved the news, which a slow disk
+   * A node goes on leading a deleted partition until it has saved the deletion, which a slow disk
    * delays.
    */
   @Test
@@ -285,7 +285,7 @@ class FetchApiTest {
   }
 
   @Test
-  void offsetBeyondTheStreamIsOutOfRange() {
+  void offsetBeyondThePartitionIsOutOfRange() {
     consumer.send(12, fetch("scans", 9));
 
     assertThat(answer().getFirst().errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
@@ -317,7 +317,7 @@ class FetchApiTest {
     consumer.send(12, atEpoch(2));
     node.runMillis(5);
 
-    node.streams.lead(first.partitionId(), 2).save(batch("a"));
+    node.memoryPartitions.lead(first.partitionId(), 2).save(batch("a"));
     node.runMillis(1);
 
     assertThat(answeredValues()).containsExactly("a");

@@ -30,7 +30,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Crowds that try to make the door hold more than its budgets, while others must be served. */
+/** Crowds that try to make the listener hold more than its budgets, while others must be served. */
 class HostileClientsTest {
   private static final int LIMIT_BYTES = 4 << 20;
 
@@ -79,19 +79,19 @@ class HostileClientsTest {
         12, KafkaRequests.produce("films", batch("a")), KafkaRequests.produce("films", batch("b")));
     node.runMillis(3);
 
-    assertThat(node.streams.publishes)
+    assertThat(node.memoryPartitions.publishes)
         .hasSizeLessThan(5 * flood.length)
         .filteredOn(publish -> publish.partitionId() == films.partitionId())
         .hasSize(2);
     node.runMillis(100);
-    assertThat(node.streams.publishes).hasSize(20 * flood.length + 2);
+    assertThat(node.memoryPartitions.publishes).hasSize(20 * flood.length + 2);
     node.loop.setCycleCost(() -> 0);
   }
 
   /** Netty reads all that a socket holds once its client has hung up, wanted or not. */
   @Test
   void crowdThatHangsUpWithFullSocketsStaysWithinTheCeiling() {
-    node.streams.congestedAt = 0;
+    node.memoryPartitions.congestedAt = 0;
     byte[] request =
         TestKafkaListener.frame(KafkaRequests.produce("scans", batch("x".repeat(60_000))), 12, 1);
     long peakBytes = 0;
@@ -160,9 +160,9 @@ class HostileClientsTest {
   void answersCannotBeParkedBehindARequestThatWaits() {
     films.save(batch("x".repeat(900_000)));
     scans.save(batch("parcel 7 left the depot"));
-    node.streams.savesAtOnce = false;
+    node.memoryPartitions.savesAtOnce = false;
     crowd(20).forEach(parker -> parker.send(12, produce("scans", batch("a")), fetch("films", 0)));
-    node.streams.savesAtOnce = true;
+    node.memoryPartitions.savesAtOnce = true;
 
     node.runMillis(100);
 
@@ -224,13 +224,13 @@ class HostileClientsTest {
   @Test
   void widePublishesToAStalledPartitionGiveWayToOthers() {
     scans.save(batch("parcel 7 left the depot"));
-    node.streams.savesAtOnce = false;
+    node.memoryPartitions.savesAtOnce = false;
     ProduceRequestData wide = produce("films", batch("a"));
     var topic = wide.topicData().iterator().next();
     topic.setPartitionData(new ArrayList<>(topic.partitionData()));
     IntStream.range(0, 1_000).forEach(_ -> topic.partitionData().add(new PartitionProduceData()));
     crowd(50).forEach(publisher -> publisher.send(12, wide, wide));
-    node.streams.savesAtOnce = true;
+    node.memoryPartitions.savesAtOnce = true;
 
     assertThat(node.listener.stats().decodedBytes()).isBetween(1L << 20, (long) LIMIT_BYTES);
     assertOthersAreServed();

@@ -48,13 +48,13 @@ class KafkaConnectionTest {
 
   @Test
   void startsRequestsTogetherAndAnswersThemInOrderWithOneWrite() {
-    node.streams.savesAtOnce = false;
+    node.memoryPartitions.savesAtOnce = false;
     client.send(12, publishes("scans", 3));
 
-    node.streams.publishes.get(2).done().accept(new Outcome.Saved(2));
-    node.streams.publishes.get(1).done().accept(new Outcome.Saved(1));
+    node.memoryPartitions.publishes.get(2).done().accept(new Outcome.Saved(2));
+    node.memoryPartitions.publishes.get(1).done().accept(new Outcome.Saved(1));
     assertThat(client.hasAnswer()).isFalse();
-    node.streams.publishes.get(0).done().accept(new Outcome.Saved(0));
+    node.memoryPartitions.publishes.get(0).done().accept(new Outcome.Saved(0));
 
     for (int offset = 0; offset < 3; offset++) {
       assertThat(only(client.answer(ProduceResponseData.class)).baseOffset()).isEqualTo(offset);
@@ -74,28 +74,29 @@ class KafkaConnectionTest {
 
   @Test
   void stopsReadingWhileTooManyRequestsAreUnanswered() {
-    node.streams.savesAtOnce = false;
+    node.memoryPartitions.savesAtOnce = false;
     client.send(12, publishes("scans", 300));
-    assertThat(node.streams.publishes).hasSize(KafkaConnection.MAX_CALLS);
+    assertThat(node.memoryPartitions.publishes).hasSize(KafkaConnection.MAX_CALLS);
     assertThat(client.channel.config().isAutoRead()).isFalse();
 
-    List.copyOf(node.streams.publishes).forEach(p -> p.done().accept(new Outcome.Saved(0)));
+    List.copyOf(node.memoryPartitions.publishes)
+        .forEach(p -> p.done().accept(new Outcome.Saved(0)));
     node.runMillis(0);
 
-    assertThat(node.streams.publishes).hasSize(300);
+    assertThat(node.memoryPartitions.publishes).hasSize(300);
     assertThat(client.channel.config().isAutoRead()).isTrue();
   }
 
   @Test
   void congestionHoldsOnlyPublishesAndLetsThemInByTurns() {
     MemoryPartitions.Led other = node.lead("other");
-    node.streams.congestedAt = 0;
+    node.memoryPartitions.congestedAt = 0;
     client.send(12, publishes("scans", 50));
     node.connect().send(12, publishes("other", 2));
     assertThat(node.connect().ask(12, metadata(), MetadataResponseData.class).brokers()).hasSize(3);
 
     for (int room = 1; room <= 4; room++) {
-      node.streams.congestedAt = room;
+      node.memoryPartitions.congestedAt = room;
       node.runMillis(1);
     }
 
@@ -109,7 +110,7 @@ class KafkaConnectionTest {
     List<TestKafkaListener.Wire> senders = Stream.generate(node::connect).limit(30).toList();
     byte[] frame = TestKafkaListener.frame(produce("scans", batch("x".repeat(1_000_000))), 12, 1);
     long peakBytes = 0;
-    node.streams.congestedAt = 0;
+    node.memoryPartitions.congestedAt = 0;
 
     for (int at = 0; at < frame.length; at += packetBytes) {
       byte[] packet = Arrays.copyOfRange(frame, at, Math.min(at + packetBytes, frame.length));
@@ -117,7 +118,7 @@ class KafkaConnectionTest {
       peakBytes = Math.max(peakBytes, node.listener.stats().requestBytes());
     }
     for (int millis = 0; millis < 400; millis++) {
-      node.streams.congestedAt = millis / 10;
+      node.memoryPartitions.congestedAt = millis / 10;
       node.runMillis(1);
       senders.forEach(TestKafkaListener.Wire::pump);
       peakBytes = Math.max(peakBytes, node.listener.stats().requestBytes());
@@ -161,10 +162,10 @@ class KafkaConnectionTest {
 
   @Test
   void nodeThatIsCutOffAnswersWhatIsPendingAndSendsClientsAway() {
-    node.streams.savesAtOnce = false;
+    node.memoryPartitions.savesAtOnce = false;
     client.send(12, produce("scans", batch("a")), fetch("scans", 0));
 
-    node.streams.cutOff = true;
+    node.memoryPartitions.cutOff = true;
     node.runMillis(50);
 
     assertThat(errorOf(client.answer(ProduceResponseData.class)))
@@ -172,7 +173,7 @@ class KafkaConnectionTest {
     client.answer(FetchResponseData.class);
     assertThat(client.isOpen()).isFalse();
     assertThat(node.connect().isOpen()).isFalse();
-    node.streams.cutOff = false;
+    node.memoryPartitions.cutOff = false;
     assertThat(node.connect().isOpen()).isTrue();
   }
 
@@ -216,19 +217,19 @@ class KafkaConnectionTest {
             ByteBuffer.allocate(12).putInt(8).putShort(ApiKeys.PRODUCE.id).array(),
             hugeCount,
             TestKafkaListener.frame(metadata(names), 1, 1))) {
-      TestKafkaListener.Wire stranger = node.connect();
-      stranger.sendBytes(nonsense);
-      assertThat(stranger.isOpen()).isFalse();
+      TestKafkaListener.Wire client = node.connect();
+      client.sendBytes(nonsense);
+      assertThat(client.isOpen()).isFalse();
     }
   }
 
   @Test
   void requestsBeforeAMalformedOneAreStillAnswered() {
-    node.streams.savesAtOnce = false;
+    node.memoryPartitions.savesAtOnce = false;
     client.send(12, produce("scans", batch("a")));
     client.sendBytes(new byte[8]);
 
-    node.streams.publishes.getFirst().done().accept(new Outcome.Saved(0));
+    node.memoryPartitions.publishes.getFirst().done().accept(new Outcome.Saved(0));
 
     assertThat(errorOf(client.answer(ProduceResponseData.class))).isEqualTo(Errors.NONE);
     assertThat(client.isOpen()).isFalse();

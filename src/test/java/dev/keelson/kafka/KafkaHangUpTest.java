@@ -53,7 +53,7 @@ class KafkaHangUpTest {
 
   private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
   private final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true, true);
-  private final Map<SimNode, KafkaListener> doors = new LinkedHashMap<>();
+  private final Map<SimNode, KafkaListener> listeners = new LinkedHashMap<>();
 
   @ParameterizedTest
   @EnumSource
@@ -88,7 +88,7 @@ class KafkaHangUpTest {
     cluster.runFor(seconds(60));
 
     assertThat(cluster.nodes()).allMatch(SimNode::isRunning);
-    assertThat(doors.values())
+    assertThat(listeners.values())
         .extracting(KafkaListener::stats)
         .containsOnly(new KafkaStats(0, 0, 0, 0, 0, 0));
     assertThat(buffers.metric().usedDirectMemory()).isZero();
@@ -104,7 +104,7 @@ class KafkaHangUpTest {
     GroupApis.register(
         listener,
         new Groups(loop, core.peers(), core.partitions(), core.cluster(), heap, 64 << 20));
-    doors.put(node, listener);
+    listeners.put(node, listener);
   }
 
   private void hangUpAfter(SimNode node, byte[] frame, long nanos) {
@@ -113,7 +113,7 @@ class KafkaHangUpTest {
     node.loop()
         .execute(
             () -> {
-              Objects.requireNonNull(doors.get(node)).serve(channel);
+              Objects.requireNonNull(listeners.get(node)).serve(channel);
               if (channel.isOpen()) {
                 channel.writeInbound(Unpooled.copiedBuffer(frame));
               }

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Streams in a list, which save at once unless the test takes over. */
+/** Partitions in a list, which save at once unless the test takes over. */
 final class MemoryPartitions implements Partitions {
   /** A publish whose outcome the test decides. */
   record Publish(long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {}
@@ -53,7 +53,7 @@ final class MemoryPartitions implements Partitions {
   @Override
   public void read(
       long partitionId, long offset, int max, long waitNanos, Consumer<ReadResult> done) {
-    throw new UnsupportedOperationException("the Kafka door reads only where it leads");
+    throw new UnsupportedOperationException("the Kafka listener reads only where it leads");
   }
 
   @Override
@@ -71,7 +71,7 @@ final class MemoryPartitions implements Partitions {
     listeners.add(listener);
   }
 
-  /** One stream that this node leads. */
+  /** One partition that this node leads. */
   final class Led implements LeaderHandle {
     final List<Runnable> watchers = new ArrayList<>();
     final List<Runnable> diskReads = new ArrayList<>();

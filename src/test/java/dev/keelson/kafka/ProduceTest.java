@@ -42,14 +42,14 @@ class ProduceTest {
   }
 
   private Errors errorAfter(Outcome outcome) {
-    node.streams.savesAtOnce = false;
+    node.memoryPartitions.savesAtOnce = false;
     client.send(12, produce("scans", batch("a")));
-    node.streams.publishes.getLast().done().accept(outcome);
+    node.memoryPartitions.publishes.getLast().done().accept(outcome);
     return errorOf(client.answer(ProduceResponseData.class));
   }
 
   private List<Integer> publishedCounts() {
-    return node.streams.publishes.stream()
+    return node.memoryPartitions.publishes.stream()
         .map(p -> RecordBatches.view(p.batch()).countOrNull())
         .toList();
   }
@@ -67,17 +67,17 @@ class ProduceTest {
 
   @Test
   void aNodeThatIsStoppingAnswersWhatItHasTakenAndTakesNoMore() {
-    node.streams.savesAtOnce = false;
+    node.memoryPartitions.savesAtOnce = false;
     client.send(12, produce("scans", batch("a")));
 
     node.listener.refusePublishes();
     client.send(12, produce("scans", batch("b")));
-    node.streams.publishes.getFirst().done().accept(new Outcome.Saved(0));
+    node.memoryPartitions.publishes.getFirst().done().accept(new Outcome.Saved(0));
 
     assertThat(errorOf(client.answer(ProduceResponseData.class))).isEqualTo(Errors.NONE);
     assertThat(errorOf(client.answer(ProduceResponseData.class)))
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
-    assertThat(node.streams.publishes).hasSize(1);
+    assertThat(node.memoryPartitions.publishes).hasSize(1);
   }
 
   @Test
@@ -106,7 +106,7 @@ class ProduceTest {
             resealed(batch("a producer with no sequence").putLong(43, 7)))) {
       assertThat(errorOf(publish(invalid))).isEqualTo(Errors.INVALID_RECORD);
     }
-    assertThat(node.streams.publishes).isEmpty();
+    assertThat(node.memoryPartitions.publishes).isEmpty();
   }
 
   @Test
@@ -152,7 +152,7 @@ class ProduceTest {
   void correctsAnUnsetMaximumTimestamp() {
     publish(resealed(batch("a").putLong(35, -1)));
 
-    var stored = RecordBatches.view(node.streams.publishes.getFirst().batch());
+    var stored = RecordBatches.view(node.memoryPartitions.publishes.getFirst().batch());
     assertThat(stored.maxTimestamp()).isEqualTo(1_000);
     assertThat(stored.isValid()).isTrue();
   }
@@ -216,7 +216,7 @@ class ProduceTest {
 
   @Test
   void acksZeroGetsNoAnswerAndIsPublishedEvenAfterAHangUp() {
-    node.streams.congestedAt = 1;
+    node.memoryPartitions.congestedAt = 1;
     client.send(
         12,
         produce("scans", batch("a")).setAcks((short) 0),
@@ -224,7 +224,7 @@ class ProduceTest {
     assertThat(client.hasAnswer()).isFalse();
 
     client.hangUp();
-    node.streams.congestedAt = Integer.MAX_VALUE;
+    node.memoryPartitions.congestedAt = Integer.MAX_VALUE;
     node.runMillis(2);
 
     assertThat(scans.endOffset()).isEqualTo(3);

@@ -85,6 +85,6 @@ class RepeatedKeysTest {
     client.send(13, request);
     node.runMillis(300);
 
-    assertThat(node.streams.publishes).hasSize(2_501 + 2_500);
+    assertThat(node.memoryPartitions.publishes).hasSize(2_501 + 2_500);
   }
 }

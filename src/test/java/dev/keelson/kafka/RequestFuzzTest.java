@@ -14,8 +14,8 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
- * Whatever a client sends, the door does not fail, allocates little, keeps nothing afterwards, and
- * stores only batches that a consumer can read.
+ * Whatever a client sends, the listener does not fail, allocates little, keeps nothing afterwards,
+ * and stores only batches that a consumer can read.
  */
 public class RequestFuzzTest extends PortFuzzing {
   // An input's first byte says what the rest is. Without help, few would pass a length or checksum.
@@ -54,7 +54,7 @@ public class RequestFuzzTest extends PortFuzzing {
     long allocatedBytes = allocatedBytes() - allocatedBefore;
     assertThat(node.listener.stats()).isEqualTo(new KafkaStats(0, 0, 0, 0, 0, 0));
     assertThat(node.buffers.metric().usedDirectMemory()).isZero();
-    for (MemoryPartitions.Publish publish : node.streams.publishes) {
+    for (MemoryPartitions.Publish publish : node.memoryPartitions.publishes) {
       DefaultRecordBatch batch = RecordBatches.view(publish.batch());
       batch.ensureValid();
       assertThat(batch).hasSize(batch.countOrNull());

@@ -33,7 +33,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.CompressionType;
 
-/** A sensible request about a topic, for each of the door's own APIs and in any version. */
+/** A sensible request about a topic, for each of the listener's own APIs and in any version. */
 final class SampleRequests {
   private static final byte TOPIC_RESOURCE = 2;
 

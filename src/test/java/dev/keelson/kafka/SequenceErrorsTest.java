@@ -34,7 +34,7 @@ class SequenceErrorsTest {
   @BeforeEach
   void connect() {
     node.lead("scans");
-    node.streams.savesAtOnce = false;
+    node.memoryPartitions.savesAtOnce = false;
     var hello = new ApiVersionsRequestData().setClientSoftwareName("apache-kafka-java");
     java.ask(3, hello, ApiVersionsResponseData.class);
   }
@@ -75,12 +75,12 @@ class SequenceErrorsTest {
 
   @Test
   void moreGapsThanAreRememberedAreAllRecognizedInTheEnd() {
-    var resends = new RetryDetector();
+    var retries = new RetryDetector();
     List<Long> waiting = LongStream.range(0, 10 * RetryDetector.MAX_PARTITIONS).boxed().toList();
 
     for (int round = 0; round < 20; round++) {
       waiting =
-          waiting.stream().filter(partitionId -> !isRecognized(resends, partitionId)).toList();
+          waiting.stream().filter(partitionId -> !isRecognized(retries, partitionId)).toList();
     }
 
     assertThat(waiting).isEmpty();
@@ -88,20 +88,20 @@ class SequenceErrorsTest {
 
   @Test
   void gapsWhoseBatchesNeverCameBackMakeRoom() {
-    var resends = new RetryDetector();
-    LongStream.rangeClosed(1, RetryDetector.MAX_PARTITIONS).forEach(s -> resends.foundGap(s, 4, 0));
+    var retries = new RetryDetector();
+    LongStream.rangeClosed(1, RetryDetector.MAX_PARTITIONS).forEach(s -> retries.foundGap(s, 4, 0));
 
-    resends.foundGap(0, 4, Nanos.seconds(10));
+    retries.foundGap(0, 4, Nanos.seconds(10));
 
-    assertThat(resends.arrived(0, 4)).isTrue();
+    assertThat(retries.arrived(0, 4)).isTrue();
   }
 
-  private static boolean isRecognized(RetryDetector resends, long partitionId) {
-    boolean isResent = resends.arrived(partitionId, 4);
+  private static boolean isRecognized(RetryDetector retries, long partitionId) {
+    boolean isResent = retries.arrived(partitionId, 4);
     if (isResent) {
-      resends.saved(partitionId);
+      retries.saved(partitionId);
     } else {
-      resends.foundGap(partitionId, 4, 0);
+      retries.foundGap(partitionId, 4, 0);
     }
     return isResent;
   }
@@ -111,7 +111,7 @@ class SequenceErrorsTest {
         MemoryRecords.withIdempotentRecords(
             Compression.NONE, 7, (short) epoch, sequence, new SimpleRecord(1_000, new byte[1]));
     client.send(12, produce("scans", records.buffer()));
-    node.streams.publishes.getLast().done().accept(outcome);
+    node.memoryPartitions.publishes.getLast().done().accept(outcome);
     return errorOf(client.answer(ProduceResponseData.class));
   }
 }

@@ -27,11 +27,11 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
-/** The door of node 1, on simulated time, over streams in memory. */
+/** The Kafka listener of node 1, on simulated time, over partitions in memory. */
 final class TestKafkaListener {
   final Scheduler time = new Scheduler(1);
   final SimLoop loop = new SimLoop(time);
-  final MemoryPartitions streams = new MemoryPartitions();
+  final MemoryPartitions memoryPartitions = new MemoryPartitions();
   final ScriptedCluster cluster = new ScriptedCluster(loop);
   final Queue<Runnable> background = new ArrayDeque<>();
   final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true, true);
@@ -45,7 +45,14 @@ final class TestKafkaListener {
   TestKafkaListener(long limitBytes) {
     listener =
         new KafkaListener(
-            loop, streams, cluster, limitBytes, heap, background::add, Runnable::run, loop);
+            loop,
+            memoryPartitions,
+            cluster,
+            limitBytes,
+            heap,
+            background::add,
+            Runnable::run,
+            loop);
   }
 
   /** Adds a topic whose partitions this node leads at epoch 1. */
@@ -53,7 +60,7 @@ final class TestKafkaListener {
     var leaderships = new ArrayList<MemoryPartitions.Led>();
     for (long partitionId :
         cluster.addTopic(topic, partitions, TopicSettings.DEFAULT).partitionIds()) {
-      leaderships.add(streams.lead(partitionId, 1));
+      leaderships.add(memoryPartitions.lead(partitionId, 1));
       cluster.announce(partitionId, new LeaderAndEpoch(1, 1));
     }
     return leaderships;
@@ -86,7 +93,7 @@ final class TestKafkaListener {
     return ByteBuffer.allocate(4 + body.remaining()).putInt(body.remaining()).put(body).array();
   }
 
-  /** A client's end of a connection. What the door will not read waits, as in a socket. */
+  /** A client's end of a connection. What the listener will not read waits, as in a socket. */
   final class Wire extends ChannelOutboundHandlerAdapter {
     private record Sent(ApiKeys api, short version, int correlationId) {}
 
@@ -123,7 +130,7 @@ final class TestKafkaListener {
       pump();
     }
 
-    /** Gives the door as much as it will read. */
+    /** Gives the listener as much as it will read. */
     void pump() {
       while (!unread.isEmpty() && isOpen() && channel.config().isAutoRead()) {
         byte[] packet = unread.remove();

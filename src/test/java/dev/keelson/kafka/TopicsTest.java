@@ -95,6 +95,6 @@ class TopicsTest {
     client.ask(12, write, ProduceResponseData.class);
 
     assertThat(node.cluster.commands).isEmpty();
-    assertThat(node.streams.publishes).isEmpty();
+    assertThat(node.memoryPartitions.publishes).isEmpty();
   }
 }

@@ -102,8 +102,8 @@ class ServerIT {
   }
 
   @Test
-  void strangersOnThePeerPortLeaveTheStoreFilesToOpen() throws Exception {
-    List<Socket> strangers = new ArrayList<>();
+  void unauthenticatedPeersLeaveTheStoreFilesToOpen() throws Exception {
+    List<Socket> unauthenticated = new ArrayList<>();
     try (var cluster = LocalCluster.ofNodes(1).build()) {
       LocalNode node = cluster.node(1);
       Process server = startWithFewFiles(node);
@@ -112,8 +112,8 @@ class ServerIT {
         var client = new ApiClient(node.httpUri("/"));
         client.nodeStatus();
 
-        while (strangers.size() < 2 * FEW_FILES) {
-          strangers.add(new Socket(node.peer().host(), node.peer().port()));
+        while (unauthenticated.size() < 2 * FEW_FILES) {
+          unauthenticated.add(new Socket(node.peer().host(), node.peer().port()));
         }
         client.send("PUT", ApiClient.streamPath("scans"), null);
         while (server.isAlive() && !holdsASegmentOfAStream(node.dataDirectory())) {
@@ -123,8 +123,8 @@ class ServerIT {
         assertThat(server.isAlive()).isTrue();
       } finally {
         server.destroyForcibly().waitFor();
-        for (Socket stranger : strangers) {
-          stranger.close();
+        for (Socket socket : unauthenticated) {
+          socket.close();
         }
       }
     }
@@ -141,7 +141,7 @@ class ServerIT {
         .start();
   }
 
-  /** Stream 0 is the controller's. */
+  /** Partition 0 is the controller's. */
   private static boolean holdsASegmentOfAStream(Path folder) throws IOException {
     try (var segments = Files.newDirectoryStream(folder, "stream[1-9]*.segment")) {
       return segments.iterator().hasNext();

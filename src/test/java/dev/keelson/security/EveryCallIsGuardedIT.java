@@ -44,7 +44,7 @@ class EveryCallIsGuardedIT {
   /** Kafka's codes for a topic, a group and the cluster. */
   private static final String REFUSED = "(?s).*rrorCode=(29|30|31)\\b.*";
 
-  private static final Set<ApiKeys> FOR_STRANGERS =
+  private static final Set<ApiKeys> FOR_UNAUTHENTICATED =
       EnumSet.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE);
 
   /** These give nothing away, or leave out what the user may not see. */
@@ -91,11 +91,12 @@ class EveryCallIsGuardedIT {
   @TestFactory
   Stream<DynamicTest> noKafkaCallIsAnsweredBeforeSigningIn() throws IOException {
     return advertised()
-        .filter(served -> !FOR_STRANGERS.contains(keyOf(served)))
-        .map(served -> dynamicTest(keyOf(served).name, () -> strangerIsCutOff(served)));
+        .filter(served -> !FOR_UNAUTHENTICATED.contains(keyOf(served)))
+        .map(
+            served -> dynamicTest(keyOf(served).name, () -> unauthenticatedClientIsCutOff(served)));
   }
 
-  private static void strangerIsCutOff(ApiVersion served) throws IOException {
+  private static void unauthenticatedClientIsCutOff(ApiVersion served) throws IOException {
     ApiMessage request = keyOf(served).messageType.newRequest();
     try (var fresh = new KafkaWire(kafka, neighbour);
         var halfway = new KafkaWire(kafka, neighbour);
@@ -164,7 +165,7 @@ class EveryCallIsGuardedIT {
     assertThat(cluster.http(neighbour, route).statusCode()).isEqualTo(403);
   }
 
-  /** Another test holds this file to the door's routes. */
+  /** Another test holds this file to the HTTP listener's routes. */
   private static List<String> documentedRoutes() throws IOException {
     var routes = new ArrayList<String>();
     try (var file = requireNonNull(HttpListener.class.getResourceAsStream("openapi.yaml"))) {

@@ -62,7 +62,7 @@ class SecureClusterIT {
   }
 
   @Test
-  void strangersWhoFillTheirBudgetsCloseOnlyEachOther() throws Exception {
+  void unauthenticatedClientsThatFillTheirBudgetsCloseOnlyEachOther() throws Exception {
     // The first 16,000 bytes of a handshake message that claims to have 32,000.
     var record = ByteBuffer.allocate(16_005).put((byte) 22).putShort((short) 0x0303);
     byte[] unfinished = record.putShort((short) 16_000).putInt(1 << 24 | 32_000).array();
@@ -266,7 +266,7 @@ class SecureClusterIT {
   }
 
   @Test
-  void aStrangerMaySendNeitherManyRequestsNorALargeOne() throws IOException {
+  void anUnauthenticatedClientMaySendNeitherManyRequestsNorALargeOne() throws IOException {
     try (var wire = new KafkaWire(node.kafka(), cluster.admin())) {
       assertThatThrownBy(
               () -> {

@@ -22,7 +22,10 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
-/** Shows topics' settings. Nothing else has any that Kafka's tools know, so the rest are empty. */
+/**
+ * Shows topics' settings. Brokers and other resources have none that Kafka's tools know, so they
+ * get an empty list.
+ */
 public final class DescribeConfigsApi implements Api<DescribeConfigsRequestData> {
   private final Cluster cluster;
   private final MetadataWaiters metadataWaiters;

@@ -76,7 +76,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
                 call, sizeOf(wanted), () -> plan(wanted, topic -> describe(call, topic))));
   }
 
-  /** Counts partitions only as far as it matters. */
+  /** Counts partitions, but looks at no more topics than one cycle could answer for. */
   private long sizeOf(Set<Wanted> wanted) {
     return wanted.stream()
         .limit(SlowResponses.ITEMS_PER_CYCLE + 1)
@@ -110,7 +110,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
         : null;
   }
 
-  /** Any node can pass a command to the controller, so each names itself as that. */
+  /** Any node can pass a command to the controller, so each node names itself as the controller. */
   private MetadataResponseData describeNodes() {
     var response =
         new MetadataResponseData()

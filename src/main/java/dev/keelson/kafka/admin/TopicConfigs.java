@@ -36,7 +36,10 @@ final class TopicConfigs {
           new Config("message.timestamp.type", "CreateTime", ConfigType.STRING, true, true),
           new Config("unclean.leader.election.enable", "false", ConfigType.BOOLEAN, true, true));
 
-  /** Scripts written for Kafka set these, to get what fsync on a majority already gives. */
+  /**
+   * Settings that are accepted and ignored. Scripts written for Kafka set them to get durability
+   * that an fsync on a majority already gives.
+   */
   private static final Set<String> IGNORED =
       Set.of(MIN_INSYNC_REPLICAS, "flush.messages", "flush.ms", "segment.bytes", "segment.ms");
 

@@ -1,9 +1,9 @@
 package dev.keelson.kafka.fetch;
 
+import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.ClientContext;
-import dev.keelson.kafka.network.ResponseBudget;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.HeapAccount;
@@ -19,7 +19,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class FetchApi implements Api<FetchRequestData> {
   private static final AttributeKey<FetchSession> SESSION = AttributeKey.valueOf("fetchSession");
 
-  private final FetchSession.Shared shared;
+  private final FetchContext context;
 
   public FetchApi(
       Loop loop,
@@ -27,7 +27,7 @@ public final class FetchApi implements Api<FetchRequestData> {
       MetadataWaiters metadataWaiters,
       ResponseBudget responseBudget,
       HeapAccount.Share sessions) {
-    this.shared = new FetchSession.Shared(loop, routing, metadataWaiters, responseBudget, sessions);
+    this.context = new FetchContext(loop, routing, metadataWaiters, responseBudget, sessions);
   }
 
   @Override
@@ -40,6 +40,6 @@ public final class FetchApi implements Api<FetchRequestData> {
     // The session keeps what it needs of the request, and has a budget of its own.
     call.forgetRequest();
     ClientContext client = call.client();
-    client.state(SESSION, () -> FetchSession.open(shared, client)).fetch(call, request);
+    client.state(SESSION, () -> FetchSession.open(context, client)).fetch(call, request);
   }
 }

@@ -31,8 +31,8 @@ final class FetchCursor {
 
   final Key key;
   private final LongPoll poll;
-  private final FetchSession.Shared shared;
-  private final Runnable watcher = this::streamChanged;
+  private final FetchContext context;
+  private final Runnable watcher = this::partitionChanged;
 
   private long clientOffset = -1;
   private int clientEpoch = -1;
@@ -44,13 +44,18 @@ final class FetchCursor {
   private long unservedSinceNanos = SERVED;
   private boolean closed;
 
-  /** Batches from {@link #clientOffset} up to {@link #nextOffset}, before its position. */
+  /**
+   * The batches that are read and not yet sent, from {@link #clientOffset} up to {@link
+   * #nextOffset}. They lie before the buffer's position.
+   */
   private ByteBuffer staged = NOTHING;
 
   private long nextOffset = -1;
   private boolean reading;
 
-  /** What its place in the outflow's line for large batches is known by. */
+  /**
+   * The task that waits in the {@code ResponseBudget}'s queue for room for a large batch, if any.
+   */
   private @Nullable Runnable whenReserved;
 
   private boolean cold;
@@ -59,16 +64,51 @@ final class FetchCursor {
   private long startOffset = -1;
   private long endOffset = -1;
 
-  // The bookkeeping of the poll, and of the session.
-  boolean awaitsVisit;
-  boolean awaitsReport;
-  long lastListedIn;
+  // Whether the cursor is in each of LongPoll's two queues, so that it is never in one twice.
+  private boolean awaitsVisit;
+  private boolean awaitsReport;
 
-  FetchCursor(Key key, LongPoll poll, FetchSession.Shared shared) {
+  /** The number, within the session, of the last fetch that named this partition. */
+  private long lastListedIn;
+
+  FetchCursor(Key key, LongPoll poll, FetchContext context) {
     this.key = key;
     this.poll = poll;
-    this.shared = shared;
+    this.context = context;
     this.topicName = key.topic();
+  }
+
+  /** Notes that a fetch names this partition. False if the same fetch has named it already. */
+  boolean markListedIn(long fetch) {
+    boolean first = lastListedIn != fetch;
+    lastListedIn = fetch;
+    return first;
+  }
+
+  boolean isListedIn(long fetch) {
+    return lastListedIn == fetch;
+  }
+
+  /** False if the cursor is already queued for a visit. */
+  boolean markForVisit() {
+    boolean first = !awaitsVisit;
+    awaitsVisit = true;
+    return first;
+  }
+
+  void unmarkForVisit() {
+    awaitsVisit = false;
+  }
+
+  /** False if the cursor is already queued for the next response. */
+  boolean markForReport() {
+    boolean first = !awaitsReport;
+    awaitsReport = true;
+    return first;
+  }
+
+  void unmarkForReport() {
+    awaitsReport = false;
   }
 
   void moveTo(FetchPartition asked) {
@@ -86,11 +126,11 @@ final class FetchCursor {
   }
 
   /**
-   * A deleted partition's leadership lasts until this node has saved the news, and by then its name
-   * may belong to another.
+   * Stops reading a partition that has been deleted. This node goes on leading such a partition
+   * until it has saved the deletion, and by then a new topic may have the same name.
    */
   void leaveIfDeleted() {
-    if (partitionId >= 0 && shared.routing.metadata().isDeleted(partitionId)) {
+    if (partitionId >= 0 && context.routing().metadata().isDeleted(partitionId)) {
       partitionId = -1;
       unstage();
       unwatch();
@@ -167,29 +207,32 @@ final class FetchCursor {
 
   private Routing.Route reroute() {
     unwatch();
-    Topic topic = shared.routing.topic(key.topic(), key.topicId());
+    Topic topic = context.routing().topic(key.topic(), key.topicId());
     if (topic == null) {
-      return new Routing.Unsettled(shared.routing.unknownTopic(key.topicId()));
+      return new Routing.Unsettled(context.routing().unknownTopic(key.topicId()));
     }
     topicName = topic.name();
     long named = topic.partitionId(key.partition());
     return named < 0
-        ? new Routing.Unsettled(shared.routing.unknownPartition())
-        : shared.routing.route(named, clientEpoch);
+        ? new Routing.Unsettled(context.routing().unknownPartition())
+        : context.routing().route(named, clientEpoch);
   }
 
   private void holdOrFail(Errors ifItLasts) {
     if (unservedSinceNanos == SERVED) {
-      unservedSinceNanos = shared.loop.nanos();
+      unservedSinceNanos = context.loop().nanos();
     }
-    if (shared.loop.nanos() - unservedSinceNanos < Routing.LEADER_PATIENCE_NANOS) {
-      poll.revisitOnNews(this);
+    if (context.loop().nanos() - unservedSinceNanos < Routing.MAX_LEADER_WAIT_NANOS) {
+      poll.revisitOnMetadataChange(this);
     } else {
       fail(ifItLasts);
     }
   }
 
-  /** What is staged is saved whatever has happened since, so it goes first and the error later. */
+  /**
+   * Reports an error. Batches that were already read are committed whatever has happened since, so
+   * they are sent first, and the error is found again by a later fetch.
+   */
   private void fail(Errors failure) {
     if (stagedBytes() == 0) {
       error = failure;
@@ -217,10 +260,10 @@ final class FetchCursor {
   private void found(LeaderHandle serving, long offset, ReadResult result) {
     int bytes = result instanceof ReadResult.Batches read ? sizeOf(read.batches()) : 0;
     boolean large = bytes > LongPoll.ANSWER_BYTES;
-    if (large && !closed && offset == nextOffset && !shared.responseBudget.mayTakeLarge(bytes)) {
+    if (large && !closed && offset == nextOffset && !context.responseBudget().mayTakeLarge(bytes)) {
       whenReserved = () -> readReserved(serving, offset, bytes);
-      shared.responseBudget.reserve(bytes, whenReserved);
-    } else if (bytes > 0 && shared.responseBudget.isFull()) {
+      context.responseBudget().reserve(bytes, whenReserved);
+    } else if (bytes > 0 && context.responseBudget().isFull()) {
       endRead(offset, null);
     } else {
       endRead(offset, result);
@@ -233,7 +276,7 @@ final class FetchCursor {
         offset,
         1,
         result -> {
-          shared.responseBudget.charge(-bytes);
+          context.responseBudget().charge(-bytes);
           endRead(offset, result);
         });
   }
@@ -333,9 +376,12 @@ final class FetchCursor {
     unwatch();
   }
 
-  /** Also leaves the line for a large batch, which was to be read from this leadership. */
+  /**
+   * Stops watching the partition. It also leaves the queue for a large batch, which was to be read
+   * through the same leader handle.
+   */
   private void unwatch() {
-    if (whenReserved != null && shared.responseBudget.cancel(whenReserved)) {
+    if (whenReserved != null && context.responseBudget().cancel(whenReserved)) {
       whenReserved = null;
       endRead(nextOffset, null);
     }
@@ -345,7 +391,7 @@ final class FetchCursor {
     }
   }
 
-  private void streamChanged() {
+  private void partitionChanged() {
     poll.revisit(this);
     poll.wake();
   }

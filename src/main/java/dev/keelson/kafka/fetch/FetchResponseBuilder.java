@@ -39,7 +39,7 @@ final class FetchResponseBuilder {
     LeaderAndEpoch hint = cursor.hint();
     PartitionData partition = cursor.answer(fits);
     if (hint != null && partition.errorCode() != 0) {
-      hintAt(hint, partition);
+      addLeaderHint(hint, partition);
     }
     topicOf(cursor.key).partitions().add(partition);
   }
@@ -56,7 +56,7 @@ final class FetchResponseBuilder {
     return last;
   }
 
-  private void hintAt(LeaderAndEpoch leader, PartitionData partition) {
+  private void addLeaderHint(LeaderAndEpoch leader, PartitionData partition) {
     if (version >= FIRST_VERSION_WITH_LEADERS) {
       partition.currentLeader().setLeaderId(leader.node()).setLeaderEpoch(leader.epoch());
     }

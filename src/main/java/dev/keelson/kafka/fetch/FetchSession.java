@@ -2,11 +2,6 @@ package dev.keelson.kafka.fetch;
 
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.ClientContext;
-import dev.keelson.kafka.network.ResponseBudget;
-import dev.keelson.kafka.routing.MetadataWaiters;
-import dev.keelson.kafka.routing.Routing;
-import dev.keelson.loop.HeapAccount;
-import dev.keelson.loop.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,36 +22,16 @@ final class FetchSession {
 
   private static final int SMALL_SESSION_CURSORS = 256;
 
-  /** Such a session costs less than its connection, which has a bound of its own. */
+  /**
+   * A session this small is always allowed: it costs less than its connection, and connections are
+   * bounded.
+   */
   private static final int TINY_SESSION_CURSORS = 4;
 
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
   private static final int MAX_TOPIC_NAME_LENGTH = 249;
 
-  /** What all sessions on a node have in common. */
-  static final class Shared {
-    final Loop loop;
-    final Routing routing;
-    final MetadataWaiters metadataWaiters;
-    final ResponseBudget responseBudget;
-
-    private final HeapAccount.Share heap;
-
-    Shared(
-        Loop loop,
-        Routing routing,
-        MetadataWaiters metadataWaiters,
-        ResponseBudget responseBudget,
-        HeapAccount.Share heap) {
-      this.heap = heap;
-      this.loop = loop;
-      this.routing = routing;
-      this.metadataWaiters = metadataWaiters;
-      this.responseBudget = responseBudget;
-    }
-  }
-
-  private final Shared shared;
+  private final FetchContext context;
   private final LongPoll poll;
   private final Map<FetchCursor.Key, FetchCursor> cursors = new HashMap<>();
 
@@ -64,7 +39,7 @@ final class FetchSession {
   private int nextEpoch;
   private boolean usesTopicIds;
   private long fetches;
-  private long deletedStreams;
+  private long deletedPartitions;
   private int weight;
 
   /** The most that its cursors have weighed. That stays charged, as its tables never shrink. */
@@ -72,13 +47,13 @@ final class FetchSession {
 
   private boolean closed;
 
-  private FetchSession(Shared shared) {
-    this.shared = shared;
-    this.poll = new LongPoll(shared);
+  private FetchSession(FetchContext context) {
+    this.context = context;
+    this.poll = new LongPoll(context);
   }
 
-  static FetchSession open(Shared shared, ClientContext client) {
-    var session = new FetchSession(shared);
+  static FetchSession open(FetchContext context, ClientContext client) {
+    var session = new FetchSession(context);
     client.onClose(session::close);
     return session;
   }
@@ -101,7 +76,7 @@ final class FetchSession {
       call.disconnect();
       return;
     }
-    leaveDeletedStreams();
+    leaveDeletedPartitions();
     poll.begin(call, request, id, full ? listed : null);
   }
 
@@ -110,12 +85,16 @@ final class FetchSession {
     id =
         epoch == FetchMetadata.FINAL_EPOCH
             ? FetchMetadata.INVALID_SESSION_ID
-            : shared.loop.random().nextInt(1, Integer.MAX_VALUE);
+            : context.loop().random().nextInt(1, Integer.MAX_VALUE);
     nextEpoch = 1;
     return Errors.NONE;
   }
 
-  /** An answer by name cannot speak of a partition that was asked for by ID, nor the reverse. */
+  /**
+   * Checks an incremental fetch against the session. A session cannot switch between topic names
+   * and IDs, since a response of one kind cannot refer to a partition that was asked for by the
+   * other.
+   */
   private Errors advance(int sessionId, int epoch, boolean byId) {
     if (sessionId != id || id == FetchMetadata.INVALID_SESSION_ID) {
       return Errors.FETCH_SESSION_ID_NOT_FOUND;
@@ -148,15 +127,14 @@ final class FetchSession {
         if (cursor == null) {
           return null;
         }
-        if (cursor.lastListedIn != fetches) {
-          cursor.lastListedIn = fetches;
+        if (cursor.markListedIn(fetches)) {
           cursor.moveTo(asked);
           listed.add(cursor);
         }
       }
     }
     if (full && cursors.size() > listed.size()) {
-      anyClosed |= cursors.values().removeIf(c -> c.lastListedIn != fetches && forget(c));
+      anyClosed |= cursors.values().removeIf(c -> !c.isListedIn(fetches) && forget(c));
     }
     if (anyClosed) {
       poll.dropClosedCursors();
@@ -164,10 +142,10 @@ final class FetchSession {
     return listed;
   }
 
-  private void leaveDeletedStreams() {
-    long deletedNow = shared.routing.metadata().deletedPartitions();
-    if (deletedStreams != deletedNow) {
-      deletedStreams = deletedNow;
+  private void leaveDeletedPartitions() {
+    long deletedNow = context.routing().metadata().deletedPartitions();
+    if (deletedPartitions != deletedNow) {
+      deletedPartitions = deletedNow;
       cursors.values().forEach(FetchCursor::leaveIfDeleted);
     }
   }
@@ -175,24 +153,27 @@ final class FetchSession {
   private @Nullable FetchCursor cursorFor(FetchCursor.Key key) {
     FetchCursor cursor = cursors.get(key);
     if (cursor == null && key.topic().length() <= MAX_TOPIC_NAME_LENGTH && hasRoomFor(key)) {
-      cursor = new FetchCursor(key, poll, shared);
+      cursor = new FetchCursor(key, poll, context);
       cursors.put(key, cursor);
       weight += weightOf(key);
-      shared.heap.charge((long) CURSOR_BYTES * Math.max(0, weight - chargedWeight));
+      context.heap().charge((long) CURSOR_BYTES * Math.max(0, weight - chargedWeight));
       chargedWeight = Math.max(chargedWeight, weight);
     }
     return cursor;
   }
 
-  /** In cursors. A long name, in characters of two bytes, takes as much heap as more of them. */
+  /**
+   * The heap that a cursor takes, as a multiple of {@link #CURSOR_BYTES}. A long topic name, at two
+   * bytes a character, counts as several cursors.
+   */
   private static int weightOf(FetchCursor.Key key) {
     return 1 + key.topic().length() / NAME_CHARS_PER_CURSOR;
   }
 
   private boolean hasRoomFor(FetchCursor.Key key) {
     int wanted = weight + weightOf(key);
-    long held = shared.heap.usedBytes() / CURSOR_BYTES;
-    long most = Math.min(MOST_CURSORS, shared.heap.limitBytes() / CURSOR_BYTES);
+    long held = context.heap().usedBytes() / CURSOR_BYTES;
+    long most = Math.min(MOST_CURSORS, context.heap().limitBytes() / CURSOR_BYTES);
     // The last fifth is kept for small sessions.
     return wanted <= chargedWeight
         || held < most - most / 5
@@ -212,7 +193,7 @@ final class FetchSession {
     poll.close();
     cursors.values().forEach(this::forget);
     cursors.clear();
-    shared.heap.charge((long) -CURSOR_BYTES * chargedWeight);
+    context.heap().charge((long) -CURSOR_BYTES * chargedWeight);
     chargedWeight = 0;
     poll.dropClosedCursors();
   }

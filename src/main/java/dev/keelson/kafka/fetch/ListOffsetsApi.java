@@ -38,17 +38,20 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
 
   private final Loop loop;
   private final Routing routing;
-  private final BatchValidator unpacker;
+  private final BatchValidator validator;
   private final Queue<Listing> waitingToSearch = new ArrayDeque<>();
   private int searching;
 
-  public ListOffsetsApi(Loop loop, Routing routing, BatchValidator unpacker) {
+  public ListOffsetsApi(Loop loop, Routing routing, BatchValidator validator) {
     this.loop = loop;
     this.routing = routing;
-    this.unpacker = unpacker;
+    this.validator = validator;
   }
 
-  /** Version 7 would promise the message with the greatest timestamp, which no index holds. */
+  /**
+   * Stops at version 6. Version 7 can ask for the message with the greatest timestamp, which no
+   * index holds.
+   */
   @Override
   public Signature<ListOffsetsRequestData> signature() {
     return new Signature<>(ApiKeys.LIST_OFFSETS, 1, 6, ListOffsetsRequestData::new);
@@ -162,7 +165,7 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
     private void findRecord(Search search, ByteBuffer bytes, long startOffset) {
       DefaultRecordBatch batch = RecordBatches.view(bytes);
       var sought = new RecordScan.Sought(search.timeMillis(), startOffset - batch.baseOffset());
-      unpacker.scanLater(
+      validator.scanLater(
           bytes,
           sought,
           result -> {

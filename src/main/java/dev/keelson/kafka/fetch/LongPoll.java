@@ -1,6 +1,6 @@
 package dev.keelson.kafka.fetch;
 
-import dev.keelson.kafka.network.Alarm;
+import dev.keelson.kafka.budget.Alarm;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -23,10 +23,13 @@ final class LongPoll {
   private static final int SMALL_ANSWER_BYTES = 32 << 10;
   private static final int MAX_MIN_BYTES = ANSWER_BYTES / 4;
   private static final long MAX_WAIT_NANOS = Nanos.seconds(30);
-  private static final long DISK_PATIENCE_NANOS = Nanos.millis(500);
+  private static final long MAX_DISK_WAIT_NANOS = Nanos.millis(500);
   private static final long UNCLAIMED_NANOS = Nanos.seconds(1);
 
-  /** Bounds what a busy consumer costs: a longer one puts more messages in each answer. */
+  /**
+   * The least time between two responses that carry changes. It bounds what a busy consumer costs:
+   * a longer interval puts more messages in each response.
+   */
   private static final long INTERVAL_NANOS = Nanos.millis(2);
 
   /** Beyond this many reads from disk, only cursors that have been keeping up try a small one. */
@@ -44,7 +47,7 @@ final class LongPoll {
       long deadlineNanos,
       @Nullable List<FetchCursor> listed) {}
 
-  private final FetchSession.Shared shared;
+  private final FetchContext context;
   private final Loop loop;
   private final Queue<FetchCursor> toVisit = new ArrayDeque<>();
   private final Alarm deadline;
@@ -59,11 +62,11 @@ final class LongPoll {
   private int diskReads;
   private boolean urgent;
   private boolean woken;
-  private boolean awaitsNews;
+  private boolean awaitsMetadata;
 
-  LongPoll(FetchSession.Shared shared) {
-    this.shared = shared;
-    this.loop = shared.loop;
+  LongPoll(FetchContext context) {
+    this.context = context;
+    this.loop = context.loop();
     this.deadline = new Alarm(loop, this::checkDeadline);
     this.pace = new Alarm(loop, serve);
   }
@@ -104,16 +107,16 @@ final class LongPoll {
       pace.ringBy(notBeforeNanos);
       return;
     }
-    int roomBytes = shared.responseBudget.isHalfFull() ? SMALL_ANSWER_BYTES : ANSWER_BYTES;
+    int roomBytes = context.responseBudget().isHalfFull() ? SMALL_ANSWER_BYTES : ANSWER_BYTES;
     visitCursors(current.call(), Math.clamp(current.maxBytes(), 1, roomBytes));
     long dueNanos =
         diskReads > 0 && stagedBytes == 0
-            ? Math.max(current.deadlineNanos(), current.startNanos() + DISK_PATIENCE_NANOS)
+            ? Math.max(current.deadlineNanos(), current.startNanos() + MAX_DISK_WAIT_NANOS)
             : current.deadlineNanos();
     // When memory is wanted, no fetch may sit on what it has read while it waits for more.
     boolean enough =
         stagedBytes
-                >= Math.min(current.minBytes(), shared.responseBudget.isWanted() ? 1 : roomBytes)
+                >= Math.min(current.minBytes(), context.responseBudget().isWanted() ? 1 : roomBytes)
             && (stagedBytes > 0 || diskReads == 0);
     if (urgent || enough || loop.nanos() >= dueNanos) {
       answer();
@@ -125,12 +128,12 @@ final class LongPoll {
 
   private void visitCursors(Call call, int roomBytes) {
     for (int left = toVisit.size(); left > 0 && stagedBytes < roomBytes; left--) {
-      if (shared.responseBudget.isFull()) {
-        awaitNews();
+      if (context.responseBudget().isFull()) {
+        awaitMetadata();
         return;
       }
       FetchCursor cursor = toVisit.remove();
-      cursor.awaitsVisit = false;
+      cursor.unmarkForVisit();
       if (diskReads < LARGE_DISK_READS) {
         cursor.visit(call, roomBytes - stagedBytes);
       } else if (diskReads < MAX_DISK_READS && !cursor.isCold()) {
@@ -153,10 +156,10 @@ final class LongPoll {
     }
     List<FetchCursor> reported = toReport;
     toReport = new ArrayList<>();
-    reported.forEach(cursor -> cursor.awaitsReport = false);
+    reported.forEach(FetchCursor::unmarkForReport);
     var built =
         new FetchResponseBuilder(
-            shared.routing, current.call().version(), current.sessionId(), current.maxBytes());
+            context.routing(), current.call().version(), current.sessionId(), current.maxBytes());
     (current.listed() == null ? reported : current.listed()).forEach(built::add);
     for (FetchCursor cursor : reported) {
       if (cursor.stagedBytes() > 0) {
@@ -200,31 +203,31 @@ final class LongPoll {
   }
 
   void revisit(FetchCursor cursor) {
-    if (!cursor.awaitsVisit) {
-      cursor.awaitsVisit = true;
+    if (cursor.markForVisit()) {
       toVisit.add(cursor);
     }
   }
 
-  void revisitOnNews(FetchCursor cursor) {
+  void revisitOnMetadataChange(FetchCursor cursor) {
     revisit(cursor);
-    awaitNews();
+    awaitMetadata();
   }
 
-  private void awaitNews() {
-    if (!awaitsNews) {
-      awaitsNews = true;
-      shared.metadataWaiters.next(
-          () -> {
-            awaitsNews = false;
-            wake();
-          });
+  private void awaitMetadata() {
+    if (!awaitsMetadata) {
+      awaitsMetadata = true;
+      context
+          .metadataWaiters()
+          .next(
+              () -> {
+                awaitsMetadata = false;
+                wake();
+              });
     }
   }
 
   void report(FetchCursor cursor) {
-    if (!cursor.awaitsReport) {
-      cursor.awaitsReport = true;
+    if (cursor.markForReport()) {
       toReport.add(cursor);
     }
   }
@@ -235,7 +238,7 @@ final class LongPoll {
 
   void staged(int bytes) {
     stagedBytes += bytes;
-    shared.responseBudget.charge(bytes);
+    context.responseBudget().charge(bytes);
   }
 
   void diskReadBegan() {

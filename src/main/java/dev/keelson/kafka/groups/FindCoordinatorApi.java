@@ -35,7 +35,7 @@ record FindCoordinatorApi(Groups groups) implements Api<FindCoordinatorRequestDa
                   ? new FindCoordinatorResponseData().setCoordinators(found)
                   : single(found.getFirst()));
         };
-    if (keys.stream().anyMatch(key -> objection(call, request.keyType(), key) == Errors.NONE)) {
+    if (keys.stream().anyMatch(key -> errorFor(call, request.keyType(), key) == Errors.NONE)) {
       groups.prepare(answer);
     } else {
       answer.run();
@@ -44,7 +44,7 @@ record FindCoordinatorApi(Groups groups) implements Api<FindCoordinatorRequestDa
 
   private Coordinator find(Call call, byte keyType, String key) {
     var result = new Coordinator().setKey(key).setNodeId(-1).setPort(-1);
-    Errors error = objection(call, keyType, key);
+    Errors error = errorFor(call, keyType, key);
     if (keyType != CoordinatorType.GROUP.id()) {
       result.setErrorMessage(
           "Keelson has no transactions or share groups. Unset transactional.id.");
@@ -58,7 +58,7 @@ record FindCoordinatorApi(Groups groups) implements Api<FindCoordinatorRequestDa
         : result.setNodeId(node.id()).setHost(node.kafka().host()).setPort(node.kafka().port());
   }
 
-  private static Errors objection(Call call, byte keyType, String key) {
+  private static Errors errorFor(Call call, byte keyType, String key) {
     if (keyType != CoordinatorType.GROUP.id()) {
       // The Java client shows the message with the first; librdkafka gives up only on the second.
       return call.client().isJava()

@@ -1,24 +1,24 @@
 package dev.keelson.kafka.groups;
 
 import dev.keelson.group.Groups;
-import dev.keelson.kafka.KafkaListener;
+import dev.keelson.kafka.network.ApiRegistry;
 
-/** Adds consumer groups to a door. */
+/** Registers the APIs for consumer groups. */
 public final class GroupApis {
   private GroupApis() {}
 
-  public static void register(KafkaListener listener, Groups groups) {
+  public static void register(ApiRegistry registry, Groups groups) {
     var relay = new CoordinatorRelay(groups);
-    listener.register(new FindCoordinatorApi(groups));
-    listener.register(new JoinGroupApi(relay));
-    listener.register(new SyncGroupApi(relay));
-    listener.register(new HeartbeatApi(relay));
-    listener.register(new LeaveGroupApi(relay));
-    listener.register(new OffsetCommitApi(relay));
-    listener.register(new OffsetFetchApi(relay));
-    listener.register(new OffsetDeleteApi(relay));
-    listener.register(new ListGroupsApi(groups));
-    listener.register(new DescribeGroupsApi(relay));
-    listener.register(new DeleteGroupsApi(relay));
+    registry.register(new FindCoordinatorApi(groups));
+    registry.register(new JoinGroupApi(relay));
+    registry.register(new SyncGroupApi(relay));
+    registry.register(new HeartbeatApi(relay));
+    registry.register(new LeaveGroupApi(relay));
+    registry.register(new OffsetCommitApi(relay));
+    registry.register(new OffsetFetchApi(relay));
+    registry.register(new OffsetDeleteApi(relay));
+    registry.register(new ListGroupsApi(groups));
+    registry.register(new DescribeGroupsApi(relay));
+    registry.register(new DeleteGroupsApi(relay));
   }
 }

@@ -5,7 +5,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
- * One of Kafka's APIs. {@link KafkaListener#register} serves and advertises it.
+ * One of Kafka's APIs. {@link ApiRegistry#register} serves and advertises it.
  *
  * @param <R> the request's class in kafka-clients
  */

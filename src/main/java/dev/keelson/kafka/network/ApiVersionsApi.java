@@ -29,7 +29,10 @@ final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
     call.reply(response);
   }
 
-  /** Answers a version from the future in version 0, which every client can read (KIP-511). */
+  /**
+   * Answers a version that is newer than any we know in version 0, which every client can read
+   * (KIP-511).
+   */
   void refuseVersion(Call call) {
     var response = new ApiVersionsResponseData().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
     response.apiKeys().add(advertise(signature()));

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * sends the answers in the order of the requests. Only a call's first answer counts.
  */
 public final class Call {
-  /** Longer than a consumer's may be. The rest is dropped, so that keeping a call costs little. */
+  /**
+   * More than a consumer's client ID may have. The rest is cut off, so that keeping a call costs
+   * little.
+   */
   private static final int MAX_CLIENT_ID_CHARS = 256;
 
   private final KafkaConnection connection;
@@ -24,14 +27,74 @@ public final class Call {
   private boolean answered;
   private @Nullable Runnable onInterrupt;
 
-  // The connection's own bookkeeping.
-  final int frameBytes;
-  final boolean isPublish;
-  long weightBytes;
-  @Nullable Call next;
-  @Nullable ByteBuf answer;
+  private final int frameBytes;
+  private final boolean isPublish;
 
-  Call(KafkaConnection connection, RequestHeaderData header, int frameBytes) {
+  /** What is charged to the {@link RequestHeap} for this call. */
+  private long weightBytes;
+
+  /** The encoded response, until the connection takes it to send. */
+  private @Nullable ByteBuf answer;
+
+  private @Nullable Call next;
+
+  /**
+   * One connection's calls, in the order of their requests. They are linked through the calls
+   * themselves, so that an idle connection holds no array.
+   */
+  static final class Pipeline {
+    private @Nullable Call oldest;
+    private @Nullable Call newest;
+    private int size;
+    private int frameBytes;
+
+    @Nullable Call oldest() {
+      return oldest;
+    }
+
+    int size() {
+      return size;
+    }
+
+    /** The size of all the calls' requests, as they were sent. */
+    int frameBytes() {
+      return frameBytes;
+    }
+
+    void add(Call call) {
+      if (newest == null) {
+        oldest = call;
+      } else {
+        newest.next = call;
+      }
+      newest = call;
+      size++;
+      frameBytes += call.frameBytes;
+    }
+
+    /** Removes the oldest call, which there must be, and hands over its response if it has one. */
+    @Nullable ByteBuf removeOldest() {
+      Call call = Objects.requireNonNull(oldest);
+      oldest = call.next;
+      if (oldest == null) {
+        newest = null;
+      }
+      size--;
+      frameBytes -= call.frameBytes;
+      ByteBuf answer = call.answer;
+      call.answer = null;
+      call.next = null;
+      return answer;
+    }
+
+    void interruptAll() {
+      for (Call call = oldest; call != null; call = call.next) {
+        call.interrupt();
+      }
+    }
+  }
+
+  Call(KafkaConnection connection, RequestHeaderData header, int frameBytes, long weightBytes) {
     this.connection = connection;
     this.version = header.requestApiVersion();
     this.correlationId = header.correlationId();
@@ -39,6 +102,7 @@ public final class Call {
     this.clientId = name.substring(0, Math.min(name.length(), MAX_CLIENT_ID_CHARS));
     this.isPublish = header.requestApiKey() == ApiKeys.PRODUCE.id;
     this.frameBytes = frameBytes;
+    this.weightBytes = weightBytes;
   }
 
   public short version() {
@@ -56,7 +120,7 @@ public final class Call {
 
   /** The one place where requests are authorized. */
   public boolean may(AclOperation operation, ResourceType type, String name) {
-    return connection.guard().allows(client(), operation, type, name);
+    return connection.authorizer().allows(client(), operation, type, name);
   }
 
   /** Answers. The response is encoded at once, and fields that the version lacks must be unset. */
@@ -83,14 +147,22 @@ public final class Call {
    * @return false if there is no room for it
    */
   public boolean reserve(long bytes) {
-    return !answered && connection.reserve(this, bytes);
+    if (answered || !connection.reserve(bytes)) {
+      return false;
+    }
+    weightBytes += bytes;
+    return true;
   }
 
-  /** Says that nothing is kept of the request, though the call is yet to be answered. */
+  /**
+   * Gives back the heap that was charged for the request. An API may call this before it answers,
+   * if it keeps nothing of the request.
+   */
   public void forgetRequest() {
     clientId = "";
     onInterrupt = null;
-    connection.refund(this);
+    connection.chargeDecoded(-weightBytes);
+    weightBytes = 0;
   }
 
   /**
@@ -150,9 +222,28 @@ public final class Call {
     connection.outliveClient();
   }
 
-  /** Says how one of the call's batches ended. */
+  /**
+   * Says whether one of the call's batches was refused, in which case the connection is throttled.
+   */
   public void published(boolean refused) {
     connection.published(refused);
+  }
+
+  /**
+   * The bytes of the request that stay in memory while this call holds up later requests. Only a
+   * publish keeps any: its batches.
+   */
+  int keptBytes() {
+    return isPublish ? frameBytes : 0;
+  }
+
+  /** Keeps the encoded response until all earlier calls have been answered. */
+  void keepAnswer(ByteBuf frame) {
+    answer = frame;
+  }
+
+  @Nullable ByteBuf answer() {
+    return answer;
   }
 
   int correlationId() {

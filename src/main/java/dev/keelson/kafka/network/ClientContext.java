@@ -1,6 +1,5 @@
 package dev.keelson.kafka.network;
 
-import dev.keelson.kafka.produce.ProducerSession;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.Socket;
@@ -11,12 +10,11 @@ import java.net.InetSocketAddress;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Whoever is at the other end of one connection. */
+/** What the APIs know of the client at the other end of one connection. */
 public final class ClientContext {
   /** The user of a client that has not signed in. */
   public static final String ANONYMOUS = "";
 
-  public final ProducerSession producer = new ProducerSession(this);
   private final Channel channel;
   private final @Nullable Socket bareSocket;
   private String user = ANONYMOUS;
@@ -58,9 +56,9 @@ public final class ClientContext {
   }
 
   /** Null if the answer must go through the channel, as it must under TLS. */
-  ResponseWriters.@Nullable Letter letter(ByteBuf answer) {
+  ResponseWriters.@Nullable SocketWrite socketWrite(ByteBuf answer) {
     return bareSocket != null && bareSocket.isOpen() && answer.hasMemoryAddress()
-        ? new ResponseWriters.Letter(bareSocket, answer)
+        ? new ResponseWriters.SocketWrite(bareSocket, answer)
         : null;
   }
 

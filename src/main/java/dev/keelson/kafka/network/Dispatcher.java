@@ -54,7 +54,7 @@ public final class Dispatcher {
 
   private final Map<ApiKeys, Served<?>> apis = new EnumMap<>(ApiKeys.class);
   private final ApiVersionsApi versions = new ApiVersionsApi(this::signatures);
-  private KafkaAuthorizer guard = KafkaAuthorizer.OPEN;
+  private KafkaAuthorizer authorizer = KafkaAuthorizer.OPEN;
   private long failures;
 
   public Dispatcher() {
@@ -68,12 +68,12 @@ public final class Dispatcher {
     }
   }
 
-  KafkaAuthorizer guard() {
-    return guard;
+  KafkaAuthorizer authorizer() {
+    return authorizer;
   }
 
-  public void guard(KafkaAuthorizer guard) {
-    this.guard = guard;
+  public void authorizeWith(KafkaAuthorizer authorizer) {
+    this.authorizer = authorizer;
   }
 
   public long failures() {
@@ -93,7 +93,7 @@ public final class Dispatcher {
       throw new BadRequestException("API " + apiKey + " is not supported");
     }
     ApiKeys api = ApiKeys.forId(apiKey);
-    if (!guard.admits(client, api, length)) {
+    if (!authorizer.admits(client, api, length)) {
       throw new BadRequestException(api.name + " is not admitted");
     }
     return api;

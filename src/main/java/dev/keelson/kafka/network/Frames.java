@@ -22,8 +22,9 @@ public final class Frames {
   private Frames() {}
 
   /**
-   * For an empty table in an answer whose keys may be equal, as those of topics asked for by ID
-   * are. Growing it would take cubic time, and it grows when it becomes full.
+   * Sizes an empty hash table in a response so that it never has to grow. Its keys may all be
+   * equal, as the names of topics that were asked for by ID are, and growing would then take cubic
+   * time. The table grows as soon as it is full, hence the extra entry.
    */
   public static void presize(ImplicitLinkedHashCollection<?> table, int entries) {
     table.clear(entries + 1);

@@ -1,5 +1,10 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.kafka.budget.BudgetedConnection;
+import dev.keelson.kafka.budget.RequestBudget;
+import dev.keelson.kafka.budget.RequestHeap;
+import dev.keelson.kafka.budget.RequestThrottle;
+import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.network.Dispatcher.BadRequestException;
 import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
@@ -9,11 +14,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.ToLongFunction;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -26,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * order. Reading stops only when a request is at hand that cannot start, so that keeping to the
  * bounds costs no system call until one of them is reached.
  */
-public final class KafkaConnection extends ChannelInboundHandlerAdapter {
+public final class KafkaConnection extends ChannelInboundHandlerAdapter
+    implements BudgetedConnection, ResponseFlusher.Flushable {
   private static final Logger log = LoggerFactory.getLogger(KafkaConnection.class);
 
   public static final int MAX_CALLS = 256;
@@ -37,7 +40,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private static final int ANSWER_OVERHEAD_BYTES = 256;
 
   /**
-   * With more than this behind a call that is not answered, it counts as leaving answers unread.
+   * Responses wait behind an earlier call that is not yet answered. With more than this waiting,
+   * the connection counts as backed up, as if its client were not reading.
    */
   private static final int MAX_PARKED_BYTES = 64 << 10;
 
@@ -49,7 +53,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     OPEN,
     /** No request starts any more. The socket closes after the last answer. */
     CLOSING,
-    /** The client has gone, leaving publishes that want no answer and have yet to start. */
+    /** The client has gone, leaving publishes with acks=0 that have yet to start. */
     ORPHANED,
     CLOSED
   }
@@ -59,19 +63,20 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private final Dispatcher dispatcher;
   private final RequestBudget requestBudget;
   private final ResponseBudget responseBudget;
+  private final ResponseFlusher flusher;
   private final RequestHeap heap;
-  private final RequestThrottle turns;
+  private final RequestThrottle throttle;
   private final IntFunction<ByteBuf> answerAllocator = this::allocateAnswer;
   private final Consumer<KafkaConnection> onClosed;
   private final ClientContext client;
-  private final RequestBuffer inbox;
+  private final RequestBuffer requestBuffer;
 
+  private final Call.Pipeline calls = new Call.Pipeline();
   private State state = State.OPEN;
-  private @Nullable Call oldest;
-  private @Nullable Call newest;
+
+  /** The call that must be answered, or release its hold, before another request starts. */
   private @Nullable Call holder;
-  private int calls;
-  private int callBytes;
+
   private long decodedBytes;
 
   private int unsentBytes;
@@ -89,51 +94,35 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
       Dispatcher dispatcher,
       RequestBudget requestBudget,
       ResponseBudget responseBudget,
+      ResponseFlusher flusher,
       RequestHeap heap,
-      RequestThrottle turns,
+      RequestThrottle throttle,
       Consumer<KafkaConnection> onClosed) {
     this.loop = loop;
     this.channel = channel;
     this.dispatcher = dispatcher;
     this.requestBudget = requestBudget;
     this.responseBudget = responseBudget;
+    this.flusher = flusher;
     this.heap = heap;
-    this.turns = turns;
+    this.throttle = throttle;
     this.onClosed = onClosed;
     this.client = new ClientContext(channel);
-    this.inbox = new RequestBuffer(requestBudget);
+    this.requestBuffer = new RequestBuffer(requestBudget);
   }
 
-  /** Closes those that hold the most, until they have given up {@code wantedBytes} between them. */
-  static void dropHeaviest(
-      Collection<KafkaConnection> candidates,
-      ToLongFunction<KafkaConnection> holding,
-      long wantedBytes,
-      String reason) {
-    if (wantedBytes <= 0) {
-      return;
-    }
-    long freedBytes = 0;
-    for (KafkaConnection connection :
-        candidates.stream().sorted(Comparator.comparingLong(holding).reversed()).toList()) {
-      long bytes = holding.applyAsLong(connection);
-      if (freedBytes >= wantedBytes || bytes == 0) {
-        return;
-      }
-      freedBytes += bytes;
-      connection.drop(reason);
-    }
+  @Override
+  public long bufferedBytes() {
+    return requestBuffer.heldBytes();
   }
 
-  long inboxBytes() {
-    return inbox.heldBytes();
-  }
-
-  long decodedBytes() {
+  @Override
+  public long decodedBytes() {
     return decodedBytes;
   }
 
-  long unsentBytes() {
+  @Override
+  public long unsentBytes() {
     return unsentBytes;
   }
 
@@ -149,8 +138,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     return channel.alloc();
   }
 
-  KafkaAuthorizer guard() {
-    return dispatcher.guard();
+  KafkaAuthorizer authorizer() {
+    return dispatcher.authorizer();
   }
 
   @Override
@@ -160,7 +149,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
       // When a client hangs up, Netty reads all that is left, wanted or not. Without room to spare
       // that would be copied again for each read.
       boolean draining = !channel.config().isAutoRead();
-      inbox.add(arrived, draining || !requestBudget.isFull() || requestBudget.isFinisher(this));
+      requestBuffer.add(
+          arrived, draining || !requestBudget.isFull() || requestBudget.isFinisher(this));
       if (draining && requestBudget.mustDrop(this)) {
         drop("it sent what could not start while memory was short");
       }
@@ -193,8 +183,12 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Starts what requests it can, and reads on if it needs more. */
-  void resume() {
+  /**
+   * Starts as many buffered requests as the budgets allow, and reads from the socket again if it
+   * needs more bytes.
+   */
+  @Override
+  public void resume() {
     if (starting || state == State.CLOSED) {
       return;
     }
@@ -210,52 +204,56 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
     starting = false;
     if (state == State.CLOSING || state == State.CLOSED) {
-      inbox.discard();
-    } else if (state == State.ORPHANED && holder == null && !inbox.hasWholeRequest()) {
+      requestBuffer.discard();
+    } else if (state == State.ORPHANED && holder == null && !requestBuffer.hasWholeRequest()) {
       dispose();
     } else {
-      inbox.settle();
+      requestBuffer.settle();
       if (state == State.OPEN && channel.config().isAutoRead() != wantsMore) {
         channel.config().setAutoRead(wantsMore);
       }
     }
   }
 
+  /** Returns whether more should be read from the socket. */
   private boolean startRequests() throws BadRequestException {
-    while ((state == State.OPEN || state == State.ORPHANED) && inbox.hasPrefix()) {
+    while ((state == State.OPEN || state == State.ORPHANED) && requestBuffer.hasPrefix()) {
       if (!hasRoom()) {
         endLargeRequest();
         return false;
       }
-      int length = inbox.length();
-      ApiKeys api = dispatcher.admit(client, length, inbox.apiKey());
-      if (!inbox.hasWholeRequest()) {
+      int length = requestBuffer.length();
+      ApiKeys api = dispatcher.admit(client, length, requestBuffer.apiKey());
+      if (!requestBuffer.hasWholeRequest()) {
         readingLargeRequest = length > RequestBudget.SMALL_REQUEST_BYTES;
         return !readingLargeRequest || requestBudget.mayKeepReading(this, length);
       }
-      if (!mayStart(api) || !dispatcher.start(this, api, inbox.peek())) {
+      if (!mayStart(api) || !dispatcher.start(this, api, requestBuffer.peek())) {
         return false;
       }
-      inbox.skip(length);
+      requestBuffer.skip(length);
       endLargeRequest();
     }
     return true;
   }
 
-  /** A publish has a short answer, and a fetch waits for room by itself. */
+  /**
+   * Produce and Fetch need not wait for the {@link ResponseBudget}: the response to the first is
+   * short, and the second waits for room after it has started.
+   */
   private boolean mayStart(ApiKeys api) {
     if (heap.keepsWaiting(this)) {
       return false;
     }
     return api == ApiKeys.PRODUCE
-        ? requestBudget.mayPublish(this) && (!lastPublishRefused || turns.mayStart(this))
-        : api == ApiKeys.FETCH || (responseBudget.mayAsk(this) && turns.mayStart(this));
+        ? requestBudget.mayPublish(this) && (!lastPublishRefused || throttle.mayStart(this))
+        : api == ApiKeys.FETCH || (responseBudget.mayStartRequest(this) && throttle.mayStart(this));
   }
 
   private boolean hasRoom() {
     return holder == null
-        && calls < MAX_CALLS
-        && callBytes < MAX_CALL_BYTES
+        && calls.size() < MAX_CALLS
+        && calls.frameBytes() < MAX_CALL_BYTES
         && unsentBytes < MAX_UNSENT_BYTES;
   }
 
@@ -270,57 +268,47 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
   @Nullable Call begin(RequestHeaderData header, int frameBytes, long weightBytes) {
     short api = header.requestApiKey();
     if (api != ApiKeys.PRODUCE.id) {
-      turns.spend(api == ApiKeys.FETCH.id ? 0 : weightBytes);
+      throttle.spend(api == ApiKeys.FETCH.id ? 0 : weightBytes);
     } else if (lastPublishRefused) {
-      turns.spend(RequestThrottle.REFUSED_PUBLISH_BYTES + weightBytes);
+      throttle.spend(RequestThrottle.REFUSED_PUBLISH_BYTES + weightBytes);
     }
     if (!heap.mayStart(this, weightBytes)) {
       return null;
     }
-    var call = new Call(this, header, frameBytes);
-    chargeDecoded(call, weightBytes);
-
-    if (newest == null) {
-      oldest = call;
-    } else {
-      newest.next = call;
-    }
-    newest = call;
-    calls++;
-    callBytes += frameBytes;
+    var call = new Call(this, header, frameBytes, weightBytes);
+    chargeDecoded(weightBytes);
+    calls.add(call);
     return call;
   }
 
-  boolean reserve(Call call, long bytes) {
+  boolean reserve(long bytes) {
     boolean fits = state != State.CLOSED && heap.hasRoomFor(this, bytes);
     if (fits) {
-      chargeDecoded(call, bytes);
+      chargeDecoded(bytes);
     }
     return fits;
   }
 
-  void refund(Call call) {
-    chargeDecoded(call, -call.weightBytes);
-  }
-
-  private void chargeDecoded(Call call, long bytes) {
-    call.weightBytes += bytes;
+  void chargeDecoded(long bytes) {
     decodedBytes += bytes;
     heap.charge(bytes);
   }
 
-  /** A publish that holds up others is keeping its batches, so those still count as inflow. */
+  /**
+   * Starts no later request until {@code call} is released. A publish keeps its batches meanwhile,
+   * so they still count against the {@link RequestBudget}.
+   */
   void holdFor(Call call) {
     if (holder == null && state != State.CLOSED) {
       holder = call;
-      requestBudget.chargeKept(call.isPublish ? call.frameBytes : 0);
+      requestBudget.chargeKept(call.keptBytes());
     }
   }
 
   void release(Call call) {
     if (call.equals(holder)) {
       holder = null;
-      requestBudget.chargeKept(call.isPublish ? -call.frameBytes : 0);
+      requestBudget.chargeKept(-call.keptBytes());
       flushAtCycleEnd();
     }
   }
@@ -340,12 +328,12 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     return state == State.CLOSED;
   }
 
-  private boolean isHeard() {
+  private boolean canRespond() {
     return state == State.OPEN || state == State.CLOSING;
   }
 
   void answer(Call call, ApiMessage response, short version) {
-    if (isHeard()) {
+    if (canRespond()) {
       try {
         answer(call, Frames.encode(answerAllocator, call.correlationId(), response, version));
         return;
@@ -366,8 +354,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
   }
 
   void answer(Call call, ByteBuf frame) {
-    if (isHeard()) {
-      call.answer = frame;
+    if (canRespond()) {
+      call.keepAnswer(frame);
       chargeUnsent(frame.readableBytes() + ANSWER_OVERHEAD_BYTES);
       if (unsentBytes > MAX_PARKED_BYTES) {
         flushAtCycleEnd();
@@ -381,7 +369,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
   void finish(Call call) {
     call.forgetRequest();
     release(call);
-    if (call.equals(oldest)) {
+    if (call.equals(calls.oldest())) {
       flushAtCycleEnd();
     }
   }
@@ -389,21 +377,22 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private void flushAtCycleEnd() {
     if (!flushDue && state != State.CLOSED) {
       flushDue = true;
-      responseBudget.flushAtCycleEnd(this);
+      flusher.flushAtCycleEnd(this);
     }
   }
 
-  /** The next answer, if it may go straight to the socket. */
-  ResponseWriters.@Nullable Letter nextLetter() {
-    ByteBuf answer = oldest == null ? null : oldest.answer;
-    return answer == null || writesInProgress > 0 ? null : client.letter(answer);
+  @Override
+  public ResponseWriters.@Nullable SocketWrite nextSocketWrite() {
+    Call oldest = calls.oldest();
+    ByteBuf answer = oldest == null ? null : oldest.answer();
+    return answer == null || writesInProgress > 0 ? null : client.socketWrite(answer);
   }
 
-  /** Sends every answer that is next in order, in one system call. */
-  void flush() {
+  @Override
+  public void flush() {
     flushDue = false;
     send();
-    if (state == State.CLOSING && oldest == null && writesInProgress == 0) {
+    if (state == State.CLOSING && calls.size() == 0 && writesInProgress == 0) {
       client.disconnect();
     }
     resume();
@@ -412,8 +401,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
   private void send() {
     ChannelFuture lastWrite = null;
     int bytes = 0;
-    while (oldest != null && oldest.isAnswered()) {
-      ByteBuf answer = removeOldest(oldest);
+    for (Call call; (call = calls.oldest()) != null && call.isAnswered(); ) {
+      ByteBuf answer = calls.removeOldest();
       if (answer != null) {
         bytes += answer.writerIndex() + ANSWER_OVERHEAD_BYTES;
         if (answer.isReadable()) {
@@ -453,19 +442,6 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         });
   }
 
-  private @Nullable ByteBuf removeOldest(Call call) {
-    oldest = call.next;
-    if (oldest == null) {
-      newest = null;
-    }
-    calls--;
-    callBytes -= call.frameBytes;
-    ByteBuf answer = call.answer;
-    call.answer = null;
-    call.next = null;
-    return answer;
-  }
-
   private void chargeUnsent(int bytes) {
     if (state != State.CLOSED) {
       unsentBytes += bytes;
@@ -486,14 +462,13 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
   /** Answers what can be answered at once, and closes. */
   public void dismiss() {
-    for (Call call = oldest; call != null; call = call.next) {
-      call.interrupt();
-    }
+    calls.interruptAll();
     send();
     dispose();
   }
 
-  void drop(String reason) {
+  @Override
+  public void drop(String reason) {
     log.info("Dropping the connection from {}: {}", client.host(), reason);
     dispose();
   }
@@ -510,9 +485,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
     chargeUnsent(-unsentBytes);
     state = State.CLOSED;
-    while (oldest != null) {
-      Call call = oldest;
-      ByteBuf answer = removeOldest(call);
+    for (Call call; (call = calls.oldest()) != null; ) {
+      ByteBuf answer = calls.removeOldest();
       if (answer != null) {
         answer.release();
       }
@@ -520,11 +494,11 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
       call.interrupt();
     }
     if (!starting) {
-      inbox.discard();
+      requestBuffer.discard();
     }
     requestBudget.forget(this);
     heap.forget(this);
-    turns.forget(this);
+    throttle.forget(this);
     responseBudget.forget(this);
     onClosed.accept(this);
     client.disconnect();

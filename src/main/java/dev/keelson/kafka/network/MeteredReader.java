@@ -8,9 +8,10 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one request, weighs it, and rations what is costly to decode. Two bytes can become a whole
- * object. And Kafka's messages keep many lists as hash tables, which take cubic time to grow if
- * their keys are equal.
+ * Decodes one request while estimating the heap that it will take, which is its <i>weight</i>, and
+ * refuses a request that is too costly to decode. There are two dangers. Two bytes on the wire can
+ * become a whole object. And Kafka's messages keep many lists as hash tables, which take cubic time
+ * to grow if their keys are equal.
  */
 final class MeteredReader extends ByteBufferAccessor {
   /** Enough to fetch from 16,000 topics at once. */
@@ -21,7 +22,7 @@ final class MeteredReader extends ByteBufferAccessor {
   /** Each group that a request names is a call to its coordinator, all made in one cycle. */
   private static final int MAX_GROUPS = 5_000;
 
-  /** So many keys are not looked at, and so many of the rest may be repeats. */
+  /** The first this many keys are not checked for repeats, and this many of the rest may repeat. */
   private static final int FREE_KEYS = 400;
 
   /**
@@ -32,7 +33,10 @@ final class MeteredReader extends ByteBufferAccessor {
   /** A name is an object of its own, and is usually the key of a table and part of the answer. */
   private static final int ARRAY_BYTES = 128;
 
-  /** A publish of one batch weighs less, and the budget for unanswered publishes covers that. */
+  /**
+   * A publish of one batch weighs less than this. The budget for unanswered publishes already
+   * covers that much, so it is not charged again.
+   */
   private static final int PLAIN_PUBLISH_BYTES = 2 << 10;
 
   private final long maxWeightBytes;
@@ -67,7 +71,10 @@ final class MeteredReader extends ByteBufferAccessor {
         };
   }
 
-  /** The heap that the request will take until it is answered. A publish's batches are apart. */
+  /**
+   * The heap that the request will take until it is answered. A publish's batches are counted
+   * elsewhere.
+   */
   long weightBytes() {
     return Math.max(0, weightBytes - coveredBytes);
   }

@@ -1,5 +1,7 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.kafka.budget.BudgetedConnection;
+import dev.keelson.kafka.budget.RequestBudget;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 
 /**
@@ -11,10 +13,10 @@ public final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int USUAL_BYTES = 16 << 10;
   private static final int BULK_BYTES = 128 << 10;
 
-  private final KafkaConnection connection;
+  private final BudgetedConnection connection;
   private final RequestBudget requestBudget;
 
-  public ReadSizes(KafkaConnection connection, RequestBudget requestBudget) {
+  public ReadSizes(BudgetedConnection connection, RequestBudget requestBudget) {
     super(1);
     this.connection = connection;
     this.requestBudget = requestBudget;

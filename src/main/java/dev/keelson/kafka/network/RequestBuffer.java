@@ -1,5 +1,6 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.kafka.budget.RequestBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -22,7 +23,8 @@ final class RequestBuffer {
   }
 
   /**
-   * Takes over {@code arrived}. It makes room for more than has come only if it {@code mayGrow}.
+   * Takes ownership of {@code arrived}. Only if {@code mayGrow} does it allocate room for more of
+   * the request than has come so far.
    */
   void add(ByteBuf arrived, boolean mayGrow) {
     if (bytes.isReadable()) {
@@ -82,7 +84,7 @@ final class RequestBuffer {
     } else if (borrowed || bytes.readerIndex() > bytes.capacity() / 2) {
       moveTo(bytes.alloc().ioBuffer(bytes.readableBytes()));
     }
-    requestBudget.chargeInbox(bytes.capacity() - chargedBytes);
+    requestBudget.chargeBuffered(bytes.capacity() - chargedBytes);
     chargedBytes = bytes.capacity();
   }
 

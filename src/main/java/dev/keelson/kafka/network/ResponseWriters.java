@@ -8,18 +8,22 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Threads that help a busy loop to write its answers. Each answer is a system call, and those are a
- * third of the loop's work. The loop writes too, and waits for the last: so it needs no courier to
- * turn up, and no socket can be closed, or written to, behind a courier's back.
+ * Threads that help a busy loop to write its responses. Each response is a system call, and those
+ * are a third of the loop's work. The loop writes too, and waits until the last write is done. So
+ * it makes progress even if no helper thread starts in time, and it cannot close a socket, or write
+ * to it, while a helper is using it.
  */
 public final class ResponseWriters {
   /** Fewer answers than this take less time than waking a thread does. */
-  static final int MIN_LETTERS = 16;
+  static final int MIN_WRITES = 16;
 
   public static final int THREADS = 2;
 
-  /** Sending it moves the answer's reader index on by what the socket takes, perhaps nothing. */
-  record Letter(Socket socket, ByteBuf answer) {
+  /**
+   * One response and its socket. Sending advances the response's reader index by as much as the
+   * socket takes, which may be nothing.
+   */
+  record SocketWrite(Socket socket, ByteBuf answer) {
     private void send() {
       try {
         answer.skipBytes(
@@ -31,32 +35,32 @@ public final class ResponseWriters {
   }
 
   private final Executor threads;
-  private final AtomicInteger summoned = new AtomicInteger();
+  private final AtomicInteger helpersStarted = new AtomicInteger();
 
   ResponseWriters(Executor threads) {
     this.threads = threads;
   }
 
-  /** Returns when each letter has been tried once. No two may be for the same socket. */
-  @SuppressWarnings("ThreadPriorityCheck") // The courier that is awaited may need this very core.
-  void deliver(List<Letter> letters) {
-    if (letters.size() < MIN_LETTERS) {
-      letters.forEach(Letter::send);
+  /** Returns when each write has been tried once. No two may be for the same socket. */
+  @SuppressWarnings("ThreadPriorityCheck") // The awaited helper may need this very core.
+  void writeAll(List<SocketWrite> writes) {
+    if (writes.size() < MIN_WRITES) {
+      writes.forEach(SocketWrite::send);
       return;
     }
-    // A copy, because a courier may turn up after the caller has filled its list again.
-    var round = new Round(List.copyOf(letters));
-    int wanted = Math.min(THREADS, letters.size() / MIN_LETTERS);
-    for (int free = wanted - summoned.get(); free > 0; free--) {
-      summoned.incrementAndGet();
+    // A copy, because a helper thread may start only after the caller has filled its list again.
+    var round = new Round(List.copyOf(writes));
+    int wanted = Math.min(THREADS, writes.size() / MIN_WRITES);
+    for (int free = wanted - helpersStarted.get(); free > 0; free--) {
+      helpersStarted.incrementAndGet();
       threads.execute(
           () -> {
             round.work();
-            summoned.decrementAndGet();
+            helpersStarted.decrementAndGet();
           });
     }
     round.work();
-    while (round.tried.get() < letters.size()) {
+    while (round.tried.get() < writes.size()) {
       Thread.yield();
     }
   }
@@ -64,16 +68,16 @@ public final class ResponseWriters {
   private static final class Round {
     final AtomicInteger tried = new AtomicInteger();
     private final AtomicInteger taken = new AtomicInteger();
-    private final List<Letter> letters;
+    private final List<SocketWrite> writes;
 
-    Round(List<Letter> letters) {
-      this.letters = letters;
+    Round(List<SocketWrite> writes) {
+      this.writes = writes;
     }
 
     void work() {
-      for (int next; (next = taken.getAndIncrement()) < letters.size(); ) {
+      for (int next; (next = taken.getAndIncrement()) < writes.size(); ) {
         try {
-          letters.get(next).send();
+          writes.get(next).send();
         } finally {
           tried.incrementAndGet();
         }

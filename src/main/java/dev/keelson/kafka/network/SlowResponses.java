@@ -12,8 +12,8 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
- * Answers that would stop the loop for long enough that peers took the node for dead. They are made
- * one at a time, a slice in each cycle, and encoded on another thread.
+ * Builds responses so large that making them at once would stop the loop until peers took the node
+ * for dead. They are built one at a time, a slice in each cycle, and encoded on another thread.
  */
 public final class SlowResponses {
   /** A few milliseconds' work, before the code has been compiled. */

@@ -51,7 +51,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
   private final Partitions partitions;
   private final Routing routing;
   private final MetadataWaiters metadataWaiters;
-  private final BatchValidator unpacker;
+  private final BatchValidator validator;
   private final MessageDigest sha256;
   private PublishListener listener = (_, _, _, _) -> {};
   private boolean redirecting;
@@ -62,12 +62,12 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       Partitions partitions,
       Routing routing,
       MetadataWaiters metadataWaiters,
-      BatchValidator unpacker) {
+      BatchValidator validator) {
     this.loop = loop;
     this.partitions = partitions;
     this.routing = routing;
     this.metadataWaiters = metadataWaiters;
-    this.unpacker = unpacker;
+    this.validator = validator;
     try {
       this.sha256 = MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
@@ -116,7 +116,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       this.call = call;
       this.acks = request.acks();
       this.transactional = request.transactionalId() != null;
-      this.producer = call.client().producer;
+      this.producer = ProducerSession.of(call.client());
     }
 
     void start(ProduceRequestData request) {
@@ -133,23 +133,26 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         call.expectHangUp();
       }
       call.onInterrupt(this::interrupt);
-      if (findStreams()) {
+      if (findPartitions()) {
         publishRest();
       } else {
         keepRest();
-        metadataWaiters.awaitTopics(call, this::findStreams, this::publishRest);
+        metadataWaiters.awaitTopics(call, this::findPartitions, this::publishRest);
       }
     }
 
-    private boolean findStreams() {
+    private boolean findPartitions() {
       boolean all = true;
       for (Part part : parts) {
-        all &= part.findStream();
+        all &= part.findPartition();
       }
       return all;
     }
 
-    /** Prepares to go on after {@link #handle} has returned. */
+    /**
+     * Copies the batches that are not yet published, since the request's buffer is valid only until
+     * {@link #handle} returns, and holds up later requests to keep their order.
+     */
     private void keepRest() {
       call.holdLaterRequests();
       if (!ownsBatches) {
@@ -163,7 +166,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         Part part = parts.get(nextPart);
         if (!part.tryToPublish()) {
           keepRest();
-          abandonScan = unpacker.scanLater(part.bytes, RecordScan.Sought.NOTHING, this::scanned);
+          abandonScan = validator.scanLater(part.bytes, RecordScan.Sought.NOTHING, this::scanned);
           return;
         }
       }
@@ -189,7 +192,10 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       forgetParts();
     }
 
-    /** A part that awaits its outcome must not keep the others, which are charged for no more. */
+    /**
+     * Lets go of the parts. A part that still awaits its outcome refers to this object, and would
+     * otherwise keep all the others in memory when they are no longer charged for.
+     */
     private void forgetParts() {
       parts = List.of();
       nextPart = 0;
@@ -206,7 +212,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       }
     }
 
-    private void hintAtLeader(long partitionId, PartitionProduceResponse answer) {
+    private void addLeaderHint(long partitionId, PartitionProduceResponse answer) {
       LeaderAndEpoch leader = routing.otherLeaderOf(partitionId);
       Node node = leader == null ? null : routing.node(leader.node());
       if (leader == null || node == null || call.version() < FIRST_VERSION_WITH_HINTS) {
@@ -254,7 +260,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         partition.setRecords(null);
       }
 
-      boolean findStream() {
+      boolean findPartition() {
         topic = routing.topic(topicName, topicId);
         partitionId = topic == null ? -1 : topic.partitionId(answer.index());
         return partitionId >= 0;
@@ -274,7 +280,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         DefaultRecordBatch batch = RecordBatches.view(bytes);
         refusal = RecordBatches.checkHeader(batch);
         RecordScan.Result scan =
-            refusal == null ? unpacker.scanNow(bytes, batch) : new RecordScan.Unsound(refusal);
+            refusal == null ? validator.scanNow(bytes, batch) : new RecordScan.Unsound(refusal);
         if (scan != null) {
           publish(batch, scan);
         }
@@ -309,7 +315,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           case RecordScan.Unsound(Refusal refusal) -> refuse(refusal);
           case RecordScan.Sound _ when refusing || shouldGoElsewhere(batch) -> {
             refuse(Refusal.of(Errors.NOT_LEADER_OR_FOLLOWER));
-            hintAtLeader(partitionId, answer);
+            addLeaderHint(partitionId, answer);
           }
           case RecordScan.Sound sound -> {
             // The search by time trusts this field, and some clients leave it unset.
@@ -326,8 +332,9 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       }
 
       /**
-       * An idempotent producer is sure to retry, and in order. With a hint it does so at once,
-       * whereas a closed connection would make it back off.
+       * Whether a node that is stopping should send the producer to the leader rather than forward
+       * the batch. Only an idempotent producer is sure to retry, and in order. With a leader hint
+       * it retries at once, whereas a closed connection would make it back off.
        */
       private boolean shouldGoElsewhere(DefaultRecordBatch batch) {
         return redirecting
@@ -354,9 +361,10 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         } else if (outcome instanceof Outcome.Duplicate(long offset, _)) {
           answer.setBaseOffset(offset);
         } else if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
-          hintAtLeader(partitionId, answer);
+          addLeaderHint(partitionId, answer);
         } else if (error == Errors.KAFKA_STORAGE_ERROR) {
-          answer.setErrorMessage("The stream's disks are full. Shorten retention, or add a node.");
+          answer.setErrorMessage(
+              "The partition's disks are full. Shorten retention, or add a node.");
         }
         listener.published(outcome, messages, sizeBytes, loop.nanos() - startNanos);
         outcomes.end();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
+import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import org.apache.kafka.common.protocol.Errors;
@@ -15,8 +16,10 @@ public final class ProducerSession {
   /** Every client takes this to mean "not stored", and sends the batch again as it is. */
   private static final Errors TRY_AGAIN = Errors.NOT_ENOUGH_REPLICAS;
 
+  private static final AttributeKey<ProducerSession> KEY = AttributeKey.valueOf("producerSession");
+
   private final ClientContext client;
-  private final RetryDetector resends = new RetryDetector();
+  private final RetryDetector retries = new RetryDetector();
   private long id = RecordBatch.NO_PRODUCER_ID;
   private String user = ClientContext.ANONYMOUS;
   private long key;
@@ -26,7 +29,14 @@ public final class ProducerSession {
     this.client = client;
   }
 
-  /** A one-way hash, so that no choice of ID lets one user reach the key of another. */
+  static ProducerSession of(ClientContext client) {
+    return client.state(KEY, () -> new ProducerSession(client));
+  }
+
+  /**
+   * The key under which partitions remember this producer. It is a one-way hash of the user and the
+   * producer ID, so that no user can choose an ID that gives another user's key.
+   */
   public long keyOf(long producerId, MessageDigest sha256) {
     if (producerId == RecordBatch.NO_PRODUCER_ID) {
       return Partitions.NO_PRODUCER;
@@ -42,8 +52,9 @@ public final class ProducerSession {
   }
 
   /**
-   * The error for a batch that may or may not be saved. Both are retried. Only the first makes the
-   * Java client look for the leader again, but librdkafka would take it as final.
+   * The error for a batch that may or may not be saved. Only NETWORK_EXCEPTION makes the Java
+   * client look for the leader again, but librdkafka would take it as final, so other clients get
+   * REQUEST_TIMED_OUT. Either way the client retries.
    */
   Errors maybeSaved() {
     return client.isJava() ? Errors.NETWORK_EXCEPTION : Errors.REQUEST_TIMED_OUT;
@@ -51,7 +62,7 @@ public final class ProducerSession {
 
   /** See {@link RetryDetector#arrived}. To be called as each batch is published, in their order. */
   boolean arrived(long partitionId, long position) {
-    return resends.arrived(partitionId, position);
+    return retries.arrived(partitionId, position);
   }
 
   Errors errorFor(
@@ -75,7 +86,7 @@ public final class ProducerSession {
               };
         };
     if (error == Errors.NONE) {
-      resends.saved(partitionId);
+      retries.saved(partitionId);
     } else {
       everFailed = true;
     }
@@ -96,7 +107,7 @@ public final class ProducerSession {
     } else if (isResent) {
       return Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
     }
-    resends.foundGap(partitionId, position, nowNanos);
+    retries.foundGap(partitionId, position, nowNanos);
     return TRY_AGAIN;
   }
 }

@@ -2,7 +2,10 @@ package dev.keelson.kafka.produce;
 
 import dev.keelson.partition.Outcome;
 
-/** Hears of every batch that the door has published. It runs on the loop, and must be quick. */
+/**
+ * Hears of every batch that the Kafka listener has published. It runs on the loop, and must be
+ * quick.
+ */
 public interface PublishListener {
   /** {@code latencyNanos} runs from the start of the request to the batch's outcome. */
   void published(Outcome outcome, int messages, int bytes, long latencyNanos);

@@ -5,12 +5,15 @@ import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes, on one connection, a producer that has gone back to a batch which found a gap before
- * it. A client starts again from its oldest batch that has no final answer, so nothing that comes
- * before such a batch is still on its way.
+ * Recognizes, on one connection, a producer that is retrying a batch which was refused for a gap in
+ * its sequence numbers. A client retries from its oldest batch that has no final answer. So once
+ * such a batch comes again, no earlier batch is still on its way, and the gap is permanent.
  */
 public final class RetryDetector {
-  /** Further partitions go on retrying until there is room for them. */
+  /**
+   * How many partitions are tracked at once. Producers to further ones keep retrying until there is
+   * room.
+   */
   public static final int MAX_PARTITIONS = 256;
 
   /** If a full table has not changed for so long, its batches were resent through other nodes. */

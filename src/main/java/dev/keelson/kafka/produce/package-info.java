@@ -1,4 +1,8 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * Produce and InitProducerId. It checks each batch, hands it to {@code Partitions}, and turns the
+ * outcome into an error code that the client handles safely. It owns each connection's {@code
+ * ProducerSession}; duplicates are detected by the partition, not here. Runs on the loop.
+ */
 @NullMarked
 package dev.keelson.kafka.produce;
 

@@ -1,7 +1,7 @@
 package dev.keelson.kafka.routing;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.kafka.network.Alarm;
+import dev.keelson.kafka.budget.Alarm;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -12,22 +12,22 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Lets a request wait for word of a new topic or leader. A client may hear of one a moment before
- * this node does, and an error would cost it 100 ms or more of back-off.
+ * Lets a request wait until this node learns of a new topic or leader. A client may hear of one a
+ * moment before this node does, and an error would cost it 100 ms or more of back-off.
  */
 public final class MetadataWaiters {
   private static final long GATHER_NANOS = Nanos.millis(1);
   private static final long QUIET_NANOS = Nanos.millis(25);
-  private static final long TOPIC_PATIENCE_NANOS = Nanos.millis(250);
-  private static final long DISAPPOINTMENT_NANOS = Nanos.seconds(30);
+  private static final long MAX_TOPIC_WAIT_NANOS = Nanos.millis(250);
+  private static final long BACKOFF_NANOS = Nanos.seconds(30);
 
   /** A client that keeps asking for a topic that does not exist is not held up each time. */
-  private static final class Disappointment {
+  private static final class UnknownTopicBackoff {
     private long untilNanos;
   }
 
-  private static final AttributeKey<Disappointment> DISAPPOINTMENT =
-      AttributeKey.valueOf("disappointment");
+  private static final AttributeKey<UnknownTopicBackoff> UNKNOWN_TOPIC_BACKOFF =
+      AttributeKey.valueOf("unknownTopicBackoff");
 
   private final Loop loop;
   private final Alarm alarm;
@@ -35,13 +35,16 @@ public final class MetadataWaiters {
 
   public MetadataWaiters(Loop loop, Partitions partitions, Cluster cluster) {
     this.loop = loop;
-    this.alarm = new Alarm(loop, this::tell);
-    cluster.onChange(this::heard);
-    cluster.onLeaderChange(_ -> heard());
-    partitions.onLeadership(_ -> heard());
+    this.alarm = new Alarm(loop, this::runWaiting);
+    cluster.onChange(this::metadataChanged);
+    cluster.onLeaderChange(_ -> metadataChanged());
+    partitions.onLeadership(_ -> metadataChanged());
   }
 
-  /** Runs {@code task} once: at the next news, or soon if there is none. */
+  /**
+   * Runs {@code task} once: at the next change of metadata or of a leader, or after 25 ms if there
+   * is none.
+   */
   public void next(Runnable task) {
     waiting.add(task);
     alarm.ringBy(loop.nanos() + QUIET_NANOS);
@@ -53,15 +56,15 @@ public final class MetadataWaiters {
       then.run();
       return;
     }
-    var disappointment = call.client().state(DISAPPOINTMENT, Disappointment::new);
-    long patienceNanos = loop.nanos() < disappointment.untilNanos ? 0 : TOPIC_PATIENCE_NANOS;
+    var backoff = call.client().state(UNKNOWN_TOPIC_BACKOFF, UnknownTopicBackoff::new);
+    long waitNanos = loop.nanos() < backoff.untilNanos ? 0 : MAX_TOPIC_WAIT_NANOS;
     call.holdLaterRequests();
     await(
         known,
-        loop.nanos() + patienceNanos,
+        loop.nanos() + waitNanos,
         () -> {
           if (!known.getAsBoolean()) {
-            disappointment.untilNanos = loop.nanos() + DISAPPOINTMENT_NANOS;
+            backoff.untilNanos = loop.nanos() + BACKOFF_NANOS;
           }
           then.run();
         });
@@ -75,15 +78,15 @@ public final class MetadataWaiters {
     }
   }
 
-  private void heard() {
+  private void metadataChanged() {
     if (!waiting.isEmpty()) {
       alarm.ringBy(loop.nanos() + GATHER_NANOS);
     }
   }
 
-  private void tell() {
-    List<Runnable> told = waiting;
+  private void runWaiting() {
+    List<Runnable> due = waiting;
     waiting = new ArrayList<>();
-    told.forEach(Runnable::run);
+    due.forEach(Runnable::run);
   }
 }

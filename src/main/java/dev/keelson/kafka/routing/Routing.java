@@ -19,10 +19,12 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the partition behind a topic's partition, and the node that should serve it. */
+/**
+ * Maps a topic and a partition number to the partition's ID, and to the node that should serve it.
+ */
 public final class Routing {
   /** How long a request waits for a change of leader to end. Elections are quicker than this. */
-  public static final long LEADER_PATIENCE_NANOS = Nanos.millis(500);
+  public static final long MAX_LEADER_WAIT_NANOS = Nanos.millis(500);
 
   /** Where a request that only a partition's leader can answer should go. */
   public sealed interface Route {}
@@ -60,7 +62,10 @@ public final class Routing {
     return "%016x".formatted(metadata().clusterId());
   }
 
-  /** For a topic that the metadata lacks, which proves nothing until that has been checked. */
+  /**
+   * The error for a topic that this node's metadata lacks. Until the node has checked its metadata
+   * with the controller the topic may well exist, so the client is told to retry.
+   */
   public Errors unknownTopic(Uuid id) {
     if (!cluster.isSyncedWithController()) {
       return Errors.NOT_LEADER_OR_FOLLOWER;
@@ -143,7 +148,7 @@ public final class Routing {
   public void confirmLeader(
       Call call, Question question, Consumer<LeaderHandle> answer, Consumer<Errors> refuse) {
     if (call.may(question.operation(), ResourceType.TOPIC, question.topic())) {
-      confirmBy(loop.nanos() + LEADER_PATIENCE_NANOS, question, answer, refuse);
+      confirmBy(loop.nanos() + MAX_LEADER_WAIT_NANOS, question, answer, refuse);
     } else {
       refuse.accept(Errors.TOPIC_AUTHORIZATION_FAILED);
     }

@@ -11,7 +11,10 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
-/** Decisions on changes to topics, in Kafka's terms. Null means that nothing is refused. */
+/**
+ * The reasons for refusing a change to a topic, as Kafka's errors. Null means that nothing is
+ * refused.
+ */
 public final class TopicRefusals {
   public static final Refusal INTERNAL_TOPIC =
       new Refusal(Errors.INVALID_TOPIC_EXCEPTION, "Keelson keeps this topic for its own use.");
@@ -24,7 +27,7 @@ public final class TopicRefusals {
 
   private TopicRefusals() {}
 
-  /** Whether a client may change the topic of this name, which is null if there is none. */
+  /** Why the client may not change this topic. {@code topic} is null if none has that name. */
   public static @Nullable Refusal onChanging(
       Cluster cluster, Call call, AclOperation operation, String name, @Nullable Topic topic) {
     if (!call.may(operation, ResourceType.TOPIC, name)) {

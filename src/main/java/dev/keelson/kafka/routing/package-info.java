@@ -1,4 +1,8 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * What the APIs have in common: finding a topic, a partition and its leader, and the error to give
+ * when that fails. Its only state is the list of requests that wait for a change in the metadata.
+ * Runs on the loop.
+ */
 @NullMarked
 package dev.keelson.kafka.routing;
 

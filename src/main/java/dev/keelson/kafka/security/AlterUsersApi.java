@@ -44,15 +44,15 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
       plans.computeIfAbsent(upsertion.name(), user -> plan(call, user)).put(upsertion);
     }
     var response = new AlterUserScramCredentialsResponseData();
-    var edits = new ControllerCommands(cluster);
+    var commands = new AccountCommands(cluster);
     for (Plan plan : plans.values()) {
       response.results().add(plan.result);
       if (!plan.isRefused()) {
-        plan.commands.values().forEach(command -> edits.add(command, plan::refuse));
+        plan.commands.values().forEach(command -> commands.add(command, plan::refuse));
       }
     }
     call.holdLaterRequests();
-    edits.run(() -> call.reply(response));
+    commands.run(() -> call.reply(response));
   }
 
   private Plan plan(Call call, String user) {

@@ -29,24 +29,24 @@ record CreateAclsApi(Cluster cluster) implements Api<CreateAclsRequestData> {
   public void handle(Call call, CreateAclsRequestData request) {
     boolean allowed = call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     var response = new CreateAclsResponseData();
-    var edits = new ControllerCommands(cluster);
+    var commands = new AccountCommands(cluster);
     for (AclCreation creation : request.creations()) {
       var result = new AclCreationResult();
       response.results().add(result);
       Consumer<ApiError> refuse =
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message());
       if (allowed) {
-        plan(creation, edits, refuse);
+        plan(creation, commands, refuse);
       } else {
         refuse.accept(new ApiError(Errors.CLUSTER_AUTHORIZATION_FAILED));
       }
     }
     call.holdLaterRequests();
-    edits.run(() -> call.reply(response));
+    commands.run(() -> call.reply(response));
   }
 
   private static void plan(
-      AclCreation creation, ControllerCommands edits, Consumer<ApiError> refuse) {
+      AclCreation creation, AccountCommands commands, Consumer<ApiError> refuse) {
     AclBinding rule;
     try {
       rule = CreateAclsRequest.aclBinding(creation);
@@ -56,7 +56,7 @@ record CreateAclsApi(Cluster cluster) implements Api<CreateAclsRequestData> {
     }
     String fault = StoredAccounts.fault(rule);
     if (fault == null) {
-      edits.add(StoredAccounts.put(rule), refuse);
+      commands.add(StoredAccounts.put(rule), refuse);
     } else {
       refuse.accept(new ApiError(Errors.INVALID_REQUEST, fault));
     }

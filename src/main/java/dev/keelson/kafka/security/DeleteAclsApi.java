@@ -34,7 +34,7 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
   public void handle(Call call, DeleteAclsRequestData request) {
     boolean allowed = call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     var response = new DeleteAclsResponseData();
-    var edits = new ControllerCommands(cluster);
+    var commands = new AccountCommands(cluster);
     for (DeleteAclsFilter filter : request.filters()) {
       var result = new DeleteAclsFilterResult();
       response.filterResults().add(result);
@@ -45,13 +45,13 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
       for (AclBinding rule : accounts.rules(parse(filter))) {
         var match = DeleteAclsResponse.matchingAcl(rule, ApiError.NONE);
         result.matchingAcls().add(match);
-        edits.add(
+        commands.add(
             StoredAccounts.delete(rule),
             error -> match.setErrorCode(error.error().code()).setErrorMessage(error.message()));
       }
     }
     call.holdLaterRequests();
-    edits.run(() -> call.reply(response));
+    commands.run(() -> call.reply(response));
   }
 
   private static AclBindingFilter parse(DeleteAclsFilter filter) {

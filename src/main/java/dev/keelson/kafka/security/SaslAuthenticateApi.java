@@ -24,13 +24,13 @@ final class SaslAuthenticateApi implements Api<SaslAuthenticateRequestData> {
   public void handle(Call call, SaslAuthenticateRequestData request) {
     var response = new SaslAuthenticateResponseData();
     SaslSession session = SaslSession.of(call.client());
-    if (!(session.stage instanceof SaslSession.Proving(ScramExchange exchange))) {
+    if (!(session.stage() instanceof SaslSession.Authenticating(ScramExchange exchange))) {
       call.replyAndClose(response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()));
       return;
     }
     byte[] answer = exchange.answer(request.authBytes());
     if (answer == null) {
-      // Not the name, which is sometimes a password typed in the wrong place.
+      // The user's name is not logged, since it is sometimes a password typed in the wrong place.
       log.info("Refused a sign-in from {}", call.client().host());
       call.replyAndClose(
           response
@@ -40,9 +40,7 @@ final class SaslAuthenticateApi implements Api<SaslAuthenticateRequestData> {
     }
     Identity identity = exchange.identity();
     if (identity != null) {
-      session.stage = new SaslSession.SignedIn(identity);
-      call.client().signIn(identity.user());
-      session.onSignIn.run();
+      session.signIn(call.client(), identity);
     }
     call.reply(response.setAuthBytes(answer));
   }

@@ -1,7 +1,7 @@
 package dev.keelson.kafka.security;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.kafka.KafkaListener;
+import dev.keelson.kafka.network.ApiRegistry;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.security.Accounts;
@@ -12,23 +12,24 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** Lets a client do nothing but sign in, and after that what the access rules allow. */
 public record SaslAuthorizer(Accounts accounts) implements KafkaAuthorizer {
-  private static final int MAX_STRANGER_REQUEST_BYTES = 1_024;
+  private static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 1_024;
 
   /**
-   * Signing in takes five requests at most, but one that arrives in pieces is asked about again.
+   * Signing in takes five requests at most, but a request that arrives in pieces is checked again
+   * for each piece.
    */
-  private static final int MAX_KNOCKS = 64;
+  private static final int MAX_ADMISSION_CHECKS = 64;
 
-  /** Guards a door, and adds the calls for signing in and for users and rules. */
-  public static void install(KafkaListener listener, Cluster cluster, Accounts accounts) {
-    listener.guard(new SaslAuthorizer(accounts));
-    listener.register(new SaslHandshakeApi(accounts));
-    listener.register(new SaslAuthenticateApi());
-    listener.register(new DescribeAclsApi(accounts));
-    listener.register(new CreateAclsApi(cluster));
-    listener.register(new DeleteAclsApi(cluster, accounts));
-    listener.register(new DescribeUsersApi(accounts));
-    listener.register(new AlterUsersApi(cluster, accounts));
+  /** Makes a listener require sign-in, and registers the APIs for SASL, users and ACLs. */
+  public static void install(ApiRegistry registry, Cluster cluster, Accounts accounts) {
+    registry.authorizeWith(new SaslAuthorizer(accounts));
+    registry.register(new SaslHandshakeApi(accounts));
+    registry.register(new SaslAuthenticateApi());
+    registry.register(new DescribeAclsApi(accounts));
+    registry.register(new CreateAclsApi(cluster));
+    registry.register(new DeleteAclsApi(cluster, accounts));
+    registry.register(new DescribeUsersApi(accounts));
+    registry.register(new AlterUsersApi(cluster, accounts));
   }
 
   /** Has {@code task} run once the client on a new connection has signed in. */
@@ -39,13 +40,13 @@ public record SaslAuthorizer(Accounts accounts) implements KafkaAuthorizer {
   @Override
   public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
     SaslSession session = SaslSession.of(client);
-    return switch (session.stage) {
-      case SaslSession.Stranger() ->
-          isModest(session, frameBytes)
+    return switch (session.stage()) {
+      case SaslSession.AwaitingHandshake() ->
+          isWithinSignInLimits(session, frameBytes)
               && accounts.areKnown()
               && (api == ApiKeys.API_VERSIONS || api == ApiKeys.SASL_HANDSHAKE);
-      case SaslSession.Proving _ ->
-          isModest(session, frameBytes) && api == ApiKeys.SASL_AUTHENTICATE;
+      case SaslSession.Authenticating _ ->
+          isWithinSignInLimits(session, frameBytes) && api == ApiKeys.SASL_AUTHENTICATE;
       case SaslSession.SignedIn(var identity) -> accounts.isCurrent(identity);
     };
   }
@@ -56,7 +57,8 @@ public record SaslAuthorizer(Accounts accounts) implements KafkaAuthorizer {
     return accounts.allows(client.user(), operation, type, name);
   }
 
-  private static boolean isModest(SaslSession stranger, int frameBytes) {
-    return frameBytes <= MAX_STRANGER_REQUEST_BYTES && ++stranger.knocks <= MAX_KNOCKS;
+  private static boolean isWithinSignInLimits(SaslSession session, int frameBytes) {
+    return frameBytes <= MAX_UNAUTHENTICATED_REQUEST_BYTES
+        && session.countAdmissionCheck() <= MAX_ADMISSION_CHECKS;
   }
 }

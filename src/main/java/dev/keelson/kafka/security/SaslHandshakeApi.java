@@ -24,14 +24,14 @@ record SaslHandshakeApi(Accounts accounts) implements Api<SaslHandshakeRequestDa
         new SaslHandshakeResponseData().setMechanisms(List.copyOf(ScramMechanism.mechanismNames()));
     SaslSession session = SaslSession.of(call.client());
     ScramMechanism mechanism = ScramMechanism.forMechanismName(request.mechanism());
-    if (!(session.stage instanceof SaslSession.Stranger)) {
+    if (!(session.stage() instanceof SaslSession.AwaitingHandshake)) {
       call.replyAndClose(response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()));
     } else if (call.version() == 0) {
       call.replyAndClose(response.setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
     } else if (mechanism == null) {
       call.replyAndClose(response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
     } else {
-      session.stage = new SaslSession.Proving(new ScramExchange(accounts, mechanism));
+      session.beginAuthentication(new ScramExchange(accounts, mechanism));
       call.reply(response);
     }
   }

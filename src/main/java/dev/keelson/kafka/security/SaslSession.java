@@ -9,17 +9,17 @@ import io.netty.util.AttributeKey;
 final class SaslSession {
   sealed interface Stage {}
 
-  record Stranger() implements Stage {}
+  record AwaitingHandshake() implements Stage {}
 
-  record Proving(ScramExchange exchange) implements Stage {}
+  record Authenticating(ScramExchange exchange) implements Stage {}
 
   record SignedIn(Identity identity) implements Stage {}
 
   static final AttributeKey<SaslSession> KEY = AttributeKey.valueOf(SaslSession.class, "session");
 
-  final Runnable onSignIn;
-  Stage stage = new Stranger();
-  int knocks;
+  private final Runnable onSignIn;
+  private Stage stage = new AwaitingHandshake();
+  private int admissionChecks;
 
   SaslSession(Runnable onSignIn) {
     this.onSignIn = onSignIn;
@@ -27,5 +27,24 @@ final class SaslSession {
 
   static SaslSession of(ClientContext client) {
     return client.state(KEY, () -> new SaslSession(() -> {}));
+  }
+
+  Stage stage() {
+    return stage;
+  }
+
+  void beginAuthentication(ScramExchange exchange) {
+    stage = new Authenticating(exchange);
+  }
+
+  void signIn(ClientContext client, Identity identity) {
+    stage = new SignedIn(identity);
+    client.signIn(identity.user());
+    onSignIn.run();
+  }
+
+  /** Counts one more check of a request that came before sign-in, and returns the total. */
+  int countAdmissionCheck() {
+    return ++admissionChecks;
   }
 }

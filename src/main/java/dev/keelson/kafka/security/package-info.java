@@ -1,4 +1,7 @@
-/** Kafka's calls for signing in and for managing users and access rules. Runs on the loop. */
+/**
+ * Kafka's APIs for signing in (SASL with SCRAM) and for managing users and ACLs, and the authorizer
+ * of a secured node. It owns each connection's {@code SaslSession}. Runs on the loop.
+ */
 @NullMarked
 package dev.keelson.kafka.security;
 

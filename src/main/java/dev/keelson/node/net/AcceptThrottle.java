@@ -13,7 +13,10 @@ import java.util.concurrent.ThreadPoolExecutor;
  * rest wait in the kernel, where they cost the loop nothing.
  */
 final class AcceptThrottle extends ChannelInboundHandlerAdapter {
-  /** At this pace, the least that a stranger has before a full lobby expels it is two seconds. */
+  /**
+   * At this pace a new connection has at least two seconds to sign in, before newer ones push it
+   * out of {@link UnauthenticatedConnections}.
+   */
   private static final long INTERVAL_NANOS = Nanos.millis(1);
 
   private final Loop loop;

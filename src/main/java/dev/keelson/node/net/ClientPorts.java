@@ -17,17 +17,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The ports that clients connect to: how many get in, how fast, and what they may hold. Until a
- * client has signed in, all of its cost is charged to a budget apart, so it can displace nobody who
- * has. Without TLS nobody signs in, and every client is served from the start.
+ * client has signed in, all of its cost is charged to a separate budget, so it cannot displace a
+ * client that has signed in. Without TLS nobody signs in, and every client is served from the
+ * start.
  */
 public final class ClientPorts {
   /** What speaks a port's protocol. */
-  public interface Door {
+  public interface Protocol {
     /**
      * Takes a new connection.
      *
      * @param onSignIn is to be run when the client has shown who it is
-     * @param onHeldBytes is to be told what the connection holds outside the door's own budgets
+     * @param onHeldBytes is to be told what the connection holds outside the protocol's own budgets
      */
     void serve(Channel channel, Runnable onSignIn, LongConsumer onHeldBytes);
   }
@@ -42,7 +43,7 @@ public final class ClientPorts {
   private final ConnectionLimit served;
   private final ConnectionBudget authenticated;
   private final ConnectionBudget unauthenticated;
-  private final List<UnauthenticatedConnections> lobbies = new ArrayList<>();
+  private final List<UnauthenticatedConnections> pendingByPort = new ArrayList<>();
   private final List<Channel> listeners = new ArrayList<>();
   private final RareWarning crowded;
   private final Set<Channel> clients = new HashSet<>();
@@ -55,7 +56,8 @@ public final class ClientPorts {
             loop,
             LOG,
             "Refusing clients beyond {}. Raise --memory and the limit on open files, or add nodes.");
-    // Some files are kept for signing in, or a full node could not tell whom to make room for.
+    // Some file descriptors are kept for clients that are signing in. Otherwise a full node could
+    // not find out which newcomers deserve the place of an existing connection.
     long filesForSignIn = Math.min(FILES_FOR_SIGN_IN, FileTable.MAX_CLIENTS / 8);
     served =
         new ConnectionLimit(
@@ -66,11 +68,15 @@ public final class ClientPorts {
     long mostServed =
         memory.connectionBytes() / (Memory.KAFKA_CONNECTION_BYTES + wire.connectionBytes());
     FileTable.makeRoomFor(
-        Math.min(mostServed + 2 * UnauthenticatedConnections.MAX_STRANGERS, FileTable.MAX_CLIENTS));
+        Math.min(
+            mostServed + 2 * UnauthenticatedConnections.MAX_CONNECTIONS, FileTable.MAX_CLIENTS));
     loop.every(GIVE_BACK_NANOS, () -> giveBack(heap));
   }
 
-  /** The node's state has grown into heap that was lent to connections and their fetch sessions. */
+  /**
+   * Closes connections if the node's state has grown into heap that was lent to them and their
+   * fetch sessions.
+   */
   private void giveBack(HeapAccount heap) {
     for (int i = 0; i < MAX_CLOSED_AT_ONCE && heap.isOvercommitted(); i++) {
       crowded.give(served.connections());
@@ -90,13 +96,14 @@ public final class ClientPorts {
     return unauthenticated;
   }
 
-  /** {@code connectionBytes} is what the door holds for each connection, however idle. */
-  public void open(Address address, String flag, long connectionBytes, Door door) {
-    var lobby = new UnauthenticatedConnections(loop, UnauthenticatedConnections.MAX_STRANGERS);
-    lobbies.add(lobby);
+  /** {@code connectionBytes} is what the protocol holds for each connection, however idle. */
+  public void open(Address address, String flag, long connectionBytes, Protocol protocol) {
+    var pending = new UnauthenticatedConnections(loop, UnauthenticatedConnections.MAX_CONNECTIONS);
+    pendingByPort.add(pending);
     long fixedBytes = connectionBytes + wire.connectionBytes();
     Channel listener =
-        ServerSockets.bind(loop, address, flag, client -> accept(client, fixedBytes, lobby, door));
+        ServerSockets.bind(
+            loop, address, flag, client -> accept(client, fixedBytes, pending, protocol));
     listeners.add(listener);
     if (wire instanceof Wire.Encrypted encrypted) {
       AcceptThrottle.impose(loop, listener, encrypted.forClients());
@@ -107,37 +114,40 @@ public final class ClientPorts {
     listeners.forEach(Channel::close);
   }
 
-  /** Exiting would not close them, while a thread is stuck in a frozen disk. */
+  /**
+   * Closes every client's connection. Exiting would not do so while a thread is stuck in a frozen
+   * disk.
+   */
   public void closeClients() {
     List.copyOf(clients).forEach(Channel::close);
   }
 
   private void accept(
-      Channel client, long fixedBytes, UnauthenticatedConnections lobby, Door door) {
+      Channel client, long fixedBytes, UnauthenticatedConnections pending, Protocol protocol) {
     clients.add(client);
     client.closeFuture().addListener(_ -> clients.remove(client));
     if (wire instanceof Wire.Plain) {
       if (admit(client, fixedBytes)) {
-        door.serve(client, () -> {}, authenticated.open(client).newMeter());
+        protocol.serve(client, () -> {}, authenticated.open(client).newMeter());
       }
       return;
     }
     if (clients.size() > FileTable.MAX_CLIENTS) {
-      Collections.max(lobbies, Comparator.comparingInt(UnauthenticatedConnections::size))
-          .expelOldest();
+      Collections.max(pendingByPort, Comparator.comparingInt(UnauthenticatedConnections::size))
+          .closeOldest();
     }
-    lobby.enter(client);
+    pending.enter(client);
     ConnectionBudget.Account account = unauthenticated.open(client);
     account.charge(fixedBytes);
     wire.acceptClient(client, account);
     Runnable onSignIn =
         () -> {
-          if (lobby.leave(client) && admit(client, fixedBytes)) {
+          if (pending.leave(client) && admit(client, fixedBytes)) {
             account.charge(-fixedBytes);
             account.moveTo(authenticated);
           }
         };
-    door.serve(client, onSignIn, account.newMeter());
+    protocol.serve(client, onSignIn, account.newMeter());
   }
 
   /** Closes the client if there is no room for it. */

@@ -8,10 +8,10 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what one class of connections holds for reasons of its own: handshakes, parts of records
- * and requests, short answers that are not read. Waiting would free none of that, so when the
- * budget is exceeded, connections are closed. Those that hold more than is ordinary go first, and
- * among equals the one that has held memory the longest. So a crowd cannot lock out a newcomer.
+ * Bounds what one class of connections holds outside the protocols' budgets: handshakes, parts of
+ * records and requests, short answers that are not read. Waiting would free none of that, so when
+ * the budget is exceeded, connections are closed. Those that hold more than is ordinary go first,
+ * and among equals the one that has held memory the longest. So a crowd cannot lock out a newcomer.
  */
 public final class ConnectionBudget {
   private final HeapAccount.Share share;

@@ -39,7 +39,8 @@ public final class ConnectionLimit {
 
   /** False if there is no room, and none is to be made for this address. */
   boolean admit(Channel channel, Object address, long bytes) {
-    // A passing overdraft of another budget must not make one newcomer displace a crowd.
+    // Another budget may briefly borrow too much, which lowers this one's limit below its use. That
+    // must not make one newcomer displace many connections.
     long limitBytes = Math.max(share.limitBytes(), share.usedBytes());
     while (admitted.size() >= maxConnections || share.usedBytes() + bytes > limitBytes) {
       Source own = sources.get(address);

@@ -49,7 +49,7 @@ public final class EventLoop implements Loop, Executor {
   private long nowNanos = UNREAD;
   private long timersMade;
   private long longestCycleNanos;
-  private volatile boolean summoned;
+  private volatile boolean wokenByTask;
   private long gatherNanos;
 
   /** {@code onFailure} must end the process: after an exception, no state can be trusted. */
@@ -75,7 +75,7 @@ public final class EventLoop implements Loop, Executor {
     if (cycleEnd.isEmpty()) {
       endedNanos = gather(endedNanos, nanos() + gatherNanos);
     }
-    summoned = false;
+    wokenByTask = false;
     long waitNanos = timers.isEmpty() ? MAX_WAIT_NANOS : timers.first().dueNanos - endedNanos;
 
     // Netty waits and handles in one call, so the clock is read by whoever first needs it.
@@ -98,17 +98,21 @@ public final class EventLoop implements Loop, Executor {
   }
 
   /**
-   * Spaces cycles by a fraction of an fsync. What arrives meanwhile would mostly have waited for
-   * the disk anyway, and now shares a wake-up and its packets. An idle loop is never held back.
+   * Keeps the starts of cycles a fraction of an fsync apart. Requests that arrive in between would
+   * mostly have waited for the disk anyway, and now share one wake-up and one set of packets. An
+   * idle loop is never held back.
    */
   public void paceFor(long syncNanos) {
     gatherNanos = Math.min(syncNanos / CYCLES_PER_SYNC, MAX_GATHER_NANOS);
   }
 
-  /** Sleeps, deaf to sockets but not to other threads: a finished fsync is acted on at once. */
+  /**
+   * Sleeps without polling sockets. A task from another thread ends the sleep, so that a finished
+   * fsync is acted on at once.
+   */
   private long gather(long fromNanos, long untilNanos) {
     long now = fromNanos;
-    while (now < untilNanos && !summoned) {
+    while (now < untilNanos && !wokenByTask) {
       LockSupport.parkNanos(untilNanos - now);
       now = clock();
     }
@@ -132,7 +136,7 @@ public final class EventLoop implements Loop, Executor {
             fail(failure);
           }
         });
-    summoned = true;
+    wokenByTask = true;
     LockSupport.unpark(thread);
   }
 

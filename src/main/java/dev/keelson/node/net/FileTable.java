@@ -7,8 +7,8 @@ import dev.keelson.os.Libc;
 import java.lang.management.ManagementFactory;
 
 /**
- * The kernel's table of this process's open files, and the shares of it that outsiders may take. A
- * store that cannot open a file ends the node.
+ * The kernel's table of this process's open files, and the shares of it that incoming connections
+ * may take. A store that cannot open a file ends the node.
  */
 final class FileTable {
   private static final long MAX_FILES =
@@ -16,11 +16,13 @@ final class FileTable {
           ? unix.getMaxFileDescriptorCount()
           : Long.MAX_VALUE;
 
-  /** Half is for strangers on the peer port, and half for the store and the links. */
+  /**
+   * Half is for unauthenticated connections to the peer port, and half for the store and the links.
+   */
   private static final int RESERVED_FILES =
-      (int) Math.min(2 * UnauthenticatedConnections.MAX_STRANGERS, MAX_FILES / 2);
+      (int) Math.min(2 * UnauthenticatedConnections.MAX_CONNECTIONS, MAX_FILES / 2);
 
-  static final int MAX_PEER_STRANGERS = RESERVED_FILES / 2;
+  static final int MAX_UNAUTHENTICATED_PEERS = RESERVED_FILES / 2;
   static final long MAX_CLIENTS = MAX_FILES - RESERVED_FILES;
 
   private static final int STANDARD_ERROR = 2;

@@ -5,7 +5,7 @@ import dev.keelson.loop.HeapAccount;
 /**
  * The shares of a node's one memory budget. bin/keelson gives half of it to the heap. The shares on
  * the heap are ceilings that add up to more than that, so they borrow from a {@link HeapAccount}.
- * docs/operations.md lists every share, and MemoryTest holds the sums.
+ * docs/operations.md lists every share, and MemorySharesTest checks the sums.
  */
 public record Memory(long totalBytes) {
   public static final long MIN_BYTES = 256L << 20;
@@ -16,8 +16,9 @@ public record Memory(long totalBytes) {
   public static final long PRODUCER_BYTES = 400;
 
   /**
-   * An idle node's 21 MiB, and 27 for large messages in passing: the one that overdraws the
-   * account, and those that are being read from disk, unpacked or copied.
+   * The heap that no budget counts: 21 MiB for an idle node, and 27 MiB for large messages in
+   * transit, which are the one that exceeds the account and those being read from disk, unpacked or
+   * copied.
    */
   public static final long UNCOUNTED_HEAP_BYTES = 48L << 20;
 
@@ -111,7 +112,7 @@ public record Memory(long totalBytes) {
     return totalBytes / 7;
   }
 
-  /** Mostly direct: what those clients hold beyond that, and outside the doors' own budgets. */
+  /** Mostly direct: what those clients hold beyond that, and outside the listeners' own budgets. */
   public long connectionBufferBytes() {
     return totalBytes / 40;
   }
@@ -121,7 +122,7 @@ public record Memory(long totalBytes) {
     return totalBytes / 25;
   }
 
-  /** Mostly heap: all that callers on the peer port hold before they have a link. */
+  /** Mostly heap: all that connections to the peer port hold before their handshake is complete. */
   public long unauthenticatedPeerBytes() {
     return totalBytes / 64;
   }

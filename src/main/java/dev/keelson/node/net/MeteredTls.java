@@ -43,7 +43,7 @@ final class MeteredTls extends SslHandler {
     super(engine, tasks);
     this.account = account;
     meter = account.newMeter();
-    // The lobby keeps the time.
+    // UnauthenticatedConnections closes a connection whose handshake takes too long.
     setHandshakeTimeoutMillis(0);
   }
 
@@ -104,8 +104,8 @@ final class MeteredTls extends SslHandler {
       }
       if (!established) {
         established = true;
-        // Before the data is acted on, which may move the account to a budget with no room for
-        // this.
+        // Release the handshake's charge before the data is acted on. Signing in moves the account
+        // to another budget, which may have no room for that charge.
         meter.accept(0);
       }
       context.fireChannelRead(data);
@@ -117,7 +117,10 @@ final class MeteredTls extends SslHandler {
     }
   }
 
-  /** A queued task keeps its engine, so that of a closed connection is taken out of the queue. */
+  /**
+   * Runs one connection's handshake tasks. A queued task keeps its engine in memory, so it is taken
+   * out of the queue when the connection closes.
+   */
   private static final class HandshakeTasks implements Executor {
     private final ThreadPoolExecutor threads;
     private volatile @Nullable Runnable queued;

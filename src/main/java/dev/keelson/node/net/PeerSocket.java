@@ -18,12 +18,15 @@ import org.slf4j.LoggerFactory;
 /** One TCP connection between nodes. A frame is a 32-bit length and that many bytes. */
 final class PeerSocket extends ByteToMessageDecoder implements Network.Connection {
   /** The limit on a caller's frames, until the layer above has found that it is a node. */
-  static final int MAX_GREETING_BYTES = 16 << 10;
+  static final int MAX_HANDSHAKE_BYTES = 16 << 10;
 
-  /** The other end of an accepted connection. {@code onGreeted} runs after each of its frames. */
-  record Caller(ConnectionBudget.Account account, LongConsumer meter, Runnable onGreeted) {
-    Caller(ConnectionBudget.Account account, Runnable onGreeted) {
-      this(account, account.newMeter(), onGreeted);
+  /**
+   * The other end of an accepted connection, until it is trusted. {@code onHandshakeFrame} runs
+   * after each of its frames.
+   */
+  record Caller(ConnectionBudget.Account account, LongConsumer meter, Runnable onHandshakeFrame) {
+    Caller(ConnectionBudget.Account account, Runnable onHandshakeFrame) {
+      this(account, account.newMeter(), onHandshakeFrame);
     }
   }
 
@@ -31,7 +34,7 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
 
   private final EventLoop loop;
   private final Channel channel;
-  private final RareWarning mistrust;
+  private final RareWarning tlsWarning;
   private final ArrayDeque<ByteBuf> untilConnected = new ArrayDeque<>(2);
   private Network.@Nullable Handler handler;
   private @Nullable Caller untrusted;
@@ -39,8 +42,8 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
   private long arrivedBytes;
 
   /** {@code caller} is null for a connection that this node opened. */
-  PeerSocket(EventLoop loop, Channel channel, RareWarning mistrust, @Nullable Caller caller) {
-    this.mistrust = mistrust;
+  PeerSocket(EventLoop loop, Channel channel, RareWarning tlsWarning, @Nullable Caller caller) {
+    this.tlsWarning = tlsWarning;
     this.loop = loop;
     this.channel = channel;
     this.untrusted = caller;
@@ -103,7 +106,7 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
   @Override
   public void trust() {
     if (untrusted != null) {
-      untrusted.onGreeted().run();
+      untrusted.onHandshakeFrame().run();
       untrusted.account().moveTo(null);
       untrusted = null;
     }
@@ -122,7 +125,7 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
     while (!closed && in.readableBytes() >= Integer.BYTES) {
       int length = in.getInt(in.readerIndex());
       if (length < 0
-          || length > (untrusted == null ? Network.MAX_FRAME_BYTES : MAX_GREETING_BYTES)) {
+          || length > (untrusted == null ? Network.MAX_FRAME_BYTES : MAX_HANDSHAKE_BYTES)) {
         in.skipBytes(in.readableBytes());
         Wire.abort(channel);
         return;
@@ -144,7 +147,7 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
     if (cause instanceof Error) {
       loop.fail(cause);
     } else if (cause.getCause() instanceof SSLException refusal) {
-      mistrust.give(channel.remoteAddress(), String.valueOf(refusal.getMessage()));
+      tlsWarning.give(channel.remoteAddress(), String.valueOf(refusal.getMessage()));
     }
     LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
     Wire.abort(channel);
@@ -159,7 +162,7 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
       loop.fail(failure);
     }
     if (untrusted != null) {
-      untrusted.onGreeted().run();
+      untrusted.onHandshakeFrame().run();
     }
   }
 

@@ -34,9 +34,9 @@ public final class TcpNetwork implements Network {
 
   private final EventLoop loop;
   private final Wire wire;
-  private final UnauthenticatedConnections lobby;
+  private final UnauthenticatedConnections pending;
   private final ConnectionBudget callers;
-  private final RareWarning mistrust;
+  private final RareWarning tlsWarning;
   private final Executor resolver = resolver();
   private final Set<Channel> channels = new HashSet<>();
   private @Nullable Function<Connection, Handler> acceptor;
@@ -50,8 +50,8 @@ public final class TcpNetwork implements Network {
     this.callers = callers;
     this.loop = loop;
     this.wire = wire;
-    this.lobby = new UnauthenticatedConnections(loop, FileTable.MAX_PEER_STRANGERS);
-    this.mistrust =
+    this.pending = new UnauthenticatedConnections(loop, FileTable.MAX_UNAUTHENTICATED_PEERS);
+    this.tlsWarning =
         new RareWarning(
             loop,
             LOG,
@@ -77,9 +77,9 @@ public final class TcpNetwork implements Network {
     ConnectionBudget.Account account = callers.open(channel);
     account.charge(Memory.PEER_CONNECTION_BYTES + wire.connectionBytes());
     wire.acceptPeer(channel, account);
-    lobby.enter(channel);
-    var caller = new PeerSocket.Caller(account, () -> lobby.leave(channel));
-    var socket = new PeerSocket(loop, channel, mistrust, caller);
+    pending.enter(channel);
+    var caller = new PeerSocket.Caller(account, () -> pending.leave(channel));
+    var socket = new PeerSocket(loop, channel, tlsWarning, caller);
     socket.attach(acceptor.apply(socket));
   }
 
@@ -98,7 +98,7 @@ public final class TcpNetwork implements Network {
     configure(channel);
     channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     wire.dialPeer(channel);
-    var socket = new PeerSocket(loop, channel, mistrust, null);
+    var socket = new PeerSocket(loop, channel, tlsWarning, null);
     socket.attach(handler);
     connect(channel, address);
     return socket;

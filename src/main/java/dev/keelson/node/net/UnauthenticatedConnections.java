@@ -7,12 +7,12 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * Limits the number and the stay of connections that have not yet shown who they are. When it is
- * full the oldest goes, so that a crowd of silent ones cannot lock out those that would sign in.
+ * Limits how many connections may be waiting to authenticate, and for how long. When it is full the
+ * oldest is closed, so that many silent connections cannot lock out those that would sign in.
  */
 final class UnauthenticatedConnections {
-  static final int MAX_STRANGERS = 2_048;
-  static final long MAX_STAY_NANOS = Nanos.seconds(10);
+  static final int MAX_CONNECTIONS = 2_048;
+  static final long TIMEOUT_NANOS = Nanos.seconds(10);
 
   private final Loop loop;
   private final int capacity;
@@ -21,12 +21,12 @@ final class UnauthenticatedConnections {
   UnauthenticatedConnections(Loop loop, int capacity) {
     this.loop = loop;
     this.capacity = capacity;
-    loop.every(MAX_STAY_NANOS / 10, this::expelOverstayers);
+    loop.every(TIMEOUT_NANOS / 10, this::closeExpired);
   }
 
   void enter(Channel channel) {
     if (enteredAtNanos.size() == capacity) {
-      expelOldest();
+      closeOldest();
     }
     enteredAtNanos.put(channel, loop.nanos());
     channel.closeFuture().addListener(_ -> leave(channel));
@@ -37,10 +37,10 @@ final class UnauthenticatedConnections {
     return enteredAtNanos.remove(channel) != null;
   }
 
-  private void expelOverstayers() {
+  private void closeExpired() {
     while (!enteredAtNanos.isEmpty()
-        && loop.nanos() - enteredAtNanos.firstEntry().getValue() >= MAX_STAY_NANOS) {
-      expelOldest();
+        && loop.nanos() - enteredAtNanos.firstEntry().getValue() >= TIMEOUT_NANOS) {
+      closeOldest();
     }
   }
 
@@ -48,7 +48,7 @@ final class UnauthenticatedConnections {
     return enteredAtNanos.size();
   }
 
-  void expelOldest() {
+  void closeOldest() {
     if (!enteredAtNanos.isEmpty()) {
       Wire.abort(enteredAtNanos.pollFirstEntry().getKey());
     }

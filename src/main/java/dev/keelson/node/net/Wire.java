@@ -8,7 +8,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** How a node's connections are carried. */
+/** Whether a node's connections are in the clear or under TLS, and how each kind is set up. */
 public sealed interface Wire {
   void acceptClient(Channel channel, ConnectionBudget.Account account);
 
@@ -19,7 +19,7 @@ public sealed interface Wire {
   /** What each connection holds for as long as it is open, on top of its protocol's own cost. */
   long connectionBytes();
 
-  /** Closes at once. It starts below any TLS handler, which would first try to say goodbye. */
+  /** Closes at once, bypassing any TLS handler, which would first try to send close_notify. */
   static void abort(Channel channel) {
     ChannelHandlerContext lowest = channel.pipeline().firstContext();
     (lowest == null ? channel : lowest).close();
@@ -44,8 +44,8 @@ public sealed interface Wire {
 
   /**
    * Under TLS. A handshake's arithmetic runs off the loop, and that of peers never waits behind a
-   * crowd of clients. A connection has one task at a time, so AcceptPace and the lobbies bound the
-   * queues.
+   * crowd of clients. A connection has one task at a time, so {@link AcceptThrottle} and {@link
+   * UnauthenticatedConnections} bound the queues.
    */
   record Encrypted(Tls tls, ThreadPoolExecutor forClients, ThreadPoolExecutor forPeers)
       implements Wire {
@@ -67,7 +67,7 @@ public sealed interface Wire {
     @Override
     public void dialPeer(Channel channel) {
       var handler = new SslHandler(tls.dialPeer(), forPeers);
-      // The links keep their own time.
+      // The peer links have a timeout of their own.
       handler.setHandshakeTimeoutMillis(0);
       channel.pipeline().addLast(handler);
     }

@@ -1,4 +1,11 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * The real event loop and a node's sockets: {@code ClientPorts} for Kafka and HTTP, and {@code
+ * TcpNetwork} between nodes. It owns the limits that hold whatever the protocol: how many
+ * connections there are, what they may hold before and after signing in, and the shares of {@code
+ * Memory} that those come from.
+ *
+ * <p>Runs on the loop. Only TLS handshakes and DNS look-ups have threads of their own.
+ */
 @NullMarked
 package dev.keelson.node.net;
 

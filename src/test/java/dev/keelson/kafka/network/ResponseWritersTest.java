@@ -19,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ResponseWritersTest {
-  private final List<ResponseWriters.Letter> letters = new ArrayList<>();
+  private final List<ResponseWriters.SocketWrite> writes = new ArrayList<>();
   private final List<java.net.Socket> clients = new ArrayList<>();
 
   @BeforeEach
@@ -29,9 +29,9 @@ class ResponseWritersTest {
 
   @AfterEach
   void close() throws IOException {
-    for (int i = 0; i < letters.size(); i++) {
-      letters.get(i).answer().release();
-      letters.get(i).socket().close();
+    for (int i = 0; i < writes.size(); i++) {
+      writes.get(i).answer().release();
+      writes.get(i).socket().close();
       clients.get(i).close();
     }
   }
@@ -42,14 +42,14 @@ class ResponseWritersTest {
   }
 
   @Test
-  void loopNeedsNoCourierToTurnUpAndDoesNotKeepSummoningThem() throws IOException {
-    var summonses = new ArrayList<Runnable>();
-    ResponseWriters couriers = deliverNumberedAnswers(summonses::add);
+  void loopNeedsNoHelperThreadToStartAndDoesNotKeepQueueingTasks() throws IOException {
+    var helperTasks = new ArrayList<Runnable>();
+    ResponseWriters writers = deliverNumberedAnswers(helperTasks::add);
 
-    couriers.deliver(letters);
-    summonses.forEach(Runnable::run);
+    writers.writeAll(writes);
+    helperTasks.forEach(Runnable::run);
 
-    assertThat(summonses).hasSize(ResponseWriters.THREADS);
+    assertThat(helperTasks).hasSize(ResponseWriters.THREADS);
     assertThat(clients.getFirst().getInputStream().available()).isZero();
   }
 
@@ -59,28 +59,28 @@ class ResponseWritersTest {
     ByteBuf small = ByteBufAllocator.DEFAULT.directBuffer().writeInt(7);
     address(large);
     address(small);
-    letters.getLast().socket().shutdown();
+    writes.getLast().socket().shutdown();
 
-    new ResponseWriters(Runnable::run).deliver(letters);
+    new ResponseWriters(Runnable::run).writeAll(writes);
 
     assertThat(large.readerIndex()).isStrictlyBetween(0, large.writerIndex());
     assertThat(small.readerIndex()).isZero();
   }
 
   private ResponseWriters deliverNumberedAnswers(Executor threads) throws IOException {
-    for (int number = 0; number < 4 * ResponseWriters.MIN_LETTERS; number++) {
+    for (int number = 0; number < 4 * ResponseWriters.MIN_WRITES; number++) {
       address(ByteBufAllocator.DEFAULT.directBuffer().writeInt(number));
     }
-    var couriers = new ResponseWriters(threads);
+    var writers = new ResponseWriters(threads);
 
-    couriers.deliver(letters);
+    writers.writeAll(writes);
 
-    assertThat(letters).noneMatch(letter -> letter.answer().isReadable());
+    assertThat(writes).noneMatch(write -> write.answer().isReadable());
     for (int number = 0; number < clients.size(); number++) {
       byte[] answer = clients.get(number).getInputStream().readNBytes(Integer.BYTES);
       assertThat(ByteBuffer.wrap(answer).getInt()).isEqualTo(number);
     }
-    return couriers;
+    return writers;
   }
 
   private void address(ByteBuf answer) throws IOException {
@@ -88,7 +88,7 @@ class ResponseWritersTest {
       Socket socket = Socket.newSocketStream();
       socket.connect(listener.getLocalSocketAddress());
       clients.add(listener.accept());
-      letters.add(new ResponseWriters.Letter(socket, answer));
+      writes.add(new ResponseWriters.SocketWrite(socket, answer));
     }
   }
 }

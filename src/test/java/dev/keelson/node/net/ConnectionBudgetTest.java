@@ -36,7 +36,7 @@ class ConnectionBudgetTest {
   }
 
   @Test
-  void aConnectionThatHasSignedInIsOutOfTheReachOfStrangers() {
+  void unauthenticatedConnectionsCannotEvictOneThatHasSignedIn() {
     var signedIn = new ConnectionBudget(HeapAccount.unlimited().share(1000), 100);
     var client = new EmbeddedChannel();
     ConnectionBudget.Account account = budget.open(client);

@@ -75,9 +75,9 @@ class TcpNetworkTest {
   }
 
   @Test
-  void aStrangerMayNotOpenWithALargeFrame() {
+  void anUnauthenticatedPeerMayNotOpenWithALargeFrame() {
     network.listen(_ -> called);
-    network.dial(address, caller).send(frame(PeerSocket.MAX_GREETING_BYTES + 1));
+    network.dial(address, caller).send(frame(PeerSocket.MAX_HANDSHAKE_BYTES + 1));
 
     runUntil(() -> caller.closed && called.closed);
 
@@ -90,14 +90,14 @@ class TcpNetworkTest {
     var connection = network.dial(address, caller);
 
     connection.send(frame(1));
-    connection.send(frame(PeerSocket.MAX_GREETING_BYTES + 1));
+    connection.send(frame(PeerSocket.MAX_HANDSHAKE_BYTES + 1));
     runUntil(() -> called.closed || called.frames.size() == 2);
 
     assertThat(called.frames).hasSize(1);
   }
 
   @Test
-  void strangersWithUnfinishedGreetingsMakeRoomForANode() throws IOException {
+  void connectionsWithUnfinishedHandshakesMakeRoomForANode() throws IOException {
     network.listen(_ -> new Ear());
     var crowd = new ArrayList<Socket>();
     for (int i = 0; i < 20; i++) {

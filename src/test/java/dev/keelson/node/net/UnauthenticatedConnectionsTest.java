@@ -13,16 +13,16 @@ import org.junit.jupiter.api.Test;
 
 class UnauthenticatedConnectionsTest {
   private final Scheduler time = new Scheduler(1);
-  private final UnauthenticatedConnections lobby =
-      new UnauthenticatedConnections(new SimLoop(time), UnauthenticatedConnections.MAX_STRANGERS);
+  private final UnauthenticatedConnections pending =
+      new UnauthenticatedConnections(new SimLoop(time), UnauthenticatedConnections.MAX_CONNECTIONS);
 
   @Test
   void aConnectionThatDoesNotSignInIsClosedInTheEnd() {
     Channel silent = enter();
     Channel signedIn = enter();
-    lobby.leave(signedIn);
+    pending.leave(signedIn);
 
-    time.runFor(UnauthenticatedConnections.MAX_STAY_NANOS - Nanos.seconds(1));
+    time.runFor(UnauthenticatedConnections.TIMEOUT_NANOS - Nanos.seconds(1));
     assertThat(silent.isOpen()).isTrue();
     time.runFor(Nanos.seconds(3));
 
@@ -33,7 +33,7 @@ class UnauthenticatedConnectionsTest {
   @Test
   void aCrowdOfSilentConnectionsMakesRoomForANewOne() {
     List<Channel> crowd =
-        Stream.generate(this::enter).limit(UnauthenticatedConnections.MAX_STRANGERS).toList();
+        Stream.generate(this::enter).limit(UnauthenticatedConnections.MAX_CONNECTIONS).toList();
 
     Channel newcomer = enter();
 
@@ -43,7 +43,7 @@ class UnauthenticatedConnectionsTest {
 
   private Channel enter() {
     var channel = new EmbeddedChannel();
-    lobby.enter(channel);
+    pending.enter(channel);
     return channel;
   }
 }

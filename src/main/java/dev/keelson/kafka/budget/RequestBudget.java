@@ -1,4 +1,4 @@
-package dev.keelson.kafka.network;
+package dev.keelson.kafka.budget;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -15,15 +15,21 @@ import java.util.SequencedSet;
 import java.util.function.IntPredicate;
 
 /**
- * Bounds what all clients together have sent and the node has not yet dealt with. A connection that
- * is told to wait stops reading, and is resumed first come, first served.
+ * Bounds the bytes that all clients together have sent and the node has not yet dealt with. A
+ * connection that is told to wait stops reading, and is resumed first come, first served.
+ *
+ * <p>Partly read requests could fill the whole budget, and then none would ever complete. So when
+ * it is full, a few connections, the <i>finishers</i>, may read their request to its end.
  */
 public final class RequestBudget {
-  /** A request this small may always be completed, so large ones cannot hold up the devices. */
-  static final int SMALL_REQUEST_BYTES = 8 << 10;
+  /**
+   * A request this small may always be read to its end, so that large ones cannot hold up clients
+   * that send single messages.
+   */
+  public static final int SMALL_REQUEST_BYTES = 8 << 10;
 
   /** Four of the batches that the Java producer sends by default. */
-  private static final int MODEST_REQUEST_BYTES = 64 << 10;
+  private static final int MEDIUM_REQUEST_BYTES = 64 << 10;
 
   /** Twice what stock clients send at most, unless they are told otherwise. */
   private static final int HUGE_REQUEST_BYTES = 2 << 20;
@@ -36,21 +42,21 @@ public final class RequestBudget {
   private final Loop loop;
   private final Partitions partitions;
   private final long limitBytes;
-  private final SequencedSet<KafkaConnection> waitingToPublish = new LinkedHashSet<>();
+  private final SequencedSet<BudgetedConnection> waitingToPublish = new LinkedHashSet<>();
 
   /** Connections that may not read the rest of a large request yet, and that request's length. */
-  private final Map<KafkaConnection, Integer> waitingToRead = new LinkedHashMap<>();
+  private final Map<BudgetedConnection, Integer> waitingToRead = new LinkedHashMap<>();
 
   /** Connections that are reading a large request, and since when. */
-  private final SequencedMap<KafkaConnection, Long> reading = new LinkedHashMap<>();
+  private final SequencedMap<BudgetedConnection, Long> reading = new LinkedHashMap<>();
 
   /**
-   * Those that read on beyond the limit, since parts of requests alone may have filled it, and the
-   * lengths reserved for them. Each keeps its place until its request has started.
+   * The connections that may read beyond the limit, and the length of each one's request. A
+   * connection stays here until that request has started.
    */
-  private final Map<KafkaConnection, Integer> finishers = new HashMap<>();
+  private final Map<BudgetedConnection, Integer> finishers = new HashMap<>();
 
-  private long inboxBytes;
+  private long bufferedBytes;
   private long keptBytes;
   private boolean retryScheduled;
 
@@ -61,7 +67,7 @@ public final class RequestBudget {
   }
 
   public long heldBytes() {
-    return inboxBytes + keptBytes;
+    return bufferedBytes + keptBytes;
   }
 
   public int waitingConnections() {
@@ -69,25 +75,25 @@ public final class RequestBudget {
   }
 
   /** Accounts for requests that have not started. */
-  void chargeInbox(long bytes) {
-    inboxBytes += bytes;
+  public void chargeBuffered(long bytes) {
+    bufferedBytes += bytes;
   }
 
   /** Accounts for requests that have started, and are kept while they wait for something. */
-  void chargeKept(long bytes) {
+  public void chargeKept(long bytes) {
     keptBytes += bytes;
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return heldBytes() > limitBytes;
   }
 
-  boolean isFinisher(KafkaConnection connection) {
+  public boolean isFinisher(BudgetedConnection connection) {
     return finishers.containsKey(connection);
   }
 
   /** Whether a publish may start now. If not, the connection will be resumed in its turn. */
-  boolean mayPublish(KafkaConnection connection) {
+  public boolean mayPublish(BudgetedConnection connection) {
     boolean itsTurn = waitingToPublish.isEmpty() || waitingToPublish.getFirst().equals(connection);
     if (itsTurn && !partitions.isCongested()) {
       return true;
@@ -101,7 +107,7 @@ public final class RequestBudget {
   }
 
   /** Whether more of a large request may be read. If not, the connection will be resumed. */
-  boolean mayKeepReading(KafkaConnection connection, int requestBytes) {
+  public boolean mayKeepReading(BudgetedConnection connection, int requestBytes) {
     if (!isFull() || isFinisher(connection)) {
       waitingToRead.remove(connection);
       reading.putIfAbsent(connection, loop.nanos());
@@ -113,53 +119,56 @@ public final class RequestBudget {
     return false;
   }
 
-  /** Said when a connection's large request has started, or has to wait for its own reasons. */
-  void stoppedReading(KafkaConnection connection) {
+  /** Called when a connection's large request has started, or has to wait for its own reasons. */
+  public void stoppedReading(BudgetedConnection connection) {
     reading.remove(connection);
     finishers.remove(connection);
     waitingToRead.remove(connection);
   }
 
-  void forget(KafkaConnection connection) {
+  public void forget(BudgetedConnection connection) {
     stoppedReading(connection);
     waitingToPublish.remove(connection);
   }
 
   /**
-   * Drops clients that began a large request and are sitting on memory that others need. Small
-   * requests are read however full it is, so a crowd of those has a ceiling of its own.
+   * Drops clients that began a large request and have stalled, holding memory that others need.
+   * Small requests are read even when the budget is full, so they have a ceiling of their own, at
+   * one and a half times the limit. Beyond that, the connections that hold the most are dropped.
    */
-  public void evictStalled(Collection<KafkaConnection> connections) {
+  public void evictStalled(Collection<? extends BudgetedConnection> connections) {
     while (isFull()
         && !reading.isEmpty()
         && loop.nanos() - reading.firstEntry().getValue() > ARRIVAL_NANOS) {
       reading.pollFirstEntry().getKey().drop("its request stalled while memory was short");
     }
     if (excessBytes() > 0) {
-      KafkaConnection.dropHeaviest(
+      BudgetedConnection.dropHeaviest(
           connections.stream().filter(connection -> !isFinisher(connection)).toList(),
-          KafkaConnection::inboxBytes,
+          BudgetedConnection::bufferedBytes,
           excessBytes(),
           "it had sent the most that could not start while memory was short");
     }
   }
 
   /**
-   * Whether a connection that is being read against the node's will must go at once. A crowd that
-   * hangs up hands over all that its sockets hold in one cycle, before any patrol.
+   * Whether a connection whose client has hung up must be dropped at once. Netty then reads all
+   * that the socket holds, even if reading was paused. When many clients hang up together that
+   * happens in one cycle, before {@link #evictStalled} can run.
    */
-  boolean mustDrop(KafkaConnection connection) {
-    return connection.inboxBytes() > SMALL_REQUEST_BYTES
+  public boolean mustDrop(BudgetedConnection connection) {
+    return connection.bufferedBytes() > SMALL_REQUEST_BYTES
         && excessBytes() > 0
         && !isFinisher(connection);
   }
 
   /** How far requests that have not started are above their ceiling, leaving out the finishers. */
   private long excessBytes() {
-    long overBytes = inboxBytes - limitBytes - limitBytes / 2;
+    long overBytes = bufferedBytes - limitBytes - limitBytes / 2;
     return overBytes <= 0
         ? 0
-        : overBytes - finishers.keySet().stream().mapToLong(KafkaConnection::inboxBytes).sum();
+        : overBytes
+            - finishers.keySet().stream().mapToLong(BudgetedConnection::bufferedBytes).sum();
   }
 
   private void retrySoon() {
@@ -172,20 +181,20 @@ public final class RequestBudget {
   private void retry() {
     retryScheduled = false;
     while (!waitingToPublish.isEmpty() && !partitions.isCongested()) {
-      KafkaConnection first = waitingToPublish.getFirst();
+      BudgetedConnection first = waitingToPublish.getFirst();
       first.resume();
       waitingToPublish.remove(first);
       // If it has more to publish, it now joins the back of the line.
       first.resume();
     }
     if (!isFull()) {
-      List.copyOf(waitingToRead.keySet()).forEach(KafkaConnection::resume);
+      List.copyOf(waitingToRead.keySet()).forEach(BudgetedConnection::resume);
     }
     if (keptBytes <= limitBytes) {
-      chooseFinishers(length -> length < MODEST_REQUEST_BYTES);
+      chooseFinishers(length -> length < MEDIUM_REQUEST_BYTES);
     }
     if (keptBytes <= limitBytes / 4) {
-      chooseFinishers(length -> length >= MODEST_REQUEST_BYTES && length < HUGE_REQUEST_BYTES);
+      chooseFinishers(length -> length >= MEDIUM_REQUEST_BYTES && length < HUGE_REQUEST_BYTES);
       chooseFinishers(length -> length >= HUGE_REQUEST_BYTES);
     }
     if (waitingConnections() > 0) {
@@ -194,14 +203,15 @@ public final class RequestBudget {
   }
 
   /**
-   * The finishers of each size have a quarter of the limit, or else are one at a time. So a request
-   * never waits in line behind much larger ones.
+   * Picks finishers among the waiting requests of one class of size. Each class may reserve a
+   * quarter of the limit, or one request if that is larger. So a request never waits in line behind
+   * much larger ones.
    */
   private void chooseFinishers(IntPredicate ofThisSize) {
     long reservedBytes =
         finishers.values().stream().filter(ofThisSize::test).mapToLong(length -> length).sum();
-    List<KafkaConnection> chosen = new ArrayList<>();
-    for (Map.Entry<KafkaConnection, Integer> waiter : waitingToRead.entrySet()) {
+    List<BudgetedConnection> chosen = new ArrayList<>();
+    for (Map.Entry<BudgetedConnection, Integer> waiter : waitingToRead.entrySet()) {
       int length = waiter.getValue();
       if (ofThisSize.test(length)) {
         if (reservedBytes > 0 && reservedBytes + length > limitBytes / 4) {
@@ -213,6 +223,6 @@ public final class RequestBudget {
       }
     }
     chosen.forEach(waitingToRead::remove);
-    chosen.forEach(KafkaConnection::resume);
+    chosen.forEach(BudgetedConnection::resume);
   }
 }

@@ -1,24 +1,19 @@
-package dev.keelson.kafka.network;
+package dev.keelson.kafka.budget;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.concurrent.Executor;
 
 /**
- * Sends each connection's answers once a cycle, and bounds what has been read or encoded for
- * clients and has not left yet. A fetch of the usual size goes ahead unless the budget is full, and
- * then the connections that have been stuck longest are dropped. A batch that is larger waits in
- * line for a reservation, which leaves a quarter of the budget to the rest.
+ * Bounds what has been read or encoded for clients and has not left yet. A fetch of the usual size
+ * goes ahead unless the budget is full, and then the connections that have been stuck longest are
+ * dropped. A batch that is larger waits in line for a reservation, which leaves a quarter of the
+ * budget to the rest.
  */
 public final class ResponseBudget {
   /** How long an answer may lie unread, once the memory it holds is wanted. */
@@ -29,29 +24,23 @@ public final class ResponseBudget {
 
   private final Loop loop;
   private final long limitBytes;
-  private final ResponseWriters couriers;
-  private final Queue<KafkaConnection> due = new ArrayDeque<>();
-  private final List<ResponseWriters.Letter> letters = new ArrayList<>();
-  private final Runnable flushAll = this::flushAll;
 
   /** Connections whose sockets are full, and since when. */
-  private final SequencedMap<KafkaConnection, Long> backedUp = new LinkedHashMap<>();
+  private final SequencedMap<BudgetedConnection, Long> backedUp = new LinkedHashMap<>();
 
   /**
    * What to run for each reader of a large batch once its room is reserved, and how much that is.
    */
   private final SequencedMap<Runnable, Integer> waitingToReserve = new LinkedHashMap<>();
 
-  private final SequencedSet<KafkaConnection> waitingToAsk = new LinkedHashSet<>();
+  private final SequencedSet<BudgetedConnection> waitingToStart = new LinkedHashSet<>();
   private final Alarm retry;
   private long heldBytes;
-  private boolean flushScheduled;
 
-  public ResponseBudget(Loop loop, long limitBytes, Executor senders) {
+  public ResponseBudget(Loop loop, long limitBytes) {
     this.loop = loop;
     this.limitBytes = limitBytes;
     this.retry = new Alarm(loop, this::serveWaiting);
-    this.couriers = new ResponseWriters(senders);
   }
 
   public long heldBytes() {
@@ -60,7 +49,7 @@ public final class ResponseBudget {
 
   public void charge(long bytes) {
     heldBytes += bytes;
-    if (bytes < 0 && !(waitingToReserve.isEmpty() && waitingToAsk.isEmpty())) {
+    if (bytes < 0 && !(waitingToReserve.isEmpty() && waitingToStart.isEmpty())) {
       retry.ringBy(loop.nanos() + RETRY_NANOS);
     }
   }
@@ -89,22 +78,28 @@ public final class ResponseBudget {
     return heldBytes + bytes <= limitBytes - limitBytes / 4 || heldBytes <= limitBytes / 8;
   }
 
-  /** Whether a request with an answer of any size may start. If not, it will be resumed. */
-  boolean mayAsk(KafkaConnection connection) {
+  /**
+   * Whether a request whose response could be of any size may start. If not, the connection will be
+   * resumed.
+   */
+  public boolean mayStartRequest(BudgetedConnection connection) {
     if (isFull()) {
-      waitingToAsk.add(connection);
+      waitingToStart.add(connection);
     }
     return !isFull();
   }
 
-  /** Requests that started while there was room may all be answered in one cycle. */
-  boolean mayEncode(int bytes) {
+  /**
+   * Whether there is room to encode a response. The check in {@link #mayStartRequest} is not
+   * enough, since many requests that started while there was room may all be answered in one cycle.
+   */
+  public boolean mayEncode(int bytes) {
     return bytes <= SHORT_ANSWER_BYTES || heldBytes <= limitBytes + limitBytes / 2;
   }
 
   private void serveWaiting() {
-    while (!waitingToAsk.isEmpty() && !isFull()) {
-      waitingToAsk.removeFirst().resume();
+    while (!waitingToStart.isEmpty() && !isFull()) {
+      waitingToStart.removeFirst().resume();
     }
     while (!waitingToReserve.isEmpty()
         && hasRoomForLarge(waitingToReserve.firstEntry().getValue())) {
@@ -119,7 +114,7 @@ public final class ResponseBudget {
     return heldBytes > limitBytes / 2;
   }
 
-  /** Whether others need the memory, so that nobody may sit on it. */
+  /** Whether memory is short, so that no fetch may keep batches while it waits for more. */
   public boolean isWanted() {
     return isHalfFull() || !waitingToReserve.isEmpty();
   }
@@ -129,56 +124,33 @@ public final class ResponseBudget {
     return heldBytes > limitBytes;
   }
 
-  void flushAtCycleEnd(KafkaConnection connection) {
-    due.add(connection);
-    if (!flushScheduled) {
-      flushScheduled = true;
-      loop.atCycleEnd(flushAll);
-    }
-  }
-
-  void backedUp(KafkaConnection connection) {
+  /** Called when a connection has responses that it cannot send yet. */
+  public void backedUp(BudgetedConnection connection) {
     backedUp.putIfAbsent(connection, loop.nanos());
   }
 
-  /** Said when a connection's socket has taken all that was written, or has closed. */
-  void cleared(KafkaConnection connection) {
+  /** Called when a connection's socket has taken all that was written, or has closed. */
+  public void cleared(BudgetedConnection connection) {
     backedUp.remove(connection);
   }
 
-  void forget(KafkaConnection connection) {
+  public void forget(BudgetedConnection connection) {
     cleared(connection);
-    waitingToAsk.remove(connection);
-  }
-
-  private void flushAll() {
-    for (KafkaConnection connection : due) {
-      ResponseWriters.Letter letter = connection.nextLetter();
-      if (letter != null) {
-        letters.add(letter);
-      }
-    }
-    couriers.deliver(letters);
-    letters.clear();
-    for (KafkaConnection connection = due.poll(); connection != null; connection = due.poll()) {
-      connection.flush();
-      evictStalled();
-    }
-    flushScheduled = false;
+    waitingToStart.remove(connection);
   }
 
   /** Drops stuck clients and then, if that was not enough, those with the most answers waiting. */
-  public void evict(Collection<KafkaConnection> connections) {
+  public void evict(Collection<? extends BudgetedConnection> connections) {
     evictStalled();
-    KafkaConnection.dropHeaviest(
+    BudgetedConnection.dropHeaviest(
         connections,
-        KafkaConnection::unsentBytes,
+        BudgetedConnection::unsentBytes,
         heldBytes - limitBytes,
         "it had the most answers waiting while memory was short");
   }
 
   /** Drops the clients that have been stuck longest, for as long as their memory is needed. */
-  private void evictStalled() {
+  public void evictStalled() {
     while (!backedUp.isEmpty() && needsMemoryStuckSince(backedUp.firstEntry().getValue())) {
       backedUp.pollFirstEntry().getKey().drop("it left answers unread while memory was short");
     }

@@ -10,7 +10,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 
 /** The commands that one request needs, sent to the controller a few at a time. */
-final class ControllerCommands {
+final class AccountCommands {
   private static final int MAX_IN_FLIGHT = 32;
   private static final ApiError NO_CONTROLLER =
       new ApiError(Errors.REQUEST_TIMED_OUT, "The controller did not answer. Try again.");
@@ -21,7 +21,7 @@ final class ControllerCommands {
   private final ArrayDeque<Edit> unsent = new ArrayDeque<>();
   private int inFlight;
 
-  ControllerCommands(Cluster cluster) {
+  AccountCommands(Cluster cluster) {
     this.cluster = cluster;
   }
 

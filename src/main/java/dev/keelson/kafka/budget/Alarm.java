@@ -1,9 +1,12 @@
-package dev.keelson.kafka.network;
+package dev.keelson.kafka.budget;
 
 import dev.keelson.loop.Loop;
 import org.jspecify.annotations.Nullable;
 
-/** A timer that may ring early, so that a deadline which keeps moving later costs nothing. */
+/**
+ * A timer that keeps the earliest time it has been asked for. Its task may therefore run early, and
+ * must check whether it is due. In return, a deadline that keeps moving later costs nothing.
+ */
 public final class Alarm {
   private final Loop loop;
   private final Runnable ring;

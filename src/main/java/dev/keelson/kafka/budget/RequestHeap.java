@@ -1,4 +1,4 @@
-package dev.keelson.kafka.network;
+package dev.keelson.kafka.budget;
 
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * Bounds the heap that requests take from their start to their answer: the objects that they decode
- * to, and those that are made to answer them. {@link MeteredReader} weighs each request.
+ * to, and those that are made to answer them. {@code MeteredReader} weighs each request.
  *
  * <p>A request that does not fit waits, and the lightest go first. The last quarter of the budget
  * is kept for connections that hold little. If the wait goes on, connections that hold more than
@@ -20,7 +20,7 @@ public final class RequestHeap {
   /** A connection that holds no more than this may use the last quarter. */
   private static final int LIGHT_BYTES = 16 << 10;
 
-  private static final long PATIENCE_NANOS = Nanos.seconds(3);
+  private static final long EVICT_AFTER_NANOS = Nanos.seconds(3);
   private static final long RETRY_NANOS = Nanos.millis(1);
 
   private record Wait(long bytes, long sinceNanos) {}
@@ -28,7 +28,7 @@ public final class RequestHeap {
   private final Loop loop;
   private final HeapAccount.Share share;
   private final Alarm retry;
-  private final Map<KafkaConnection, Wait> waiting = new LinkedHashMap<>();
+  private final Map<BudgetedConnection, Wait> waiting = new LinkedHashMap<>();
 
   public RequestHeap(Loop loop, HeapAccount.Share share) {
     this.loop = loop;
@@ -45,23 +45,23 @@ public final class RequestHeap {
   }
 
   /** The most that one request may weigh. */
-  long maxRequestBytes() {
+  public long maxRequestBytes() {
     return share.ceilingBytes() - share.ceilingBytes() / 4;
   }
 
-  void charge(long bytes) {
+  public void charge(long bytes) {
     share.charge(bytes);
     if (bytes < 0 && !waiting.isEmpty()) {
       retry.ringBy(loop.nanos() + RETRY_NANOS);
     }
   }
 
-  boolean hasRoomFor(KafkaConnection connection, long bytes) {
+  public boolean hasRoomFor(BudgetedConnection connection, long bytes) {
     return shortfallBytes(connection, bytes) <= 0;
   }
 
   /** Whether a request of this weight may start. If not, the connection will be resumed. */
-  boolean mayStart(KafkaConnection connection, long bytes) {
+  public boolean mayStart(BudgetedConnection connection, long bytes) {
     if (bytes == 0 || hasRoomFor(connection, bytes)) {
       forget(connection);
       return true;
@@ -71,20 +71,20 @@ public final class RequestHeap {
   }
 
   /** Whether the connection's next request has been weighed, and still does not fit. */
-  boolean keepsWaiting(KafkaConnection connection) {
+  public boolean keepsWaiting(BudgetedConnection connection) {
     Wait wait = waiting.isEmpty() ? null : waiting.get(connection);
     return wait != null && !hasRoomFor(connection, wait.bytes());
   }
 
-  void forget(KafkaConnection connection) {
+  public void forget(BudgetedConnection connection) {
     if (!waiting.isEmpty()) {
       waiting.remove(connection);
     }
   }
 
   /** Makes room for the lightest connection that waits, at the cost of heavier ones. */
-  public void evictHeaviest(Collection<KafkaConnection> connections) {
-    KafkaConnection lightest =
+  public void evictHeaviest(Collection<? extends BudgetedConnection> connections) {
+    BudgetedConnection lightest =
         waiting.keySet().stream()
             .filter(this::keepsWaiting)
             .min(Comparator.comparingLong(this::wantedBytes))
@@ -94,33 +94,36 @@ public final class RequestHeap {
       return;
     }
     long wantedBytes = wantedBytes(lightest);
-    if (wantedBytes <= LIGHT_BYTES || loop.nanos() - wait.sinceNanos() > PATIENCE_NANOS) {
-      KafkaConnection.dropHeaviest(
+    if (wantedBytes <= LIGHT_BYTES || loop.nanos() - wait.sinceNanos() > EVICT_AFTER_NANOS) {
+      BudgetedConnection.dropHeaviest(
           connections.stream().filter(other -> other.decodedBytes() > wantedBytes).toList(),
-          KafkaConnection::decodedBytes,
+          BudgetedConnection::decodedBytes,
           shortfallBytes(lightest, wait.bytes()),
           "its requests held the most while memory was short");
     }
   }
 
-  private long shortfallBytes(KafkaConnection connection, long bytes) {
+  private long shortfallBytes(BudgetedConnection connection, long bytes) {
     boolean light = connection.decodedBytes() + bytes <= LIGHT_BYTES;
     long limitBytes = share.limitBytes();
     return share.usedBytes() + bytes - (light ? limitBytes : limitBytes - limitBytes / 4);
   }
 
   /** What the connection would hold if its next request started. */
-  private long wantedBytes(KafkaConnection connection) {
+  private long wantedBytes(BudgetedConnection connection) {
     Wait wait = waiting.get(connection);
     return connection.decodedBytes() + (wait == null ? 0 : wait.bytes());
   }
 
-  /** Room also comes when other budgets give back what they borrowed, of which nobody is told. */
+  /**
+   * Resumes the waiting connections that now fit, lightest first. It must also be called
+   * periodically, because nobody is told when another budget gives back heap that it borrowed.
+   */
   public void resumeThoseThatFit() {
     waiting.keySet().stream()
         .filter(connection -> !keepsWaiting(connection))
         .sorted(Comparator.comparingLong(this::wantedBytes))
         .toList()
-        .forEach(KafkaConnection::resume);
+        .forEach(BudgetedConnection::resume);
   }
 }

@@ -1,0 +1,67 @@
+package dev.keelson.kafka.budget;
+
+import dev.keelson.loop.Loop;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits how many requests, other than Produce and Fetch, start in one cycle of the loop. A request
+ * that is answered at once gives its memory back at once, so the memory budgets alone would let a
+ * flood of them make a cycle last for seconds. Beyond the limit, connections take turns, one
+ * request each. Produce requests are throttled too, on a connection whose last publish was refused.
+ */
+public final class RequestThrottle {
+  /** In the units in which {@code MeteredReader} weighs requests. It is about 200 heartbeats. */
+  private static final long CYCLE_BYTES = 256 << 10;
+
+  public static final long REFUSED_PUBLISH_BYTES = 1 << 10;
+
+  private final Loop loop;
+  private final Alarm nextCycle;
+  private final SequencedSet<BudgetedConnection> waiting = new LinkedHashSet<>();
+  private @Nullable BudgetedConnection resumed;
+  private long cycleNanos;
+  private long spentBytes;
+
+  public RequestThrottle(Loop loop) {
+    this.loop = loop;
+    this.nextCycle = new Alarm(loop, this::resumeWaiting);
+  }
+
+  /** Whether the connection's next request may start. If not, the connection will be resumed. */
+  public boolean mayStart(BudgetedConnection connection) {
+    if (cycleNanos != loop.nanos()) {
+      cycleNanos = loop.nanos();
+      spentBytes = 0;
+    }
+    if (connection.equals(resumed) || (waiting.isEmpty() && spentBytes < CYCLE_BYTES)) {
+      resumed = null;
+      return true;
+    }
+    waiting.add(connection);
+    nextCycle.ringBy(loop.nanos());
+    return false;
+  }
+
+  public void spend(long weightBytes) {
+    spentBytes += weightBytes;
+  }
+
+  public void forget(BudgetedConnection connection) {
+    waiting.remove(connection);
+  }
+
+  private void resumeWaiting() {
+    cycleNanos = loop.nanos();
+    spentBytes = 0;
+    while (!waiting.isEmpty() && spentBytes < CYCLE_BYTES) {
+      resumed = waiting.removeFirst();
+      resumed.resume();
+      resumed = null;
+    }
+    if (!waiting.isEmpty()) {
+      nextCycle.ringBy(loop.nanos());
+    }
+  }
+}
