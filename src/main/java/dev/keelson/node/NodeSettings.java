@@ -1,7 +1,7 @@
 package dev.keelson.node;
 
 import dev.keelson.cluster.ClusterSettings;
-import dev.keelson.node.net.Memory;
+import dev.keelson.node.memory.Memory;
 import dev.keelson.node.net.ServerSockets;
 import dev.keelson.peer.Address;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package dev.keelson.node;
 import dev.keelson.core.Core;
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
+import dev.keelson.node.memory.HeapDivision;
 import dev.keelson.node.net.ClientPorts;
 import dev.keelson.node.net.ConnectionBudget;
 import dev.keelson.node.net.EventLoop;

@@ -2,6 +2,7 @@ package dev.keelson.node.net;
 
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Nanos;
+import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;

@@ -1,6 +1,7 @@
 package dev.keelson.node.net;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;

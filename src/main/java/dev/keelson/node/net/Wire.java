@@ -1,5 +1,6 @@
 package dev.keelson.node.net;
 
+import dev.keelson.node.memory.Memory;
 import dev.keelson.security.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

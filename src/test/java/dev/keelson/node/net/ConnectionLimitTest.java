@@ -3,6 +3,7 @@ package dev.keelson.node.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.node.memory.Memory;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;

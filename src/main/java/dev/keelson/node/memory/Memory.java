@@ -1,4 +1,4 @@
-package dev.keelson.node.net;
+package dev.keelson.node.memory;
 
 import dev.keelson.loop.HeapAccount;
 
@@ -28,8 +28,8 @@ public record Memory(long totalBytes) {
   // What an idle connection holds on the heap. For HTTP that includes one ordinary request.
   public static final long KAFKA_CONNECTION_BYTES = 3 << 10;
   public static final long HTTP_CONNECTION_BYTES = 5 << 10;
-  static final long PEER_CONNECTION_BYTES = 2 << 10;
-  static final long TLS_BYTES = 4 << 10;
+  public static final long PEER_CONNECTION_BYTES = 2 << 10;
+  public static final long TLS_BYTES = 4 << 10;
 
   public long heapBytes() {
     return totalBytes / 2;

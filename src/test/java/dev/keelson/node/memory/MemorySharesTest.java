@@ -1,9 +1,8 @@
-package dev.keelson.node.net;
+package dev.keelson.node.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.node.HeapDivision;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
 import java.io.IOException;

@@ -1,7 +1,6 @@
-package dev.keelson.node;
+package dev.keelson.node.memory;
 
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.node.net.Memory;
 
 /**
  * Divides the heap between a node's state and its clients. State comes first, since it arrives
