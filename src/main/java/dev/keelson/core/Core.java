@@ -21,19 +21,19 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node without its front doors. It is given its time, network and disk, so the server and the
- * simulator run the same one.
+ * A node without its Kafka and HTTP listeners. It is given its time, network and disk, so the
+ * server and the simulator run the same code.
  */
 public final class Core {
   /**
    * What a node is told at start.
    *
-   * @param account what unanswered publishes borrow from
+   * @param account the heap from which unanswered publishes borrow their memory
    * @param unansweredBytes the memory for publishes that have been taken and not yet answered
    * @param maxProducers how many producers all its replicas together may remember
    * @param restartWaitNanos how long a replica waits for absent peers after its volume was mounted
    *     anew
-   * @param refusal told, in one line, if it turns out that the node must not run
+   * @param refusal is given a one-line reason if it turns out that the node must not run
    */
   public record Settings(
       int node,
@@ -51,14 +51,14 @@ public final class Core {
 
   /** Nothing else may have written to the store since it was opened. This may block on the disk. */
   public Core(Loop loop, Network network, Store store, Settings settings) {
-    var identity =
+    var peerSettings =
         new PeerSettings(
             settings.node,
             settings.cluster.peer(),
             settings.seeds,
             settings.restartWaitNanos,
             settings.refusal);
-    links = new Links(loop, network, store, identity);
+    links = new Links(loop, network, store, peerSettings);
     replicas =
         new ReplicaHost(
             loop, store, links, settings.account, settings.unansweredBytes, settings.maxProducers);

@@ -1,4 +1,7 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * Assembles a node from its links, its replicas and its cluster membership. It owns no state of its
+ * own. Runs on the node's loop.
+ */
 @NullMarked
 package dev.keelson.core;
 

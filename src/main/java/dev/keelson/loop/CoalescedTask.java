@@ -1,6 +1,9 @@
 package dev.keelson.loop;
 
-/** A task that runs in the cycle in which it is asked for, unless it ran too recently. */
+/**
+ * A task for which many requests cause one run. It runs at the end of the cycle in which it is
+ * asked for, or later if that is needed to keep {@code gapNanos} between two runs.
+ */
 public final class CoalescedTask {
   private final Loop loop;
   private final long gapNanos;

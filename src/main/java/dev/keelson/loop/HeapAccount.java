@@ -1,10 +1,10 @@
 package dev.keelson.loop;
 
 /**
- * The heap that all of a node's budgets for clients borrow from. Their ceilings add up to more than
- * there is, so that any one kind of load can use much of it. Each budget has a floor that is always
- * its own, and may go beyond that only while the account has something free. Use it only on the
- * loop.
+ * The heap that a node's memory budgets for clients share. Each budget has a ceiling, and the
+ * ceilings add up to more than the heap, so that any one kind of load can use much of it. Each
+ * budget also has a floor, which it may always use. Beyond the floor it borrows from this account,
+ * while the account has bytes free. Use it only on the loop.
  */
 public final class HeapAccount {
   /** A budget's floor is its ceiling divided by this. */
@@ -24,17 +24,19 @@ public final class HeapAccount {
     return new HeapAccount(Long.MAX_VALUE / 2);
   }
 
-  /** For a budget whose holders finish, or are closed, when it is over its limit. */
+  /** For memory that soon comes back, because its requests finish or can be cut off. */
   public Share share(long ceilingBytes) {
     return new Share(ceilingBytes, false);
   }
 
-  /** For a budget whose holders keep their memory for as long as they stay connected. */
+  /** For memory that clients hold for as long as they stay connected. */
   public Share lastingShare(long ceilingBytes) {
     return new Share(ceilingBytes, true);
   }
 
-  /** Replicas and other state cannot be refused here, so there is less to lend as they grow. */
+  /**
+   * Replicas and other state use the heap without asking, so there is less to lend as they grow.
+   */
   public void setLendableBytes(long bytes) {
     lendableBytes = bytes;
   }
@@ -77,14 +79,16 @@ public final class HeapAccount {
     public long limitBytes() {
       long leftByOthersBytes = lendableBytes - (borrowedBytes - bytesAboveFloor());
       if (lasting) {
-        // A quarter stays for memory that comes back, so that whoever waits for it is served.
+        // A quarter is kept for short-lived memory, so that requests waiting for it are served.
         long lastingLeftBytes = lendableBytes - lendableBytes / 4 - lastingBytes;
         leftByOthersBytes = Math.min(leftByOthersBytes, lastingLeftBytes + bytesAboveFloor());
       }
       return Math.clamp(floorBytes + leftByOthersBytes, floorBytes, ceilingBytes);
     }
 
-    /** Whether more has been lent than there is, as after a large message took the last of it. */
+    /**
+     * Whether more has been lent than the account has. One large message can overshoot the limit.
+     */
     public boolean isAccountOverdrawn() {
       return borrowedBytes > lendableBytes;
     }

@@ -40,8 +40,9 @@ public interface Loop {
   }
 
   /**
-   * Runs a change or a read of the core's state for a client. The Kafka and HTTP servers survive
-   * whatever a request throws, but a task that was left half done must stop the node all the same.
+   * Runs a change or a read of the core's state for a client. The Kafka and HTTP servers catch
+   * whatever a request throws. An exception here may have left that state half changed, so it stops
+   * the node instead.
    */
   default void runOrFail(Runnable task) {
     try {

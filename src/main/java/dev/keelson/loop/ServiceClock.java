@@ -1,9 +1,10 @@
 package dev.keelson.loop;
 
 /**
- * Time in service, by which data ages. It goes on from a saved reading at the pace of the monotonic
- * clock. So two readings are never further apart than the time that really passed between them,
- * whatever the wall clock does, and nothing expires early.
+ * The clock by which data ages. It counts only the time in which the node runs: it continues from a
+ * saved reading, at the pace of the monotonic clock. So two readings are never further apart than
+ * the time that really passed between them, whatever the wall clock does, and nothing expires
+ * early.
  */
 public final class ServiceClock {
   private final Loop loop;

@@ -13,7 +13,8 @@ public final class Slices {
 
   /**
    * Visits the items that there are now, then runs {@code done}. With few items all that happens
-   * inside this call. With many, anything may happen to an item before it is visited.
+   * inside this call. With many, later items are visited in later cycles, and may have changed or
+   * been removed by then.
    */
   public static <T> void forEach(Loop loop, Collection<T> items, Consumer<T> visit, Runnable done) {
     visitFrom(0, loop, List.copyOf(items), visit, done);

@@ -14,6 +14,9 @@ public interface Network {
   /** A frame of this size fills a packet, even a jumbo one. */
   int LARGE_FRAME_BYTES = 9_000;
 
+  /** A link is closed when more than this waits for its socket. */
+  long MAX_QUEUED_BYTES = 64 << 20;
+
   /** Gives each connection that another node opens to a new handler. */
   void listen(Function<Connection, Handler> acceptor);
 

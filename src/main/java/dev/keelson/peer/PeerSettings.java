@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Who this node is.
+ * What a node is told about itself and its cluster at start.
  *
- * @param restartWaitNanos see {@link RestartWait}
- * @param refusal told, in one line, if the node must not run
+ * @param address where other nodes reach this node
+ * @param restartWaitNanos how long replicas wait for absent peers after the volume was mounted anew
+ * @param refusal is given a one-line reason if it turns out that the node must not run
  */
 public record PeerSettings(
     int node,

@@ -3,26 +3,26 @@ package dev.keelson.peer.health;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.peer.node.Links;
 import dev.keelson.store.Store;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Watches this node's disk beside its peers', using nothing but the timing of its own writes. */
+/** Times this node's writes, and compares them with what the peers report of their disks. */
 public final class DiskHealth {
   private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
   private static final long AVERAGING_NANOS = Nanos.seconds(1);
 
-  /** A disk that has become this much quicker forgets its past this much sooner. */
+  /** When the latency falls by this factor, the average adapts this many times faster. */
   private static final int RECOVERY_FACTOR = 8;
 
-  private static final long PROBE_WHEN_CALM_NANOS = Nanos.millis(1_500);
+  private static final long PROBE_WHEN_HEALTHY_NANOS = Nanos.millis(1_500);
   private static final long PROBE_WHEN_IN_DOUBT_NANOS = Nanos.millis(50);
-  private static final int HASTE_WHEN_MEMORY_IS_SHORT = 4;
+  private static final int SPEED_UP_WHEN_MEMORY_IS_SHORT = 4;
 
   private final Loop loop;
   private final Store store;
+  private final long tickNanos;
   private final SlowDiskDetector detector;
   private Fitness announced;
   private boolean leaving;
@@ -32,9 +32,11 @@ public final class DiskHealth {
   private long peersNanos;
   private long secondQuickestPeerNanos;
 
-  public DiskHealth(Loop loop, Store store, boolean isNew) {
+  /** {@link #assess} must be called every {@code tickNanos}. */
+  public DiskHealth(Loop loop, Store store, long tickNanos, boolean isNew) {
     this.loop = loop;
     this.store = store;
+    this.tickNanos = tickNanos;
     detector = new SlowDiskDetector(isNew);
     announced = detector.fitness();
     store.onSync(
@@ -52,15 +54,15 @@ public final class DiskHealth {
     return leaving ? Fitness.LEAVING : store.isFull() ? Fitness.FULL : detector.fitness();
   }
 
-  /** How long a write takes on the middle one of the peers' disks. */
+  /** The median write latency of the peers' disks. */
   public long peersNanos() {
     return peersNanos;
   }
 
   /**
-   * Whether two peers, which is enough for a commit, are far quicker than this. The middle peer
-   * would be no standard: half the peers may be slow too, while a partition's own followers are
-   * well.
+   * Whether at least two peers, which is enough for a commit, are far quicker than this latency.
+   * The median would be a poor standard: half the peers may be slow too, while a partition's own
+   * followers are healthy.
    */
   public boolean isFarBehindPeers(long latencyNanos) {
     return SlowDiskDetector.isFarBehind(latencyNanos, secondQuickestPeerNanos);
@@ -70,6 +72,7 @@ public final class DiskHealth {
     return store.roomBytes() < store.capacityBytes() / 3;
   }
 
+  /** Reports from now on that the node is shutting down, so that it is given nothing to lead. */
   public void leave() {
     leaving = true;
   }
@@ -83,22 +86,22 @@ public final class DiskHealth {
         latencyNanos < typicalNanos / RECOVERY_FACTOR
             ? AVERAGING_NANOS / RECOVERY_FACTOR
             : AVERAGING_NANOS;
-    typicalNanos += (latencyNanos - typicalNanos) * Links.TICK_NANOS / averagingNanos;
+    typicalNanos += (latencyNanos - typicalNanos) * tickNanos / averagingNanos;
     long[] theirs = peers.stream().mapToLong(DiskReport::latencyNanos).sorted().toArray();
     peersNanos = theirs.length == 0 ? latencyNanos : theirs[theirs.length / 2];
     secondQuickestPeerNanos = theirs.length < 2 ? peersNanos : theirs[1];
-    int haste = isMemoryShort() ? HASTE_WHEN_MEMORY_IS_SHORT : 1;
+    int speedUp = isMemoryShort() ? SPEED_UP_WHEN_MEMORY_IS_SHORT : 1;
     boolean behind = isFarBehindPeers(latencyNanos);
-    detector.observe(
-        Links.TICK_NANOS * (behind ? haste : 1), latencyNanos, secondQuickestPeerNanos);
+    detector.observe(tickNanos * (behind ? speedUp : 1), latencyNanos, secondQuickestPeerNanos);
 
-    // An idle disk must be tried, both for its own sake and to give a slow peer a fair comparison.
+    // An idle disk gets a test write, to notice if it fails and to give a slow peer a fair
+    // comparison.
     boolean inDoubt =
         behind
             || (theirs.length > 0
                 && SlowDiskDetector.isFarBehind(theirs[theirs.length - 1], latencyNanos));
     long idleNanos = pendingNanos > 0 ? 0 : loop.nanos() - syncedAtNanos;
-    if (idleNanos > (inDoubt ? PROBE_WHEN_IN_DOUBT_NANOS : PROBE_WHEN_CALM_NANOS)) {
+    if (idleNanos > (inDoubt ? PROBE_WHEN_IN_DOUBT_NANOS : PROBE_WHEN_HEALTHY_NANOS)) {
       store.probe();
     }
     return announce(latencyNanos);

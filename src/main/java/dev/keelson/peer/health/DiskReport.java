@@ -10,9 +10,9 @@ package dev.keelson.peer.health;
 public record DiskReport(long typicalSyncNanos, long pendingNanos, Fitness fitness) {
   /** The ordinal is sent. */
   public enum Fitness {
-    /** Well, and has been for long enough to take its own partitions back. */
+    /** Healthy for long enough to lead the partitions for which it is the preferred leader. */
     FIT,
-    /** Well now, but lately slow or newly started: it leads only if nobody better can. */
+    /** Healthy now, but lately slow or newly started: it leads only if no fit node can. */
     RECOVERING,
     /** Persistently slower than its peers. */
     SLOW,

@@ -7,8 +7,10 @@ import dev.keelson.peer.health.DiskReport.Fitness;
  * Decides whether a disk is persistently slower than its peers'. Commits do not wait for a slow
  * leader, so there is no hurry, and the aim is to move leadership seldom.
  *
- * <p>Time spent far behind the peers runs up a debt, and time spent level with them pays it off,
- * more slowly. Counting time, not writes, weighs a rare long stall as its victims feel it.
+ * <p>It is a leaky bucket. Time spent far behind the peers adds to a debt, and other time pays the
+ * debt off, more slowly. The disk is slow when the debt reaches its limit. Time is counted rather
+ * than writes, so a rare long stall weighs as much as it delays clients. A disk that recovers is
+ * held down, as not yet fit, for a time that doubles with each relapse.
  */
 final class SlowDiskDetector {
   private static final long DEBT_LIMIT_NANOS = Nanos.millis(1_200);
@@ -17,14 +19,14 @@ final class SlowDiskDetector {
   private static final long NEVER_SLOW_BELOW_NANOS = Nanos.millis(20);
   private static final long FIRST_HOLD_DOWN_NANOS = Nanos.seconds(10);
   private static final long LONGEST_HOLD_DOWN_NANOS = Nanos.seconds(1_280);
-  private static final long FORGIVEN_AFTER_NANOS = Nanos.seconds(3_600);
+  private static final long HOLD_DOWN_RESET_AFTER_NANOS = Nanos.seconds(3_600);
 
   private Fitness fitness;
   private long debtNanos;
   private long holdDownNanos;
-  private long wellForNanos;
+  private long healthyForNanos;
 
-  /** A disk that has been in use before has catching up to do, and starts in a hold-down. */
+  /** A disk that has been in use before must first catch up, so it starts out as recovering. */
   SlowDiskDetector(boolean isNew) {
     fitness = isNew ? Fitness.FIT : Fitness.RECOVERING;
   }
@@ -37,22 +39,22 @@ final class SlowDiskDetector {
     return latencyNanos > Math.max(NEVER_SLOW_BELOW_NANOS, TIMES_SLOWER * peersNanos);
   }
 
-  /** Accounts for a stretch of time in which a write here took, or has so far taken, that long. */
+  /** Accounts for {@code elapsedNanos} in which writes here took {@code latencyNanos}. */
   void observe(long elapsedNanos, long latencyNanos, long peersNanos) {
     debtNanos +=
         isFarBehind(latencyNanos, peersNanos) ? elapsedNanos : -elapsedNanos / REPAYMENT_DIVISOR;
     debtNanos = Math.clamp(debtNanos, 0, DEBT_LIMIT_NANOS);
     if (debtNanos == DEBT_LIMIT_NANOS) {
       if (fitness == Fitness.FIT) {
-        holdDownNanos = wellForNanos > FORGIVEN_AFTER_NANOS ? 0 : holdDownNanos;
+        holdDownNanos = healthyForNanos > HOLD_DOWN_RESET_AFTER_NANOS ? 0 : holdDownNanos;
         holdDownNanos =
             Math.clamp(2 * holdDownNanos, FIRST_HOLD_DOWN_NANOS, LONGEST_HOLD_DOWN_NANOS);
       }
       fitness = Fitness.SLOW;
-      wellForNanos = 0;
+      healthyForNanos = 0;
     } else if (debtNanos == 0) {
-      wellForNanos += elapsedNanos;
-      boolean heldDown = wellForNanos < Math.max(holdDownNanos, FIRST_HOLD_DOWN_NANOS);
+      healthyForNanos += elapsedNanos;
+      boolean heldDown = healthyForNanos < Math.max(holdDownNanos, FIRST_HOLD_DOWN_NANOS);
       fitness = heldDown && fitness != Fitness.FIT ? Fitness.RECOVERING : Fitness.FIT;
     }
   }

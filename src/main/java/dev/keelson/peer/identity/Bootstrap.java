@@ -27,17 +27,21 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out which cluster this node belongs to. An empty node waits on one seed at a time, which
- * answers once it has a cluster. A node learns that it is a seed by being asked, and then calls the
- * roll of all the seeds. Only the first founds a cluster, and only when every seed has just said
- * that it is empty too, so a seed that has lost its disk founds no second, unless it is the only
- * one.
+ * Finds out which cluster this node belongs to, or founds a new cluster.
+ *
+ * <p>A node with an empty disk waits on one seed at a time, which answers once it has a cluster. A
+ * node learns that it is a seed by being asked, and then polls all the seeds. Only the first seed
+ * in the list founds a cluster, and only when every seed has just answered that it is empty too. So
+ * a seed that has lost its disk does not found a second cluster, unless it is the only seed.
  */
-public final class Bootstrap {
+final class Bootstrap {
   private static final String NOTE = "founding";
 
-  /** An only seed has no other to say that it once had a cluster. Its members will be calling. */
-  private static final long ONLY_SEED_LISTENS_NANOS = Nanos.seconds(3);
+  /**
+   * A sole seed has no other seed to tell it that it once had a cluster. So before it founds a
+   * cluster it waits this long, in which the members of an existing cluster would call it.
+   */
+  private static final long SOLE_SEED_WAIT_NANOS = Nanos.seconds(3);
 
   private final Loop loop;
   private final BootstrapRpc bootstrapRpc;
@@ -45,15 +49,15 @@ public final class Bootstrap {
   private final PeerSettings settings;
   private final IntFunction<Hello> helloTo;
   private final List<Consumer<Founding>> waiting = new ArrayList<>();
-  private final List<Address> seedsInTurn;
+  private final List<Address> seedOrder;
   private final Backoff betweenSeeds;
-  private final Backoff betweenRollCalls;
+  private final Backoff betweenPolls;
   private @Nullable Founding founding;
   private boolean durable;
   private boolean proposing;
   private boolean isSeed;
 
-  public Bootstrap(
+  Bootstrap(
       Loop loop,
       BootstrapRpc bootstrapRpc,
       Store store,
@@ -64,42 +68,45 @@ public final class Bootstrap {
     this.store = store;
     this.settings = settings;
     this.helloTo = helloTo;
-    seedsInTurn = new ArrayList<>(settings.seeds());
-    Collections.shuffle(seedsInTurn, loop.random());
+    seedOrder = new ArrayList<>(settings.seeds());
+    Collections.shuffle(seedOrder, loop.random());
     betweenSeeds = new Backoff(loop, Nanos.millis(100), Nanos.seconds(4));
-    betweenRollCalls = new Backoff(loop, Nanos.millis(25), Nanos.millis(400));
+    betweenPolls = new Backoff(loop, Nanos.millis(25), Nanos.millis(400));
     byte[] note = store.note(NOTE);
     founding = note == null ? null : HandshakeMessage.founding(ByteBuffer.wrap(note));
   }
 
-  /** A node that has a cluster still calls the roll once, to see that it is the right one. */
-  public void start() {
+  /**
+   * A node that has a cluster still polls the seeds once, to check that they are of the same
+   * cluster.
+   */
+  void start() {
     if (founding == null) {
       waitOnASeed();
     } else {
       announce(founding);
-      new RollCall().begin();
+      new SeedPoll().begin();
     }
   }
 
   /** The cluster that this node has joined or is joining. */
-  public @Nullable Founding founding() {
+  @Nullable Founding founding() {
     return founding;
   }
 
-  public boolean isFounded() {
+  boolean isFounded() {
     return durable;
   }
 
-  public List<Address> seeds() {
-    return List.copyOf(seedsInTurn);
+  List<Address> seeds() {
+    return List.copyOf(seedOrder);
   }
 
-  public int seedsHash() {
+  int seedsHash() {
     return settings.seeds().toString().hashCode();
   }
 
-  public void whenFounded(Consumer<Founding> callback) {
+  void whenFounded(Consumer<Founding> callback) {
     if (durable && founding != null) {
       callback.accept(founding);
     } else {
@@ -108,15 +115,16 @@ public final class Bootstrap {
   }
 
   /** Whether the sender and this node durably belong to one cluster. */
-  public boolean admits(Hello hello) {
+  boolean isInSameCluster(Hello hello) {
     return durable && founding != null && founding.equals(hello.founding());
   }
 
   /**
-   * An empty node believes a caller only if it is the node that the caller wants, and they go by
-   * the same seeds. Another cluster may still have this address for a node that once lived here.
+   * An empty node joins a caller's cluster only if it is the node that the caller wants, and the
+   * two have the same seeds. Another cluster may still be calling this address for a node that once
+   * ran here.
    */
-  public void calledBy(Hello hello) {
+  void calledBy(Hello hello) {
     Founding theirs = hello.founding();
     boolean wantsSeed = hello.to() == ANY_SEED || hello.to() == ANY_MEMBER;
     boolean sameSeeds = hello.seedsHash() == seedsHash();
@@ -127,45 +135,44 @@ public final class Bootstrap {
     } else if (wantsSeed && sameSeeds && !isSeed) {
       isSeed = true;
       if (settings.seeds().size() == 1) {
-        loop.schedule(ONLY_SEED_LISTENS_NANOS, this::callRollIfEmpty);
+        loop.schedule(SOLE_SEED_WAIT_NANOS, this::pollSeedsIfEmpty);
       } else {
-        callRollIfEmpty();
+        pollSeedsIfEmpty();
       }
     }
   }
 
   private boolean wasFoundedByASeed(Founding theirs) {
-    return theirs.founders().stream().map(Founder::address).anyMatch(seedsInTurn::contains);
+    return theirs.founders().stream().map(Founder::address).anyMatch(seedOrder::contains);
   }
 
   private void waitOnASeed() {
     if (founding != null) {
       return;
     }
-    greet(
-        seedsInTurn.getFirst(),
+    sendHello(
+        seedOrder.getFirst(),
         ANY_MEMBER,
         answer -> {
           if (answer == null || answer.founding() == null) {
-            Collections.rotate(seedsInTurn, -1);
+            Collections.rotate(seedOrder, -1);
             loop.schedule(betweenSeeds.nextNanos(), this::waitOnASeed);
           }
         });
   }
 
-  private void callRollIfEmpty() {
+  private void pollSeedsIfEmpty() {
     if (founding == null && !proposing) {
-      new RollCall().begin();
+      new SeedPoll().begin();
     }
   }
 
-  /** Whatever answers at a seed's address is believed: the operator has said so. */
-  private void greet(Address seed, int to, Consumer<@Nullable Hello> done) {
-    bootstrapRpc.<Hello>pay(
+  /** Whatever answers at a seed's address is trusted, because the operator named it as a seed. */
+  private void sendHello(Address seed, int to, Consumer<@Nullable Hello> done) {
+    bootstrapRpc.exchangeHellos(
         seed,
         helloTo.apply(to),
-        BootstrapRpc.PATIENCE_NANOS,
-        frame -> (Hello) HandshakeMessage.decode(frame),
+        BootstrapRpc.TIMEOUT_NANOS,
         answer -> {
           if (founding == null && answer != null && hasSameId(answer)) {
             settings.refusal().accept(DuplicateIds.explain(settings.node(), seed));
@@ -195,18 +202,20 @@ public final class Bootstrap {
   private void announce(Founding joined) {
     founding = joined;
     durable = true;
-    bootstrapRpc.founded(joined.clusterId(), helloTo.apply(ANY_SEED));
+    bootstrapRpc.onBootstrapped(joined.clusterId(), helloTo.apply(ANY_SEED));
     List.copyOf(waiting).forEach(callback -> callback.accept(joined));
     waiting.clear();
   }
 
-  /** One question to every seed. Answers from different calls are never put together. */
-  private final class RollCall {
+  /**
+   * One hello to every seed. Answers from different polls are never combined, as they may be stale.
+   */
+  private final class SeedPoll {
     private final Map<Address, Hello> answers = new HashMap<>();
     private int unfinished = settings.seeds().size();
 
     void begin() {
-      settings.seeds().forEach(seed -> greet(seed, ANY_SEED, answer -> heard(seed, answer)));
+      settings.seeds().forEach(seed -> sendHello(seed, ANY_SEED, answer -> heard(seed, answer)));
     }
 
     private void heard(Address seed, @Nullable Hello answer) {
@@ -218,7 +227,7 @@ public final class Bootstrap {
       } else if (!proposing && isFirstOfEmptySeeds()) {
         propose();
       } else if (--unfinished == 0) {
-        loop.schedule(betweenRollCalls.nextNanos(), Bootstrap.this::callRollIfEmpty);
+        loop.schedule(betweenPolls.nextNanos(), Bootstrap.this::pollSeedsIfEmpty);
       }
     }
 
@@ -237,16 +246,16 @@ public final class Bootstrap {
         Hello answer = requireNonNull(answers.get(address));
         founders.add(new Founder(answer.node(), answer.incarnation(), address));
       }
-      proposing = true; // Nobody may hear of it before it is durable.
+      proposing = true; // No other node may hear of the cluster before it is durable.
       save(new Founding(loop.random().nextLong(), List.copyOf(founders)));
     }
 
     private void refuseIfForeign(Founding own) {
-      long strangers =
+      long foreignSeeds =
           answers.values().stream()
               .filter(hello -> hello.founding() != null && !own.equals(hello.founding()))
               .count();
-      if (strangers > settings.seeds().size() / 2) {
+      if (foreignSeeds > settings.seeds().size() / 2) {
         settings
             .refusal()
             .accept(

@@ -1,17 +1,20 @@
 package dev.keelson.peer.identity;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
+import dev.keelson.peer.Boot;
 import dev.keelson.peer.Founder;
 import dev.keelson.peer.Founding;
 import dev.keelson.peer.PeerSettings;
-import dev.keelson.peer.node.Links;
-import dev.keelson.peer.transport.HandshakeMessage;
+import dev.keelson.peer.transport.BootstrapRpc;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
-import dev.keelson.peer.transport.Link;
+import dev.keelson.peer.transport.PeerTable;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,23 +22,43 @@ import org.jspecify.annotations.Nullable;
  * Keeps two processes from running under one node id. An id belongs to the process that answers at
  * the address where the id is known, and passes to another only when that one no longer answers.
  *
- * <p>A peer may know an old address, so it only withholds a link. A running process is stopped by
- * the controller alone, which keeps two of them from each being told to give way to the other.
+ * <p>A peer's address for the id may be out of date, so a peer only refuses the link. Only the
+ * controller tells a running process to stop, so two processes are never each told to give way to
+ * the other.
  */
 public final class DuplicateIds {
-  /** As long as a link may take to open. Only a silent machine uses it up. */
+  /**
+   * As long as a link may take to open. Only a machine that does not answer at all takes this long.
+   */
   public static final long PROBE_TIMEOUT_NANOS = Nanos.seconds(2);
 
   /** For a node of which there is already no sign of life. */
   public static final long SHORT_PROBE_TIMEOUT_NANOS = Nanos.millis(300);
 
-  private final Links links;
+  private final Loop loop;
   private final PeerSettings settings;
+  private final Boot boot;
+  private final PeerTable table;
+  private final BootstrapRpc bootstrapRpc;
+  private final IntFunction<Hello> helloTo;
+  private final Predicate<Hello> isInSameCluster;
   private final Set<Integer> probing = new HashSet<>();
 
-  public DuplicateIds(Links links, PeerSettings settings) {
-    this.links = links;
+  DuplicateIds(
+      Loop loop,
+      PeerSettings settings,
+      Boot boot,
+      PeerTable table,
+      BootstrapRpc bootstrapRpc,
+      IntFunction<Hello> helloTo,
+      Predicate<Hello> isInSameCluster) {
+    this.loop = loop;
     this.settings = settings;
+    this.boot = boot;
+    this.table = table;
+    this.bootstrapRpc = bootstrapRpc;
+    this.helloTo = helloTo;
+    this.isInSameCluster = isInSameCluster;
   }
 
   /** What a process that must give way tells its operator. */
@@ -60,12 +83,12 @@ public final class DuplicateIds {
       Address known,
       int incarnation,
       Address claimed,
-      long patienceNanos,
+      long timeoutNanos,
       Consumer<Boolean> done) {
     probe(
         node,
         known,
-        patienceNanos,
+        timeoutNanos,
         holder ->
             done.accept(
                 holder != null
@@ -73,10 +96,11 @@ public final class DuplicateIds {
   }
 
   /**
-   * Looks for another process with this id where one can be found with no controller. That includes
-   * this node's own advertised address, since settings are copied as easily as folders.
+   * Looks for another process with this id, at the addresses that are known without a controller:
+   * the founder's, and this node's own advertised address, since settings may have been copied with
+   * a folder.
    */
-  public void checkOwnId(Founding founding) {
+  void checkOwnId(Founding founding) {
     Stream<Address> asFounder =
         founding.founders().stream()
             .filter(founder -> founder.node() == settings.node())
@@ -90,7 +114,7 @@ public final class DuplicateIds {
         address,
         PROBE_TIMEOUT_NANOS,
         holder -> {
-          if (holder != null && !holder.boot().equals(links.rollbackDetector.boot())) {
+          if (holder != null && !holder.boot().equals(boot)) {
             giveWayTo(address);
           }
         });
@@ -98,22 +122,22 @@ public final class DuplicateIds {
 
   /**
    * Whether a caller may have its id's link. A link that is up is never given to another process:
-   * if its own has died, it fails within moments. A caller from a new address is turned down until
-   * the old one has been tried, and succeeds when it calls again.
+   * if the process that holds the link has died, the link soon fails by itself. A caller from a new
+   * address is turned down until the old one has been tried, and succeeds when it calls again.
    */
-  public boolean admits(Hello caller) {
+  boolean admits(Hello caller) {
     int node = caller.node();
-    Address known = links.addressOf(node);
-    Link link = links.link(node);
-    if (link != null) {
-      return link.hello.boot().equals(caller.boot());
+    Address known = table.addressOf(node);
+    Hello linked = table.helloOf(node);
+    if (linked != null) {
+      return linked.boot().equals(caller.boot());
     }
     if (known == null || known.equals(caller.address())) {
       return true;
     }
     if (probing.add(node)) {
-      // This node's neighbours would have a link if they were alive.
-      boolean missed = !links.peer(node).keptFor.isEmpty();
+      // A node to which a link is kept would have that link by now if it were alive.
+      boolean missed = table.isKept(node);
       probe(
           node,
           known,
@@ -121,36 +145,32 @@ public final class DuplicateIds {
           holder -> {
             probing.remove(node);
             boolean isFree = holder == null || holder.boot().equals(caller.boot());
-            if (isFree && known.equals(links.addressOf(node))) {
-              links.locate(node, caller.address());
+            if (isFree && known.equals(table.addressOf(node))) {
+              table.locate(node, caller.address());
             }
           });
     }
     return false;
   }
 
-  /** {@code done} gets the greeting of this cluster's {@code node}, or null if it is not there. */
-  private void probe(
-      int node, Address address, long patienceNanos, Consumer<@Nullable Hello> done) {
-    long startNanos = links.loop.nanos();
-    links
-        .bootstrapRpc()
-        .<Hello>pay(
-            address,
-            links.hello(HandshakeMessage.NO_SESSION, node),
-            patienceNanos,
-            frame -> (Hello) HandshakeMessage.decode(frame),
-            answer -> {
-              Link link = links.link(node);
-              if (answer != null) {
-                boolean isIt = answer.node() == node && links.bootstrap.admits(answer);
-                done.accept(isIt ? answer : null);
-              } else if (link != null && links.loop.nanos() - startNanos >= PROBE_TIMEOUT_NANOS) {
-                // It takes no new connection just now, but its heartbeats have gone on all along.
-                done.accept(link.hello);
-              } else {
-                done.accept(null);
-              }
-            });
+  /** {@code done} gets the hello of this cluster's {@code node}, or null if it is not there. */
+  private void probe(int node, Address address, long timeoutNanos, Consumer<@Nullable Hello> done) {
+    long startNanos = loop.nanos();
+    bootstrapRpc.exchangeHellos(
+        address,
+        helloTo.apply(node),
+        timeoutNanos,
+        answer -> {
+          Hello linked = table.helloOf(node);
+          if (answer != null) {
+            boolean isExpectedNode = answer.node() == node && isInSameCluster.test(answer);
+            done.accept(isExpectedNode ? answer : null);
+          } else if (linked != null && loop.nanos() - startNanos >= PROBE_TIMEOUT_NANOS) {
+            // The node accepts no new connection just now, but its heartbeats show that it runs.
+            done.accept(linked);
+          } else {
+            done.accept(null);
+          }
+        });
   }
 }

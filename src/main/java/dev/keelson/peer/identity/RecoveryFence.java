@@ -10,16 +10,18 @@ import java.util.Map;
  * other returning nodes it could be their old majority, and elect a second leader. So each
  * handshake carries the metadata version of the sender's latest recovery, and the node votes in no
  * partition until its own metadata is that new. The metadata then stops the replicas concerned, and
- * all others go on under their old names.
+ * all other replicas go on as they were.
  */
 public final class RecoveryFence {
-  /** By linked peer, the recoveries that are ahead of this node's metadata. */
+  /**
+   * For each linked peer, the version of its latest recovery, if newer than this node's metadata.
+   */
   private final Map<Integer, Long> unheard = new HashMap<>();
 
   private long metadataVersion;
   private long lastRecoveryVersion;
 
-  public RecoveryFence() {}
+  RecoveryFence() {}
 
   /** Call this only after the replicas have been told of the metadata. */
   public void onMetadata(long version, long recoveryVersion) {
@@ -28,22 +30,22 @@ public final class RecoveryFence {
     unheard.values().removeIf(theirs -> theirs <= version);
   }
 
-  public long lastRecoveryVersion() {
+  long lastRecoveryVersion() {
     return lastRecoveryVersion;
   }
 
-  public void linkUp(int node, long theirRecoveryVersion) {
+  void linkUp(int node, long theirRecoveryVersion) {
     if (theirRecoveryVersion > metadataVersion) {
       unheard.put(node, theirRecoveryVersion);
     }
   }
 
-  /** The peer may be the only one with that metadata, and nobody should wait for it for ever. */
-  public void linkDown(int node) {
+  /** Stops waiting for the peer's metadata. No other node may have it, so it might never arrive. */
+  void linkDown(int node) {
     unheard.remove(node);
   }
 
-  public boolean allowsVotes() {
+  boolean allowsVotes() {
     return unheard.isEmpty();
   }
 }

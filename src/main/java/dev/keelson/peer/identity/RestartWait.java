@@ -13,10 +13,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives peers time to show that this node's volume was rolled back, before the node takes part.
  *
- * <p>Every start first hears the peers that are within reach. A volume can be rolled back only
- * while it is not mounted, so after a new mount a replica also waits for its partition's other
- * nodes, for a limited time. That wait belongs to the mount, not to the process: it is saved with
- * the mount's identity, and a process that restarts on the same mount goes on from there.
+ * <p>After every start the node first waits briefly for the peers that it can reach. A volume can
+ * be rolled back only while it is not mounted, so after a new mount a replica also waits for its
+ * partition's other nodes, for a limited time. That wait belongs to the mount, not to the process:
+ * it is saved with the mount's identity, and a process that restarts on the same mount goes on from
+ * there.
  */
 public final class RestartWait {
   public static final long DEFAULT_NANOS = Nanos.seconds(30);
@@ -25,17 +26,17 @@ public final class RestartWait {
   private static final String NOTE = "restart-wait";
 
   /** Long enough for every peer within reach to open a link. */
-  private static final long ROLL_CALL_NANOS = Nanos.seconds(1);
+  private static final long REACHABLE_PEERS_NANOS = Nanos.seconds(1);
 
   private final Loop loop;
   private final Store store;
   private final Set<Integer> heard = new TreeSet<>();
   private final long limitEndsNanos;
   private long leftNanos;
-  private long rollCallEndsNanos = Long.MAX_VALUE;
-  private boolean rollCalled;
+  private long reachableWaitEndsNanos = Long.MAX_VALUE;
+  private boolean waitedForReachablePeers;
 
-  public RestartWait(Loop loop, Store store, long limitNanos) {
+  RestartWait(Loop loop, Store store, long limitNanos) {
     this.loop = loop;
     this.store = store;
     leftNanos = limitNanos;
@@ -54,17 +55,17 @@ public final class RestartWait {
     }
   }
 
-  /** Whether the peers within reach have had their turn. Until then no replica takes part. */
+  /** Whether every reachable peer has had time to open a link. Until then no replica takes part. */
   public boolean hasWaitedForReachablePeers() {
-    return rollCalled;
+    return waitedForReachablePeers;
   }
 
-  /** Whether a partition that is shared with the peer may go on, as far as that peer matters. */
+  /** Whether a replica need no longer wait for this peer. */
   public boolean isOverFor(int peer) {
     return isOver() || heard.contains(peer);
   }
 
-  /** Whether the wait would be over if time without any link counted too. */
+  /** As {@link #isOver}, but also counts the time in which this node had no link at all. */
   public boolean isOverIfAlone() {
     return isOver() || loop.nanos() >= limitEndsNanos;
   }
@@ -81,19 +82,20 @@ public final class RestartWait {
   }
 
   /** Under a new incarnation the node has promised nothing, so there is nothing to wait for. */
-  public void onNewIncarnation() {
-    rollCalled = true;
+  void onNewIncarnation() {
+    waitedForReachablePeers = true;
     leftNanos = 0;
     save();
   }
 
   /** Called once links can be opened. */
-  public void begin() {
-    rollCallEndsNanos = loop.nanos() + ROLL_CALL_NANOS;
+  void begin() {
+    reachableWaitEndsNanos = loop.nanos() + REACHABLE_PEERS_NANOS;
   }
 
   /**
-   * Time in which this node is paused or cut off gives absent peers no chance, and is not counted.
+   * Counts down the wait. Time in which this node is paused or has no link is not counted, because
+   * an absent peer could not have reached it then.
    */
   public void tick(long awakeNanos, List<Integer> linked, Set<Integer> wanted) {
     if (!isOver() && !linked.isEmpty()) {
@@ -103,8 +105,8 @@ public final class RestartWait {
       }
     }
     boolean allLinked = !linked.isEmpty() && linked.size() == wanted.size();
-    if (!rollCalled && (allLinked || loop.nanos() > rollCallEndsNanos)) {
-      rollCalled = true;
+    if (!waitedForReachablePeers && (allLinked || loop.nanos() > reachableWaitEndsNanos)) {
+      waitedForReachablePeers = true;
       var absent = wanted.stream().filter(n -> !isOverFor(n) && !linked.contains(n)).toList();
       if (!absent.isEmpty()) {
         LOG.warn(

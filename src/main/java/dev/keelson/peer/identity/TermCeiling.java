@@ -4,9 +4,10 @@ import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 
 /**
- * The one number that a node stores in place of every group's term and vote. It votes only up to
- * its durable ceiling, and restarts at the ceiling as having voted, so it never votes twice in a
- * term. The ceiling is raised long before it is needed, so no election waits for a disk.
+ * The one number that a node stores in place of every partition's term and vote. The node votes
+ * only in terms up to its durable ceiling. After a restart, each replica starts in the ceiling's
+ * term as if it had already voted, so it never votes twice in a term. The ceiling is raised long
+ * before it is reached, so no election waits for a disk.
  */
 public final class TermCeiling {
   private static final String NOTE = "term-ceiling";
@@ -19,7 +20,7 @@ public final class TermCeiling {
   private long written;
   private long highestTerm;
 
-  public TermCeiling(Store store, Runnable onRaised) {
+  TermCeiling(Store store, Runnable onRaised) {
     this.store = store;
     this.onRaised = onRaised;
     byte[] note = store.note(NOTE);
@@ -28,7 +29,7 @@ public final class TermCeiling {
     written = bootTerm;
   }
 
-  /** The term in which every group starts on this node, whether or not the node knew of it. */
+  /** The term in which every replica starts, even that of a partition which is new to this node. */
   public long bootTerm() {
     return bootTerm;
   }
@@ -43,7 +44,7 @@ public final class TermCeiling {
           NOTE,
           ByteBuffer.allocate(8).putLong(raised).array(),
           () -> {
-            durable = Math.max(durable, raised); // Only now does it count (safety rule 6).
+            durable = Math.max(durable, raised); // Votes may rely on it only once durable.
             onRaised.run();
           });
     }

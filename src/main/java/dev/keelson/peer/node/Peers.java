@@ -2,10 +2,12 @@ package dev.keelson.peer.node;
 
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Founding;
+import dev.keelson.peer.Network;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.transport.BootstrapRpc;
+import dev.keelson.peer.transport.LinkManager;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import java.util.List;
@@ -19,14 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Peers {
   /** A link is closed when more than this waits for its socket. */
-  long MAX_QUEUED_BYTES = 64 << 20;
+  long MAX_QUEUED_BYTES = Network.MAX_QUEUED_BYTES;
 
   /** Changes to links. */
-  interface Listener {
-    void up(int node);
-
-    void down(int node);
-  }
+  interface Listener extends LinkManager.Listener {}
 
   int self();
 
@@ -39,10 +37,10 @@ public interface Peers {
   /** The seeds, which need not be founders, in this node's own order: the likeliest first. */
   List<Address> seeds();
 
-  /** For a question that is not worth a link. */
+  /** For a single request to a node with which this node has no link. */
   BootstrapRpc bootstrapRpc();
 
-  /** For a second process that uses the id of a running one. */
+  /** For finding out whether two processes use the same node id. */
   DuplicateIds duplicateIds();
 
   /** Says where a node listens. Founders, and nodes that have called, are known already. */

@@ -4,7 +4,8 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
-import dev.keelson.peer.transport.HandshakeMessage.Question;
+import dev.keelson.peer.transport.HandshakeMessage.Hello;
+import dev.keelson.peer.transport.HandshakeMessage.Request;
 import dev.keelson.peer.transport.PeerRpc.Responder;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -15,19 +16,20 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One question and one answer, on a connection of their own. Unlike a link, a visit costs nothing
- * while it waits, so a seed can have a thousand nodes waiting on it. The visitor hangs up.
+ * One request and one answer on a connection of their own, for a node that has no links yet or
+ * needs none. Unlike a link, a waiting request needs no heartbeats, so a thousand starting nodes
+ * can wait on one seed. The caller closes the connection.
  */
 public final class BootstrapRpc {
-  /** Long, because to give up on a node that is only busy is to ask it for the same work again. */
-  public static final long PATIENCE_NANOS = Nanos.seconds(10);
+  /** Long, because giving up on a node that is merely busy only makes it do the same work again. */
+  public static final long TIMEOUT_NANOS = Nanos.seconds(10);
 
-  private static final int MAX_VISITORS = 2_048;
+  private static final int MAX_CALLERS = 2_048;
 
   private final Loop loop;
   private final Network network;
   private final int self;
-  private final SequencedMap<FrameChannel, Loop.Timer> visitors = new LinkedHashMap<>();
+  private final SequencedMap<FrameChannel, Loop.Timer> callers = new LinkedHashMap<>();
   private Responder<ByteBuffer> responder = (_, _, _) -> {};
   private @Nullable Long clusterId;
 
@@ -49,20 +51,30 @@ public final class BootstrapRpc {
     if (clusterId == null) {
       throw new IllegalStateException("this node has no cluster yet");
     }
-    pay(address, new Question(clusterId, self, request), PATIENCE_NANOS, decoder, done);
+    exchange(address, new Request(clusterId, self, request), TIMEOUT_NANOS, decoder, done);
   }
 
   /**
-   * A visitor's disk has not been checked against its marks, so it must be trusted with no vote.
+   * Sets the handler of requests. The caller's disk has not been checked for a rollback, so nothing
+   * that it says may count as a vote or an acknowledgment.
    */
   public <T> void respond(Function<ByteBuffer, T> decoder, Responder<T> newResponder) {
     responder = PeerRpc.decoding(decoder, newResponder);
   }
 
-  public <T> void pay(
+  /**
+   * Sends a hello with no session. {@code done} gets the other node's hello, or null if none came.
+   */
+  public void exchangeHellos(
+      Address address, Hello hello, long timeoutNanos, Consumer<@Nullable Hello> done) {
+    this.<Hello>exchange(
+        address, hello, timeoutNanos, frame -> (Hello) HandshakeMessage.decode(frame), done);
+  }
+
+  private <T> void exchange(
       Address address,
-      HandshakeMessage greeting,
-      long patienceNanos,
+      HandshakeMessage message,
+      long timeoutNanos,
       Function<ByteBuffer, T> decoder,
       Consumer<@Nullable T> done) {
     FrameChannel channel = FrameChannel.dial(network, address);
@@ -71,51 +83,51 @@ public final class BootstrapRpc {
           channel.close();
           done.accept(null);
         };
-    Loop.Timer patience = loop.schedule(patienceNanos, fail);
+    Loop.Timer timeout = loop.schedule(timeoutNanos, fail);
     channel.readWith(
         decoder,
         answer -> {
-          patience.cancel();
+          timeout.cancel();
           channel.close();
           loop.atCycleEnd(() -> done.accept(answer));
         },
         () -> {
-          patience.cancel();
+          timeout.cancel();
           fail.run();
         });
-    channel.send(greeting.encode());
+    channel.send(message.encode());
   }
 
-  /** Keeps a caller's connection until it hangs up, or must have lost patience. */
-  void admit(FrameChannel visitor) {
-    if (visitors.size() == MAX_VISITORS) {
-      dismiss(visitors.firstEntry().getKey());
+  /** Keeps a caller's connection until it hangs up, or its own timeout must have passed. */
+  void hold(FrameChannel caller) {
+    if (callers.size() == MAX_CALLERS) {
+      release(callers.firstEntry().getKey());
     }
-    visitors.put(visitor, loop.schedule(PATIENCE_NANOS, () -> dismiss(visitor)));
-    visitor.readNothing(() -> dismiss(visitor), () -> dismiss(visitor));
+    callers.put(caller, loop.schedule(TIMEOUT_NANOS, () -> release(caller)));
+    caller.readNothing(() -> release(caller), () -> release(caller));
   }
 
-  void answer(FrameChannel visitor, Question question) {
-    admit(visitor);
-    if (clusterId != null && clusterId == question.clusterId()) {
-      responder.called(question.node(), question.request(), visitor::send);
+  void answer(FrameChannel caller, Request request) {
+    hold(caller);
+    if (clusterId != null && clusterId == request.clusterId()) {
+      responder.called(request.node(), request.request(), caller::send);
     } else {
-      dismiss(visitor);
+      release(caller);
     }
   }
 
-  /** Those who are here now have been waiting for this node to have a cluster. */
-  public void founded(long id, HandshakeMessage news) {
+  /** This node now belongs to a cluster. Answers the callers that have been waiting for that. */
+  public void onBootstrapped(long id, Hello hello) {
     clusterId = id;
-    ByteBuffer frame = news.encode();
-    List.copyOf(visitors.keySet()).forEach(visitor -> visitor.send(frame));
+    ByteBuffer frame = hello.encode();
+    List.copyOf(callers.keySet()).forEach(caller -> caller.send(frame));
   }
 
-  private void dismiss(FrameChannel visitor) {
-    Loop.Timer stay = visitors.remove(visitor);
-    if (stay != null) {
-      stay.cancel();
+  private void release(FrameChannel caller) {
+    Loop.Timer timeout = callers.remove(caller);
+    if (timeout != null) {
+      timeout.cancel();
     }
-    visitor.close();
+    caller.close();
   }
 }

@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
  * message: kind(1) service(1) call(4) length(4) bytes
  * </pre>
  */
-public final class FrameBuilder {
+final class FrameBuilder {
   static final int FRAME_HEADER_BYTES = 20;
 
   private static final int MESSAGE_HEADER_BYTES = 10;
@@ -62,7 +62,7 @@ public final class FrameBuilder {
         .putInt(length);
   }
 
-  public int sizeBytes() {
+  int sizeBytes() {
     return buffer.position() - FRAME_HEADER_BYTES;
   }
 

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A connection whose reader changes as it goes from handshake to link. */
-public final class FrameChannel implements Network.Handler {
+/** One connection to another node. Its reader is replaced as it goes from handshake to link. */
+final class FrameChannel implements Network.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(FrameChannel.class);
 
   private Network.@Nullable Connection connection;

@@ -3,11 +3,11 @@ package dev.keelson.peer.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.peer.Address;
+import dev.keelson.peer.Boot;
+import dev.keelson.peer.DurableMark;
 import dev.keelson.peer.Founder;
 import dev.keelson.peer.Founding;
 import dev.keelson.peer.Network;
-import dev.keelson.peer.identity.RollbackDetector.Boot;
-import dev.keelson.peer.identity.RollbackDetector.Mark;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,19 +24,19 @@ public sealed interface HandshakeMessage {
   /** The session of a caller that wants only to know who is there. */
   long NO_SESSION = 0;
 
-  /** Whom such a caller wants: whichever seed this is, even if it is empty. */
+  /** The {@code to} of a caller that wants whichever seed is here, even one with no cluster yet. */
   int ANY_SEED = -1;
 
-  /** The same, but it is to answer only once it has a cluster. */
+  /** As {@link #ANY_SEED}, but the seed is to answer only once it belongs to a cluster. */
   int ANY_MEMBER = -2;
 
   /**
-   * Opens a link's control connection, and answers that. For a link it is padded, so that none
-   * comes up over a path that loses large packets.
+   * The first frame in each direction on a link's control connection. It is padded, unless it has
+   * no session, so that no link comes up over a path that loses large packets.
    *
    * @param to the node that the sender expects to find
    * @param seedsHash so that seeds found a cluster only if they agree on who the seeds are
-   * @param lastRecoveryVersion see {@link RecoveryFence}
+   * @param lastRecoveryVersion the metadata version of the latest recovery that the sender knows of
    * @param marks what the sender remembers of the receiver's disk
    */
   record Hello(
@@ -49,13 +49,14 @@ public sealed interface HandshakeMessage {
       int seedsHash,
       @Nullable Founding founding,
       long lastRecoveryVersion,
-      List<Mark> marks)
+      List<DurableMark> marks)
       implements HandshakeMessage {}
 
   /**
-   * Opens a link's data connection, and answers that.
+   * The first frame in each direction on a link's data connection.
    *
-   * @param trials how many more large frames must go to and fro first. This is one, unless it is 0.
+   * @param trials how many more large frames must be exchanged before the link is up. Unless that
+   *     is 0, this frame is padded to be large.
    */
   record Attach(long session, Heartbeat heartbeat, int trials) implements HandshakeMessage {
     static final int TRIALS_AFTER_A_STALL = 4;
@@ -63,8 +64,10 @@ public sealed interface HandshakeMessage {
     private static final int MORE_BYTES_PER_TRIAL = 1_000;
   }
 
-  /** Opens a visit. The answer is the next frame, and is not a greeting. */
-  record Question(long clusterId, int node, ByteBuffer request) implements HandshakeMessage {}
+  /**
+   * A {@link BootstrapRpc} request. The next frame is the answer, in a format of the caller's own.
+   */
+  record Request(long clusterId, int node, ByteBuffer request) implements HandshakeMessage {}
 
   default ByteBuffer encode() {
     var out = ByteBuffer.allocate(16 << 10).putInt(MAGIC).putShort(VERSION);
@@ -83,7 +86,7 @@ public sealed interface HandshakeMessage {
             trials == 0 ? 0 : Network.LARGE_FRAME_BYTES + trials * Attach.MORE_BYTES_PER_TRIAL,
             out);
       }
-      case Question(long clusterId, int node, ByteBuffer request) ->
+      case Request(long clusterId, int node, ByteBuffer request) ->
           out.put((byte) 2).putLong(clusterId).putInt(node).put(request.duplicate());
     }
     return out.flip();
@@ -104,8 +107,8 @@ public sealed interface HandshakeMessage {
               in.getLong(),
               Heartbeat.decode(in),
               Math.clamp(in.get(), 0, Attach.TRIALS_AFTER_A_STALL));
-      case 2 -> new Question(in.getLong(), in.getInt(), in.slice());
-      default -> throw new IllegalArgumentException("an unknown kind of greeting");
+      case 2 -> new Request(in.getLong(), in.getInt(), in.slice());
+      default -> throw new IllegalArgumentException("an unknown kind of handshake message");
     };
   }
 
@@ -145,15 +148,15 @@ public sealed interface HandshakeMessage {
       founders.add(new Founder(in.getInt(), in.getInt(), address(in)));
     }
     var founding = new Founding(clusterId, List.copyOf(founders));
-    // A node that joins stores this and sends it on, so it must fit in that node's greetings too.
+    // A node that joins stores this and sends it on, so it must fit in that node's hellos too.
     put(ByteBuffer.allocate(MAX_FOUNDING_BYTES), founding);
     return founding;
   }
 
-  private static List<Mark> marks(ByteBuffer in) {
-    var marks = new ArrayList<Mark>();
+  private static List<DurableMark> marks(ByteBuffer in) {
+    var marks = new ArrayList<DurableMark>();
     for (int count = in.get(); count > 0; count--) {
-      marks.add(Mark.decode(in));
+      marks.add(DurableMark.decode(in));
     }
     return marks;
   }

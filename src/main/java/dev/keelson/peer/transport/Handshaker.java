@@ -4,32 +4,50 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
-import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.HandshakeMessage.Attach;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
-import dev.keelson.peer.transport.HandshakeMessage.Question;
+import dev.keelson.peer.transport.HandshakeMessage.Request;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Links that are being opened. The caller and the called exchange a {@link Hello} on the control
- * connection, and each checks the other's marks; then they exchange an {@link Attach} on the data
- * connection. So no vote or acknowledgment comes from a disk that the other end knows to be old.
+ * Opens links. The two nodes exchange a {@link Hello} on the control connection, in which each
+ * shows what it remembers of the other's disk. Then they exchange an {@link Attach} on the data
+ * connection. So no vote or acknowledgment is sent from a disk that the other end knows to have
+ * been rolled back.
  *
- * <p>After a stall, the new data connection must first carry several large frames each way. So
- * while the fault lasts the link stays down, and does not come up only to stall again.
+ * <p>If the last link to a node stalled, the new data connection must first carry several large
+ * frames each way. While the fault lasts the link then stays down, rather than come up and stall
+ * again.
  */
-public final class Handshaker {
+final class Handshaker {
+  /** Takes over the two connections of a handshake that has succeeded. */
+  interface Listener {
+    void established(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first);
+  }
+
   private static final long TIMEOUT_NANOS = Nanos.seconds(2);
-  private static final long RIGHT_OF_WAY_NANOS = Nanos.millis(500);
+  private static final long OWN_DIAL_PRIORITY_NANOS = Nanos.millis(500);
   private static final int MAX_PENDING = 4096;
   private static final int UNKNOWN = -1;
 
   private final Loop loop;
   private final Network network;
-  private final Links links;
+  private final int self;
+  private final HandshakePolicy policy;
+  private final BootstrapRpc bootstrapRpc;
+  private final Supplier<Heartbeat> firstHeartbeat;
+  private final Listener listener;
+
+  /** The nodes whose last link ended in a stall. */
+  private final Set<Integer> stalled = new HashSet<>();
+
+  /** In order of their last progress, so that the first is the next to time out. */
   private final List<Handshake> pending = new ArrayList<>();
 
   private final class Handshake {
@@ -39,7 +57,7 @@ public final class Handshaker {
     int node;
     @Nullable Hello theirs;
     @Nullable FrameChannel data;
-    boolean tried;
+    boolean sentTrials;
 
     Handshake(boolean outgoing, int node, FrameChannel control) {
       this.outgoing = outgoing;
@@ -48,7 +66,7 @@ public final class Handshaker {
       pending.add(this);
     }
 
-    /** Each step that gets through earns the handshake its full time again. */
+    /** Restarts the timeout, after each step that succeeds. */
     void progressed() {
       startedNanos = loop.nanos();
       pending.remove(this);
@@ -56,13 +74,13 @@ public final class Handshaker {
     }
 
     void sendAttach(FrameChannel on, long session, int trials) {
-      tried |= trials > 0;
+      sentTrials |= trials > 0;
       progressed();
-      on.send(new Attach(session, links.heartbeat(0, 0, true), trials).encode());
+      on.send(new Attach(session, firstHeartbeat.get(), trials).encode());
     }
 
     int trialsWanted() {
-      return !tried && links.hasStalled(node) ? Attach.TRIALS_AFTER_A_STALL : 0;
+      return !sentTrials && stalled.contains(node) ? Attach.TRIALS_AFTER_A_STALL : 0;
     }
 
     void abandon() {
@@ -75,28 +93,48 @@ public final class Handshaker {
     }
   }
 
-  public Handshaker(Loop loop, Network network, Links links) {
+  Handshaker(
+      Loop loop,
+      Network network,
+      int self,
+      HandshakePolicy policy,
+      BootstrapRpc bootstrapRpc,
+      Supplier<Heartbeat> firstHeartbeat,
+      Listener listener) {
     this.loop = loop;
     this.network = network;
-    this.links = links;
+    this.self = self;
+    this.policy = policy;
+    this.bootstrapRpc = bootstrapRpc;
+    this.firstHeartbeat = firstHeartbeat;
+    this.listener = listener;
   }
 
-  public boolean isOpening(int node) {
+  void listen() {
+    network.listen(this::accept);
+  }
+
+  /** The next link to the node must show that it carries large frames before it counts as up. */
+  void requireLargeFrameTrials(int node) {
+    stalled.add(node);
+  }
+
+  boolean isOpening(int node) {
     return pending.stream().anyMatch(handshake -> handshake.node == node);
   }
 
-  public void dial(int node, Address address) {
+  void dial(int node, Address address) {
     var handshake = new Handshake(true, node, FrameChannel.dial(network, address));
     long session = loop.random().nextLong() | 1;
     handshake.control.readWith(
         frame -> (Hello) HandshakeMessage.decode(frame),
         hello -> onAnswer(handshake, address, hello),
         handshake::abandon);
-    handshake.control.send(links.hello(session, node).encode());
+    handshake.control.send(policy.hello(session, node).encode());
   }
 
   private void onAnswer(Handshake handshake, Address address, Hello hello) {
-    if (!links.admits(hello) || hello.node() != handshake.node) {
+    if (!policy.admits(hello) || hello.node() != handshake.node) {
       handshake.abandon();
       return;
     }
@@ -116,20 +154,20 @@ public final class Handshaker {
     handshake.sendAttach(data, hello.session(), handshake.trialsWanted());
   }
 
-  public Network.Handler accept(Network.Connection connection) {
+  private Network.Handler accept(Network.Connection connection) {
     if (pending.size() >= MAX_PENDING) {
       pending.getFirst().abandon();
     }
     var handshake = new Handshake(false, UNKNOWN, FrameChannel.accepted(connection));
     handshake.control.readWith(
         HandshakeMessage::decode,
-        greeting -> {
-          switch (greeting) {
+        message -> {
+          switch (message) {
             case Hello hello -> onHello(handshake, hello);
             case Attach attach -> onAttach(handshake, attach);
-            case Question question -> {
+            case Request request -> {
               pending.remove(handshake);
-              links.bootstrapRpc().answer(handshake.control, question);
+              bootstrapRpc.answer(handshake.control, request);
             }
           }
         },
@@ -137,44 +175,49 @@ public final class Handshaker {
     return handshake.control;
   }
 
-  /** Even a caller that is turned down gets an answer, to learn of the cluster or of its marks. */
+  /**
+   * A caller that is refused still gets an answer, from which it may learn which cluster it belongs
+   * to, or that its disk was rolled back.
+   */
   private void onHello(Handshake handshake, Hello hello) {
-    links.bootstrap.calledBy(hello);
-    boolean admitted = links.admits(hello);
+    policy.onCalled(hello);
+    boolean admitted = policy.admits(hello);
     if (hello.session() == HandshakeMessage.NO_SESSION) {
-      onVisit(handshake, hello);
+      onHelloWithoutSession(handshake, hello);
       return;
     }
-    admitted = admitted && links.duplicateIds().admits(hello);
+    admitted = admitted && policy.ownsItsId(hello);
     if (admitted && !yieldsTo(hello.node())) {
       handshake.abandon();
       return;
     }
     handshake.control.readNothing(() -> {}, handshake::abandon);
-    handshake.control.send(links.hello(hello.session(), hello.node()).encode());
+    handshake.control.send(policy.hello(hello.session(), hello.node()).encode());
     if (admitted) {
       handshake.node = hello.node();
       handshake.theirs = hello;
     }
   }
 
-  private void onVisit(Handshake handshake, Hello hello) {
+  /** The caller wants no link, only to know which node and cluster are here. */
+  private void onHelloWithoutSession(Handshake handshake, Hello hello) {
     pending.remove(handshake);
-    links.bootstrapRpc().admit(handshake.control);
-    if (hello.to() != HandshakeMessage.ANY_MEMBER || links.bootstrap.isFounded()) {
-      handshake.control.send(links.hello(HandshakeMessage.NO_SESSION, hello.node()).encode());
+    bootstrapRpc.hold(handshake.control);
+    if (hello.to() != HandshakeMessage.ANY_MEMBER || policy.isBootstrapped()) {
+      handshake.control.send(policy.hello(HandshakeMessage.NO_SESSION, hello.node()).encode());
     }
   }
 
   /**
-   * When two nodes call each other at once, the call of the lower one stands, unless it is stuck.
+   * Whether to accept a call from a node that this node is dialling too. The call made by the lower
+   * node id wins, unless that call has made no progress for a while.
    */
   private boolean yieldsTo(int caller) {
     Handshake own = find(handshake -> handshake.outgoing && handshake.node == caller);
     if (own == null) {
       return true;
     }
-    if (links.self() < caller && loop.nanos() - own.startedNanos < RIGHT_OF_WAY_NANOS) {
+    if (self < caller && loop.nanos() - own.startedNanos < OWN_DIAL_PRIORITY_NANOS) {
       return false;
     }
     own.abandon();
@@ -201,16 +244,17 @@ public final class Handshaker {
     pending.remove(handshake);
     handshake.control.trust();
     data.trust();
-    links.establish(hello, handshake.control, data, attach.heartbeat());
+    stalled.remove(hello.node());
+    listener.established(hello, handshake.control, data, attach.heartbeat());
   }
 
-  public void expire() {
+  void expire() {
     while (!pending.isEmpty() && loop.nanos() - pending.getFirst().startedNanos > TIMEOUT_NANOS) {
       pending.getFirst().abandon();
     }
   }
 
-  public void abandonAll() {
+  void abandonAll() {
     List.copyOf(pending).forEach(Handshake::abandon);
   }
 

@@ -6,16 +6,17 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * One node's sign of life to another, on behalf of every group that they share.
+ * One node's heartbeat to another. It stands for the heartbeats of all the partitions that they
+ * share.
  *
  * @param durablePosition how much of the sender's write-ahead log is fsynced
  * @param sentBytes how many bytes in all it has sent on this link's data connection
  * @param creditLimit how many bytes in all the receiver may have sent on this link
  * @param ceiling the highest term in which the sender can vote
  * @param highestTerm the highest term that it knows of, for others to keep their ceilings above
- * @param wanted whether the sender has a use for the link
+ * @param wanted whether the sender still needs the link
  */
-public record Heartbeat(
+record Heartbeat(
     long durablePosition,
     long sentBytes,
     long creditLimit,

@@ -1,35 +1,48 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.identity.RollbackDetector;
-import dev.keelson.peer.node.Links;
-import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.Network;
+import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import java.nio.ByteBuffer;
 
 /**
  * An open link: a data connection, and a control connection that carries only heartbeats, so that
- * no bulk transfer can delay one. The two stand or fall together: each heartbeat says how much data
- * has been sent, so the receiver can tell when the data connection has stalled.
+ * no bulk transfer can delay one. If either fails, the link is closed. Each heartbeat says how much
+ * data has been sent, so the receiver can tell when the data connection has stalled.
  *
- * <p>Credit is a limit on the bytes sent in all. The receiver keeps it a little ahead of what has
- * arrived, by as much as it can hold without its disk. Only entries wait for credit.
+ * <p>Flow control is by credit: a limit on the total bytes that may be sent on the link. The
+ * receiver keeps the limit ahead of what has arrived, by as much as it can hold in memory if its
+ * disk stops. Only log entries wait for credit.
  */
-public final class Link implements FrameBuilder.Reader, PeerRpc.Path {
+final class Link implements FrameBuilder.Reader {
+  /** What a link needs from the node that it belongs to, and reports to it. */
+  interface Owner {
+    long durablePosition();
+
+    /** How many bytes the other end may send beyond those that have arrived. */
+    long creditShareBytes();
+
+    void onMessage(FrameBuilder.Kind kind, Service service, int call, ByteBuffer bytes);
+
+    /** The other end needs a frame soon, to renew its credit. */
+    void onCreditOwed();
+
+    /** The other end has closed a connection, or has sent something malformed. */
+    void onBroken();
+  }
+
   private static final long SILENCE_NANOS = Nanos.millis(350);
 
   /** TCP sends a lost packet again after 200 ms, so this is more than one unlucky packet. */
   private static final long STALL_NANOS = Nanos.millis(500);
 
-  /** Tells this link from every other that its node has had, in this run or an earlier one. */
-  final long number;
-
-  public final HandshakeMessage.Hello hello;
-  public final int incarnation;
-  private final Links links;
-  private final Peer peer;
+  private final Loop loop;
+  private final Hello hello;
   private final FrameChannel control;
   private final FrameChannel data;
-  private final RollbackDetector.Mark mark;
+  private final Owner owner;
+  private final PeerProgress progress;
   private Heartbeat latest;
   private long heardAtNanos;
   private long sentBytes;
@@ -40,65 +53,84 @@ public final class Link implements FrameBuilder.Reader, PeerRpc.Path {
   private long dataMovedAtNanos;
   private long heartbeatAtNanos;
 
-  public Link(
-      Links links,
-      Peer peer,
-      HandshakeMessage.Hello hello,
+  Link(
+      Loop loop,
+      Hello hello,
       FrameChannel control,
       FrameChannel data,
-      Heartbeat first) {
-    this.links = links;
-    this.peer = peer;
+      Heartbeat first,
+      Owner owner,
+      PeerProgress progress) {
+    this.loop = loop;
+    this.hello = hello;
     this.control = control;
     this.data = data;
-    this.hello = hello;
-    this.incarnation = hello.incarnation();
-    this.mark = links.rollbackDetector.open(hello.node(), hello.incarnation(), hello.boot());
-    this.number = hello.session();
-    this.dataMovedAtNanos = links.loop.nanos();
+    this.owner = owner;
+    this.progress = progress;
+    this.dataMovedAtNanos = loop.nanos();
     this.latest = first;
     onHeartbeat(first);
-    control.readWith(Heartbeat::decode, this::onHeartbeat, () -> links.drop(peer));
-    data.readWith(FrameBuilder::check, this::onData, () -> links.drop(peer));
+    control.readWith(Heartbeat::decode, this::onHeartbeat, owner::onBroken);
+    data.readWith(FrameBuilder::check, this::onData, owner::onBroken);
   }
 
-  public Heartbeat latest() {
+  /** Tells this link from every other that its node has had, in this run or an earlier run. */
+  long session() {
+    return hello.session();
+  }
+
+  /** How the other end introduced itself. */
+  Hello hello() {
+    return hello;
+  }
+
+  Heartbeat lastHeartbeat() {
     return latest;
   }
 
-  long creditBytes() {
-    return sendLimit - sentBytes - peer.batch.sizeBytes();
+  long sentBytes() {
+    return sentBytes;
   }
 
-  public void beat(boolean wanted) {
-    Heartbeat heartbeat = links.heartbeat(sentBytes, receivedBytes, wanted);
+  long receivedBytes() {
+    return receivedBytes;
+  }
+
+  long creditBytes() {
+    return sendLimit - sentBytes;
+  }
+
+  void send(Heartbeat heartbeat) {
     control.send(heartbeat.encode(ByteBuffer.allocate(Heartbeat.BYTES)).flip());
   }
 
-  /** The durable position goes in every frame, so no acknowledgment arrives ahead of its mark. */
-  void send(FrameBuilder batch, long durablePosition) {
-    sentBytes += batch.sizeBytes();
+  /**
+   * Every frame carries this node's durable position. So whoever receives an acknowledgment has
+   * also learned how far the log was durable, and can later prove that the disk was rolled back.
+   */
+  void send(FrameBuilder frame) {
+    sentBytes += frame.sizeBytes();
     receivedWhenGranted = receivedBytes;
-    data.send(batch.seal(durablePosition, receivedBytes + links.creditShareBytes()));
-    batch.clear();
+    data.send(frame.seal(owner.durablePosition(), receivedBytes + owner.creditShareBytes()));
+    frame.clear();
   }
 
   /** Whether the other end may run out of credit before anything else would renew it. */
-  boolean owesCredit() {
-    long shareBytes = links.creditShareBytes();
+  private boolean owesCredit() {
+    long shareBytes = owner.creditShareBytes();
     return shareBytes > 0 && receivedBytes - receivedWhenGranted > shareBytes / 2;
   }
 
   /** Whether the other end has gone silent, or has stopped reading. */
-  public boolean hasFailed(long nowNanos) {
-    return nowNanos - heardAtNanos > SILENCE_NANOS || queuedBytes() > Peers.MAX_QUEUED_BYTES;
+  boolean hasFailed(long nowNanos) {
+    return nowNanos - heardAtNanos > SILENCE_NANOS || queuedBytes() > Network.MAX_QUEUED_BYTES;
   }
 
   /**
    * Whether one of the two connections has stopped while the other goes on. Called each tick. Part
-   * of a frame counts as progress, so a large one on a narrow network is no stall.
+   * of a frame counts as progress, so a large frame on a slow network is not taken for a stall.
    */
-  public boolean hasStalled(long nowNanos) {
+  boolean hasStalled(long nowNanos) {
     if (receivedBytes >= latest.sentBytes() || data.arrivedBytes() != arrivedBytesAtTick) {
       dataMovedAtNanos = nowNanos;
     }
@@ -106,49 +138,51 @@ public final class Link implements FrameBuilder.Reader, PeerRpc.Path {
     return nowNanos - Math.min(dataMovedAtNanos, heartbeatAtNanos) > STALL_NANOS;
   }
 
-  public long queuedBytes() {
+  long queuedBytes() {
     return data.queuedBytes();
   }
 
-  /** This node was not listening for a while, and that is not the other's fault. */
-  public void excuse(long nanos) {
-    // What was read on waking has been timed already, and must not be put into the future.
-    long nowNanos = links.loop.nanos();
+  /**
+   * Discounts time in which this node was paused, so that it is not taken for the peer's silence.
+   */
+  void discountPause(long nanos) {
+    // Frames read since the pause carry the present time already, and must not move beyond it.
+    long nowNanos = loop.nanos();
     heardAtNanos = Math.min(heardAtNanos + nanos, nowNanos);
     dataMovedAtNanos = Math.min(dataMovedAtNanos + nanos, nowNanos);
     heartbeatAtNanos = Math.min(heartbeatAtNanos + nanos, nowNanos);
   }
 
-  public void close() {
+  void close() {
     control.close();
     data.close();
   }
 
   private void onHeartbeat(Heartbeat heartbeat) {
     latest = heartbeat;
-    heartbeatAtNanos = links.loop.nanos();
+    heartbeatAtNanos = loop.nanos();
     header(heartbeat.durablePosition(), heartbeat.creditLimit());
-    links.ceiling().sawTerm(heartbeat.highestTerm());
+    progress.onHighestTerm(heartbeat.highestTerm());
   }
 
   private void onData(ByteBuffer frame) {
     receivedBytes += frame.remaining() - FrameBuilder.FRAME_HEADER_BYTES;
     FrameBuilder.read(frame, this);
     if (owesCredit()) {
-      links.rpc().flushSoon(peer);
+      owner.onCreditOwed();
     }
   }
 
   @Override
   public void header(long durablePosition, long creditLimit) {
-    heardAtNanos = links.loop.nanos();
+    heardAtNanos = loop.nanos();
     sendLimit = creditLimit;
-    links.rollbackDetector.heard(mark, durablePosition);
+    progress.onDurablePosition(durablePosition);
   }
 
   @Override
   public boolean message(FrameBuilder.Kind kind, Service service, int call, ByteBuffer bytes) {
-    links.rpc().deliver(peer, kind, service, call, bytes);
+    owner.onMessage(kind, service, call, bytes);
     return data.isOpen();
   }
 }

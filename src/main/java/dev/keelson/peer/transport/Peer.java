@@ -2,43 +2,74 @@ package dev.keelson.peer.transport;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Another node that this one has a use for, or that has a use for this one. */
-public final class Peer {
+/**
+ * Another node to which a link is up or wanted. It outlives any one link, and holds the messages
+ * that are waiting to be sent.
+ */
+final class Peer {
+  /** A link that no service keeps is wanted for this long after its last use. */
   private static final long IDLE_NANOS = Nanos.seconds(10);
+
   private static final long FIRST_REDIAL_NANOS = Nanos.millis(20);
   private static final long LAST_REDIAL_NANOS = Nanos.millis(300);
+  private static final int FULL_FRAME_BYTES = 256 << 10;
 
-  public final int node;
-  public final FrameBuilder batch = new FrameBuilder();
-  public final Set<Service> keptFor = EnumSet.noneOf(Service.class);
-  public @Nullable Link link;
-  boolean flushDue;
-
-  /** When the oldest message in the batch began to wait for a link. */
-  public long waitingSinceNanos;
-
+  private final int node;
+  private final FrameBuilder unsent = new FrameBuilder();
+  private final Set<Service> keptFor = EnumSet.noneOf(Service.class);
+  private @Nullable Link link;
+  private boolean flushDue;
+  private long unsentSinceNanos;
   private long wantedUntilNanos;
   private long redialAtNanos;
   private long redialNanos = FIRST_REDIAL_NANOS;
 
-  public Peer(int node) {
+  Peer(int node) {
     this.node = node;
   }
 
-  public void used(long nowNanos) {
+  int node() {
+    return node;
+  }
+
+  @Nullable Link link() {
+    return link;
+  }
+
+  void setLink(@Nullable Link newLink) {
+    link = newLink;
+    if (newLink != null) {
+      redialNanos = FIRST_REDIAL_NANOS;
+    }
+  }
+
+  void keepFor(Service service) {
+    keptFor.add(service);
+  }
+
+  void stopKeepingFor(Service service) {
+    keptFor.remove(service);
+  }
+
+  boolean isKept() {
+    return !keptFor.isEmpty();
+  }
+
+  void used(long nowNanos) {
     wantedUntilNanos = nowNanos + IDLE_NANOS;
   }
 
-  public boolean isWanted(long nowNanos) {
-    return !keptFor.isEmpty() || nowNanos < wantedUntilNanos;
+  boolean isWanted(long nowNanos) {
+    return isKept() || nowNanos < wantedUntilNanos;
   }
 
-  /** Whether it is time to call again. Each attempt puts the next one further off. */
-  public boolean takeTurnToDial(Loop loop) {
+  /** Whether it is time to dial again. If so, the next attempt is put off for longer. */
+  boolean tryStartDial(Loop loop) {
     if (loop.nanos() < redialAtNanos) {
       return false;
     }
@@ -47,9 +78,54 @@ public final class Peer {
     return true;
   }
 
-  public void linked(Link opened) {
-    link = opened;
+  /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
+  ByteBuffer add(FrameBuilder.Kind kind, Service service, int call, int length, long nowNanos) {
+    if (unsent.sizeBytes() == 0) {
+      unsentSinceNanos = nowNanos;
+    }
+    return unsent.add(kind, service, call, length);
+  }
 
-    redialNanos = FIRST_REDIAL_NANOS;
+  int unsentBytes() {
+    return unsent.sizeBytes();
+  }
+
+  /** When the oldest unsent message was added. */
+  long unsentSinceNanos() {
+    return unsentSinceNanos;
+  }
+
+  void discardUnsent() {
+    unsent.clear();
+  }
+
+  /** Returns false if the peer was already due to be flushed. */
+  boolean markFlushDue() {
+    boolean wasDue = flushDue;
+    flushDue = true;
+    return !wasDue;
+  }
+
+  /** Sends the unsent messages as one frame, if the link is up. An empty frame renews credit. */
+  void flush() {
+    flushDue = false;
+    if (link != null) {
+      link.send(unsent);
+    }
+  }
+
+  /** Sends a frame that has grown large without waiting for the cycle to end. */
+  void sendIfFull() {
+    if (link != null && unsent.sizeBytes() >= FULL_FRAME_BYTES) {
+      link.send(unsent);
+    }
+  }
+
+  long creditBytes() {
+    return link == null ? 0 : link.creditBytes() - unsent.sizeBytes();
+  }
+
+  long queuedBytes() {
+    return link == null ? 0 : link.queuedBytes();
   }
 }

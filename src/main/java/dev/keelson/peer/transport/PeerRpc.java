@@ -1,9 +1,7 @@
 package dev.keelson.peer.transport;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.FrameBuilder.Kind;
-import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -11,19 +9,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects a cycle's messages into one frame for each node, and hands out those that arrive.
  *
- * <p>Whoever takes messages, requests or replies gives a decoder and a handler. The decoder reads
- * and validates all that the handler will rely on, and changes no state. If it throws, the input is
- * malformed, and the link is closed. If the handler throws, that is a bug, and the node stops. What
- * is decoded may share the bytes that it came in, which are valid until the handler returns.
+ * <p>Code that receives messages, requests or replies supplies a decoder and a handler. The decoder
+ * reads and validates all that the handler will rely on, and changes no state. If it throws, the
+ * input is malformed, and the link is closed. If the handler throws, that is a bug, and the node
+ * stops. What is decoded may share the bytes that it came in, which are valid until the handler
+ * returns.
  */
 public final class PeerRpc {
   /** A link, or a route through a third node. */
-  public sealed interface Path permits Link, Relays.Route {}
+  public sealed interface Path permits Direct, Relays.Route {}
+
+  private record Direct(Link link) implements Path {}
 
   /** Takes one-way messages. */
   public interface Receiver<T> {
@@ -36,25 +38,25 @@ public final class PeerRpc {
   }
 
   private static final int MAX_WAITING_BYTES = 4 << 20;
-  private static final int FULL_BATCH_BYTES = 256 << 10;
 
   private final PendingCalls calls = new PendingCalls();
   private final Map<Service, Receiver<ByteBuffer>> receivers = new EnumMap<>(Service.class);
   private final Map<Service, Responder<ByteBuffer>> responders = new EnumMap<>(Service.class);
   private final Loop loop;
-  private final Store store;
-  private final Links links;
+  private final PeerTable table;
+  private final IntPredicate reach;
   private final Relays relays;
   private final List<Peer> dueForFlush = new ArrayList<>();
   private final Runnable flush = this::flush;
   private Runnable beforeFlush = () -> {};
   private boolean flushScheduled;
 
-  public PeerRpc(Loop loop, Store store, Links links) {
+  /** {@code reach} says whether a node's link is up, and starts to open it if it is not. */
+  PeerRpc(Loop loop, PeerTable table, IntPredicate reach) {
     this.loop = loop;
-    this.store = store;
-    this.links = links;
-    relays = new Relays(loop, links, this);
+    this.table = table;
+    this.reach = reach;
+    relays = new Relays(loop, table, reach, this);
   }
 
   public <T> void receive(Service service, Function<ByteBuffer, T> decoder, Receiver<T> receiver) {
@@ -75,12 +77,12 @@ public final class PeerRpc {
   }
 
   /**
-   * Copies a message into this cycle's batch for {@code node}. If the link is down it is opened,
+   * Copies a message into this cycle's frame for {@code node}. If the link is down it is opened,
    * and a bounded number of bytes wait for it, briefly.
    */
   public void send(int node, Service service, ByteBuffer message) {
-    if (admits(node, message)) {
-      add(links.peer(node), Kind.MESSAGE, service, 0, message);
+    if (canQueue(node, message)) {
+      add(table.peer(node), Kind.MESSAGE, service, 0, message);
     }
   }
 
@@ -88,7 +90,7 @@ public final class PeerRpc {
    * As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up.
    */
   public ByteBuffer compose(int node, Service service, int length) {
-    return add(links.peer(node), Kind.MESSAGE, service, 0, length);
+    return add(table.peer(node), Kind.MESSAGE, service, 0, length);
   }
 
   /**
@@ -103,56 +105,56 @@ public final class PeerRpc {
       long timeoutNanos,
       Function<ByteBuffer, T> decoder,
       Consumer<@Nullable T> done) {
-    if (node != links.self()
+    if (node != table.self()
         && Relays.RELAYED.contains(service)
         && pathTo(node) instanceof Relays.Route route) {
       relays.call(route, node, service, request, timeoutNanos, decoder, done);
       return;
     }
     int id = calls.add(node, loop.nanos() + timeoutNanos, decoder, done);
-    if (node == links.self()) {
+    if (node == table.self()) {
       ByteBuffer copy = copyOf(request);
       loop.atCycleEnd(() -> respond(node, service, copy, reply -> answerLater(id, copyOf(reply))));
-    } else if (admits(node, request)) {
-      add(links.peer(node), Kind.CALL, service, id, request);
+    } else if (canQueue(node, request)) {
+      add(table.peer(node), Kind.CALL, service, id, request);
     } else {
       answerLater(id, null);
     }
   }
 
   /**
-   * The way that a call to another node would take now, or null if there is none yet; one is then
-   * looked for. Calls keep their order for as long as the paths that they take are equal.
+   * The way that a call to another node would take now, or null if there is none yet; a relay is
+   * then looked for. Calls keep their order for as long as the paths that they take are equal.
    */
   public @Nullable Path pathTo(int node) {
-    return links.reach(node) ? links.link(node) : relays.routeTo(node);
+    Link link = reach.test(node) ? table.link(node) : null;
+    return link != null ? new Direct(link) : relays.routeTo(node);
   }
 
   /** Whether a route has turned up for calls that are waiting for the node's link. */
-  public boolean hasFoundRouteTo(int node) {
+  boolean hasFoundRouteTo(int node) {
     return relays.isSought(node) && relays.routeTo(node) != null;
   }
 
   /** The node has a link again, or is no longer wanted. */
-  public void forgetRouteTo(int node) {
+  void forgetRouteTo(int node) {
     relays.forget(node);
   }
 
-  private boolean admits(int node, ByteBuffer message) {
-    return node != links.self()
-        && (links.reach(node)
-            || links.peer(node).batch.sizeBytes() + message.remaining() <= MAX_WAITING_BYTES);
+  private boolean canQueue(int node, ByteBuffer message) {
+    return node != table.self()
+        && (reach.test(node)
+            || table.peer(node).unsentBytes() + message.remaining() <= MAX_WAITING_BYTES);
   }
 
-  /** How many more bytes of entries a node will take. One entry may overdraw it. */
+  /** How many more bytes of log entries a node will take. The last entry sent may exceed this. */
   public long creditBytes(int node) {
-    Link link = links.link(node);
-    return link == null ? 0 : link.creditBytes();
+    return table.isUp(node) ? table.peer(node).creditBytes() : 0;
   }
 
   /** The bytes for a node that its socket has not taken yet. */
   public long queuedBytes(int node) {
-    Link link = links.link(node);
+    Link link = table.link(node);
     return link == null ? 0 : link.queuedBytes();
   }
 
@@ -168,9 +170,8 @@ public final class PeerRpc {
     }
   }
 
-  public void flushSoon(Peer peer) {
-    if (!peer.flushDue) {
-      peer.flushDue = true;
+  void flushSoon(Peer peer) {
+    if (peer.markFlushDue()) {
       dueForFlush.add(peer);
       flushSoon();
     }
@@ -178,14 +179,9 @@ public final class PeerRpc {
 
   /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
   private ByteBuffer add(Peer peer, Kind kind, Service service, int call, int length) {
-    if (peer.link != null && peer.batch.sizeBytes() >= FULL_BATCH_BYTES) {
-      peer.link.send(peer.batch, store.durablePosition());
-    }
-    if (peer.batch.sizeBytes() == 0) {
-      peer.waitingSinceNanos = loop.nanos();
-    }
+    peer.sendIfFull();
     flushSoon(peer);
-    return peer.batch.add(kind, service, call, length);
+    return peer.add(kind, service, call, length, loop.nanos());
   }
 
   private void add(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {
@@ -196,21 +192,18 @@ public final class PeerRpc {
     beforeFlush.run();
     flushScheduled = false;
     for (Peer peer : dueForFlush) {
-      peer.flushDue = false;
-      if (peer.link != null) {
-        peer.link.send(peer.batch, store.durablePosition());
-      }
+      peer.flush();
     }
     dueForFlush.clear();
   }
 
   /** Drops what has not been sent to the peer, and fails the calls that it has not answered. */
-  public void abandon(Peer peer) {
-    peer.batch.clear();
-    calls.failTo(peer.node);
+  void abandon(Peer peer) {
+    peer.discardUnsent();
+    calls.failTo(peer.node());
   }
 
-  public void expireCalls(long nowNanos) {
+  void expireCalls(long nowNanos) {
     calls.expire(nowNanos);
   }
 
@@ -220,17 +213,17 @@ public final class PeerRpc {
 
   void deliver(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {
     switch (kind) {
-      case MESSAGE -> receivers.getOrDefault(service, (_, _) -> {}).received(peer.node, bytes);
+      case MESSAGE -> receivers.getOrDefault(service, (_, _) -> {}).received(peer.node(), bytes);
       case REPLY -> calls.answer(call, bytes);
       case CALL -> {
-        Link link = peer.link;
+        Link link = peer.link();
         Consumer<ByteBuffer> reply =
             answer -> {
-              if (link != null && link.equals(peer.link)) {
+              if (link != null && link.equals(peer.link())) {
                 add(peer, Kind.REPLY, service, call, answer);
               }
             };
-        respond(peer.node, service, bytes, reply);
+        respond(peer.node(), service, bytes, reply);
       }
     }
   }

@@ -2,7 +2,6 @@ package dev.keelson.peer.transport;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.peer.node.Links;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * a link: its calls arrive in order, and none arrives behind one that was lost.
  */
 final class Relays {
-  /** Long enough for a link that is merely being opened. */
+  /** No route is sought sooner, since the direct link may simply still be opening. */
   private static final long SEARCH_AFTER_NANOS = Nanos.millis(200);
 
   private static final long SEARCH_GAP_NANOS = Nanos.millis(100);
@@ -32,13 +32,16 @@ final class Relays {
 
   private static final long NO_LINK = 0;
 
-  /** The callers of these either keep their order by {@link PeerRpc#pathTo}, or need none. */
+  /**
+   * The services that may be relayed. Their callers keep order through {@link PeerRpc#pathTo}, or
+   * need no order.
+   */
   static final Set<Service> RELAYED = EnumSet.of(Service.FORWARD, Service.READ, Service.CONTROLLER);
 
   private static final List<Service> SERVICES = List.of(Service.values());
 
   /** The third node, and its link to the target. */
-  record Route(int via, long linkNumber) implements PeerRpc.Path {}
+  record Route(int via, long session) implements PeerRpc.Path {}
 
   private static final class Search {
     @Nullable Route route;
@@ -47,12 +50,12 @@ final class Relays {
   }
 
   private record Relayed(
-      int target, long linkNumber, Service service, long timeoutNanos, ByteBuffer request) {
+      int target, long session, Service service, long timeoutNanos, ByteBuffer request) {
     static final int HEADER_BYTES = 21;
 
     ByteBuffer encode() {
       var out = ByteBuffer.allocate(HEADER_BYTES + request.remaining());
-      out.putInt(target).putLong(linkNumber).put((byte) service.ordinal()).putLong(timeoutNanos);
+      out.putInt(target).putLong(session).put((byte) service.ordinal()).putLong(timeoutNanos);
       return out.put(request.duplicate()).flip();
     }
 
@@ -62,19 +65,21 @@ final class Relays {
   }
 
   private final Loop loop;
-  private final Links links;
+  private final PeerTable table;
+  private final IntPredicate reach;
   private final PeerRpc rpc;
   private final Map<Integer, Search> searches = new HashMap<>();
 
-  Relays(Loop loop, Links links, PeerRpc rpc) {
+  Relays(Loop loop, PeerTable table, IntPredicate reach, PeerRpc rpc) {
     this.loop = loop;
-    this.links = links;
+    this.table = table;
+    this.reach = reach;
     this.rpc = rpc;
     rpc.respond(Service.FIND_ROUTE, ByteBuffer::getInt, (_, target, reply) -> offer(target, reply));
     rpc.respond(Service.RELAY, Relayed::decode, (_, call, reply) -> relay(call, reply));
   }
 
-  /** The route to a node whose link is down. If none is known, this looks for one for next time. */
+  /** The route to a node whose link is down. If none is known, starts a search and returns null. */
   @Nullable Route routeTo(int target) {
     Search search = searches.get(target);
     if (search == null) {
@@ -82,7 +87,7 @@ final class Relays {
       search.askAtNanos = loop.nanos() + SEARCH_AFTER_NANOS;
       searches.put(target, search);
     }
-    if (search.route != null && !links.isUp(search.route.via)) {
+    if (search.route != null && !table.isUp(search.route.via)) {
       search.route = null;
     }
     if (search.route == null && loop.nanos() >= search.askAtNanos) {
@@ -108,21 +113,22 @@ final class Relays {
   }
 
   private void ask(int target, Search search) {
-    // If no peer knows a way, other nodes may. Links to them are opened ever more seldom.
+    // If no linked node reaches the target, other nodes may. Try those in rounds 4, 8, 16 and so
+    // on.
     if (++search.rounds > 2 && Integer.bitCount(search.rounds) == 1) {
-      someOf(links.known().stream().filter(node -> !links.isUp(node)).toList())
-          .forEach(links::reach);
+      someOf(table.known().stream().filter(node -> !table.isUp(node)).toList())
+          .forEach(reach::test);
     }
-    for (int via : someOf(links.up())) {
+    for (int via : someOf(table.up())) {
       rpc.call(
           via,
           Service.FIND_ROUTE,
           ByteBuffer.allocate(Integer.BYTES).putInt(0, target),
           SEARCH_TIMEOUT_NANOS,
           ByteBuffer::getLong,
-          linkNumber -> {
-            if (search.route == null && linkNumber != null && linkNumber != NO_LINK) {
-              search.route = new Route(via, linkNumber);
+          session -> {
+            if (search.route == null && session != null && session != NO_LINK) {
+              search.route = new Route(via, session);
             }
           });
     }
@@ -140,7 +146,7 @@ final class Relays {
     rpc.<List<T>>call(
         route.via,
         Service.RELAY,
-        new Relayed(target, route.linkNumber, service, timeoutNanos, request).encode(),
+        new Relayed(target, route.session, service, timeoutNanos, request).encode(),
         timeoutNanos,
         in -> in.get() == 0 ? List.of() : List.of(decoder.apply(in.slice())),
         reply -> {
@@ -154,13 +160,14 @@ final class Relays {
   }
 
   private void offer(int target, Consumer<ByteBuffer> reply) {
-    Link link = links.knows(target) && links.reach(target) ? links.link(target) : null;
-    reply.accept(ByteBuffer.allocate(Long.BYTES).putLong(0, link == null ? NO_LINK : link.number));
+    Link link = table.knows(target) && reach.test(target) ? table.link(target) : null;
+    reply.accept(
+        ByteBuffer.allocate(Long.BYTES).putLong(0, link == null ? NO_LINK : link.session()));
   }
 
   private void relay(Relayed call, Consumer<ByteBuffer> reply) {
-    Link link = links.link(call.target);
-    if (link == null || link.number != call.linkNumber) {
+    Link link = table.link(call.target);
+    if (link == null || link.session() != call.session) {
       reply.accept(ByteBuffer.allocate(1));
       return;
     }

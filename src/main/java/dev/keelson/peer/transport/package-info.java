@@ -1,4 +1,9 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * Owns the connections between nodes: handshakes, heartbeats, flow control, frames and calls.
+ * {@link dev.keelson.peer.transport.LinkManager} opens and watches the links, and {@link
+ * dev.keelson.peer.transport.PeerRpc} sends over them. The layer above decides who may have a link,
+ * through {@link dev.keelson.peer.transport.HandshakePolicy}. Runs on the node's loop.
+ */
 @NullMarked
 package dev.keelson.peer.transport;
 

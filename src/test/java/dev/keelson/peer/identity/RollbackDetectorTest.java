@@ -3,7 +3,7 @@ package dev.keelson.peer.identity;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keelson.peer.identity.RollbackDetector.Mark;
+import dev.keelson.peer.DurableMark;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.store.disk.SimDisk;
@@ -22,7 +22,7 @@ class RollbackDetectorTest {
     loop.execute(() -> firstRun.recordBoot(() -> {}));
     scheduler.runFor(seconds(1));
     var peer = new RollbackDetector(2, loop, storeOf(2));
-    Mark mark = peer.open(1, store.incarnation(), firstRun.boot());
+    DurableMark mark = peer.open(1, store.incarnation(), firstRun.boot());
     var secondRun = new RollbackDetector(1, loop, store);
     peer.heard(mark, store.durablePosition());
     assertThat(secondRun.provesLoss(mark)).isFalse();

@@ -1,7 +1,7 @@
 package dev.keelson.peer.transport;
 
 import dev.keelson.peer.Address;
-import dev.keelson.peer.identity.RollbackDetector.Boot;
+import dev.keelson.peer.Boot;
 import java.nio.ByteBuffer;
 import java.util.List;
 

@@ -1,0 +1,62 @@
+package dev.keelson.peer;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The highest position up to which a node has said that its write-ahead log is durable, during one
+ * run on one disk. Peers remember it and show it to that node in each handshake, so that the node
+ * finds out if its disk has been rolled back.
+ */
+public final class DurableMark {
+  public static final int BYTES = 32;
+
+  private final int node;
+  private final int incarnation;
+  private final Boot boot;
+  private long position;
+
+  public DurableMark(int node, int incarnation, Boot boot, long position) {
+    this.node = node;
+    this.incarnation = incarnation;
+    this.boot = boot;
+    this.position = position;
+  }
+
+  public int node() {
+    return node;
+  }
+
+  public int incarnation() {
+    return incarnation;
+  }
+
+  public Boot boot() {
+    return boot;
+  }
+
+  public long position() {
+    return position;
+  }
+
+  /** Returns whether the mark has moved. It never moves back. */
+  public boolean advanceTo(long heardPosition) {
+    if (heardPosition <= position) {
+      return false;
+    }
+    position = heardPosition;
+    return true;
+  }
+
+  public void encode(ByteBuffer out) {
+    out.putInt(node)
+        .putInt(incarnation)
+        .putLong(boot.number())
+        .putLong(boot.id())
+        .putLong(position);
+  }
+
+  public static DurableMark decode(ByteBuffer in) {
+    return new DurableMark(
+        in.getInt(), in.getInt(), new Boot(in.getLong(), in.getLong()), in.getLong());
+  }
+}

@@ -1,0 +1,244 @@
+package dev.keelson.peer.identity;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.peer.Address;
+import dev.keelson.peer.DurableMark;
+import dev.keelson.peer.Founding;
+import dev.keelson.peer.PeerSettings;
+import dev.keelson.peer.transport.BootstrapRpc;
+import dev.keelson.peer.transport.HandshakeMessage;
+import dev.keelson.peer.transport.HandshakeMessage.Hello;
+import dev.keelson.peer.transport.HandshakePolicy;
+import dev.keelson.peer.transport.LinkManager;
+import dev.keelson.peer.transport.PeerProgress;
+import dev.keelson.peer.transport.PeerTable;
+import dev.keelson.store.Store;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Who this node is, and whether it may vote. It joins the checks of this package into the answers
+ * that the transport needs during a handshake and for each heartbeat.
+ *
+ * <p>A node's <i>incarnation</i> names the contents of its disk. When the disk turns out to have
+ * lost writes, the node takes a new incarnation, and every partition treats it as a new member that
+ * has promised nothing.
+ */
+public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity {
+  /** Changes of identity that the links must act on. */
+  public interface Listener {
+    /** Peers should be told, since this node can now vote in higher terms. */
+    void onCeilingRaised();
+
+    /** Every link must be closed, since it was opened under the incarnation that is ending. */
+    void onIncarnationEnding();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
+
+  private final Store store;
+  private final PeerSettings settings;
+  private final PeerTable table;
+  private final Listener listener;
+  private final RollbackDetector rollbackDetector;
+  private final RestartWait restartWait;
+  private final TermCeiling ceiling;
+  private final Bootstrap bootstrap;
+  private final DuplicateIds duplicateIds;
+  private final RecoveryFence fence = new RecoveryFence();
+  private Runnable onNewIncarnation = () -> {};
+  private boolean renewing;
+
+  /** Must be the first thing to write to the store. */
+  public NodeIdentity(
+      Loop loop,
+      Store store,
+      PeerSettings settings,
+      PeerTable table,
+      BootstrapRpc bootstrapRpc,
+      Listener listener) {
+    this.store = store;
+    this.settings = settings;
+    this.table = table;
+    this.listener = listener;
+    rollbackDetector = new RollbackDetector(settings.node(), loop, store);
+    restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
+    ceiling = new TermCeiling(store, listener::onCeilingRaised);
+    IntFunction<Hello> helloTo = to -> hello(HandshakeMessage.NO_SESSION, to);
+    bootstrap = new Bootstrap(loop, bootstrapRpc, store, settings, helloTo);
+    duplicateIds =
+        new DuplicateIds(
+            loop,
+            settings,
+            rollbackDetector.boot(),
+            table,
+            bootstrapRpc,
+            helloTo,
+            bootstrap::isInSameCluster);
+    bootstrap.whenFounded(this::onFounded);
+  }
+
+  /**
+   * Records this run on disk. Once that is durable, runs {@code listen} and looks for the cluster.
+   */
+  public void start(Runnable listen) {
+    ceiling.sawTerm(ceiling.bootTerm());
+    rollbackDetector.recordBoot(
+        () -> {
+          listen.run();
+          bootstrap.start();
+        });
+  }
+
+  private void onFounded(Founding founding) {
+    restartWait.begin();
+    duplicateIds.checkOwnId(founding);
+    founding
+        .founders()
+        .forEach(founder -> table.locateIfUnknown(founder.node(), founder.address()));
+  }
+
+  public int incarnation() {
+    return store.incarnation();
+  }
+
+  public boolean isFirstRun() {
+    return rollbackDetector.isFirstRun();
+  }
+
+  public TermCeiling ceiling() {
+    return ceiling;
+  }
+
+  public RestartWait restartWait() {
+    return restartWait;
+  }
+
+  public RecoveryFence recoveryFence() {
+    return fence;
+  }
+
+  public DuplicateIds duplicateIds() {
+    return duplicateIds;
+  }
+
+  public void whenFounded(Consumer<Founding> callback) {
+    bootstrap.whenFounded(callback);
+  }
+
+  public List<Address> seeds() {
+    return bootstrap.seeds();
+  }
+
+  /** Saves what this node has heard of its peers' durable positions. */
+  public void saveMarks() {
+    rollbackDetector.save();
+  }
+
+  /** Sets what runs once a new incarnation is durable. */
+  public void onNewIncarnation(Runnable callback) {
+    onNewIncarnation = callback;
+  }
+
+  /** Drops every link, and goes on as a node that has promised nothing. The data is kept. */
+  public void renewIncarnation() {
+    if (renewing) {
+      return;
+    }
+    renewing = true;
+    listener.onIncarnationEnding();
+    store.renewIncarnation(
+        () -> {
+          renewing = false;
+          restartWait.onNewIncarnation();
+          onNewIncarnation.run();
+        });
+  }
+
+  @Override
+  public Hello hello(long session, int to) {
+    return new Hello(
+        session,
+        settings.node(),
+        to,
+        incarnation(),
+        rollbackDetector.boot(),
+        settings.address(),
+        bootstrap.seedsHash(),
+        bootstrap.founding(),
+        fence.lastRecoveryVersion(),
+        rollbackDetector.marksOf(to));
+  }
+
+  @Override
+  public void onCalled(Hello caller) {
+    bootstrap.calledBy(caller);
+  }
+
+  @Override
+  public boolean isBootstrapped() {
+    return bootstrap.isFounded();
+  }
+
+  @Override
+  public boolean mayDial() {
+    return bootstrap.isFounded() && !renewing;
+  }
+
+  /** This is also where the node finds out that its own disk has lost writes. */
+  @Override
+  public boolean admits(Hello hello) {
+    if (!bootstrap.isInSameCluster(hello) || hello.node() == settings.node() || renewing) {
+      return false;
+    }
+    if (hello.marks().stream().noneMatch(rollbackDetector::provesLoss)) {
+      return true;
+    }
+    LOG.warn(
+        "node {} remembers writes that this disk no longer has: rejoining every partition as a learner",
+        hello.node());
+    renewIncarnation();
+    return false;
+  }
+
+  @Override
+  public boolean ownsItsId(Hello caller) {
+    return duplicateIds.admits(caller);
+  }
+
+  @Override
+  public long votingCeiling() {
+    boolean mayVote = restartWait.hasWaitedForReachablePeers() && fence.allowsVotes() && !renewing;
+    return mayVote ? ceiling.durable() : -1;
+  }
+
+  @Override
+  public long highestTerm() {
+    return ceiling.highestTerm();
+  }
+
+  @Override
+  public PeerProgress onLinkUp(Hello hello) {
+    fence.linkUp(hello.node(), hello.lastRecoveryVersion());
+    DurableMark mark = rollbackDetector.open(hello.node(), hello.incarnation(), hello.boot());
+    return new PeerProgress() {
+      @Override
+      public void onDurablePosition(long position) {
+        rollbackDetector.heard(mark, position);
+      }
+
+      @Override
+      public void onHighestTerm(long term) {
+        ceiling.sawTerm(term);
+      }
+    };
+  }
+
+  @Override
+  public void onLinkDown(int node) {
+    fence.linkDown(node);
+  }
+}

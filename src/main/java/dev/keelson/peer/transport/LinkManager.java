@@ -1,0 +1,286 @@
+package dev.keelson.peer.transport;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.Address;
+import dev.keelson.peer.Network;
+import dev.keelson.peer.health.DiskHealth;
+import dev.keelson.peer.transport.HandshakeMessage.Hello;
+import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens the links that are wanted, sends heartbeats on them, and closes those that fail or fall
+ * idle.
+ */
+public final class LinkManager {
+
+  /** The node's identity, as far as it concerns links that are up. */
+  public interface Identity {
+    /** The highest term in which this node can vote, or -1 if it cannot vote now. */
+    long votingCeiling();
+
+    /** The highest term that this node knows of, in any partition. */
+    long highestTerm();
+
+    /** Called before anything is read from a new link. Returns who takes the peer's reports. */
+    PeerProgress onLinkUp(Hello hello);
+
+    void onLinkDown(int node);
+  }
+
+  /** Hears of each link that comes up or goes down, after the transport has dealt with it. */
+  public interface Listener {
+    void up(int node);
+
+    void down(int node);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(LinkManager.class);
+  private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
+  private static final long MAX_CREDIT_BYTES = 8 << 20;
+
+  private final Loop loop;
+  private final Store store;
+  private final PeerTable table;
+  private final HandshakePolicy policy;
+  private final Identity identity;
+  private final DiskHealth health;
+  private final Handshaker handshaker;
+  private final PeerRpc rpc;
+  private final List<Listener> listeners = new ArrayList<>();
+  private boolean probeDue;
+
+  public LinkManager(
+      Loop loop,
+      Network network,
+      Store store,
+      PeerTable table,
+      BootstrapRpc bootstrapRpc,
+      HandshakePolicy policy,
+      Identity identity,
+      DiskHealth health) {
+    this.loop = loop;
+    this.store = store;
+    this.table = table;
+    this.policy = policy;
+    this.identity = identity;
+    this.health = health;
+    handshaker =
+        new Handshaker(
+            loop,
+            network,
+            table.self(),
+            policy,
+            bootstrapRpc,
+            () -> heartbeat(0, 0, true),
+            this::establish);
+    rpc = new PeerRpc(loop, table, this::reach);
+    rpc.respond(
+        Service.PROBE, ByteBuffer::remaining, (_, _, reply) -> reply.accept(largeMessage()));
+  }
+
+  /** Starts to accept connections from other nodes. */
+  public void listen() {
+    handshaker.listen();
+  }
+
+  public PeerRpc rpc() {
+    return rpc;
+  }
+
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  /** Keeps links to these nodes, in place of the nodes that {@code service} named before. */
+  public void keep(Service service, Set<Integer> nodes) {
+    table.all().forEach(peer -> peer.stopKeepingFor(service));
+    for (int node : new TreeSet<>(nodes)) {
+      if (node != table.self()) {
+        Peer peer = table.peer(node);
+        peer.keepFor(service);
+        open(peer);
+      }
+    }
+  }
+
+  /** Whether the link is up. If it is not, it is opened for next time. */
+  public boolean reach(int node) {
+    Peer peer = table.peer(node);
+    peer.used(loop.nanos());
+    open(peer);
+    return peer.link() != null;
+  }
+
+  /** Closes every link, including those that are still being opened. */
+  public void closeAll() {
+    handshaker.abandonAll();
+    table.all().forEach(this::drop);
+  }
+
+  /**
+   * Checks every link, handshake and call for a timeout.
+   *
+   * @param lateNanos how much later than planned this tick is, because the node was paused or busy
+   */
+  public void tick(long nowNanos, long lateNanos) {
+    table.all().forEach(peer -> watch(peer, nowNanos, lateNanos));
+    handshaker.expire();
+    rpc.expireCalls(nowNanos);
+  }
+
+  public void sendHeartbeats() {
+    for (Peer peer : table.all()) {
+      Link link = peer.link();
+      if (link != null) {
+        link.send(heartbeat(link.sentBytes(), link.receivedBytes(), peer.isWanted(loop.nanos())));
+      }
+    }
+  }
+
+  /**
+   * After a link has been lost, sends a large message each way on all the others. A fault that
+   * drops large packets may affect those links too, and would go unnoticed while they carry only
+   * small messages. The probe finds it on all links at once, rather than on one after another.
+   */
+  public void probeIfDue() {
+    if (!probeDue) {
+      return;
+    }
+    probeDue = false;
+    for (int node : table.up()) {
+      rpc.call(
+          node, Service.PROBE, largeMessage(), WAIT_FOR_LINK_NANOS, ByteBuffer::remaining, _ -> {});
+    }
+  }
+
+  private static ByteBuffer largeMessage() {
+    return ByteBuffer.allocate(Network.LARGE_FRAME_BYTES);
+  }
+
+  private void open(Peer peer) {
+    if (peer.link() == null && policy.mayDial()) {
+      Address address = table.addressOf(peer.node());
+      if (address != null && !handshaker.isOpening(peer.node()) && peer.tryStartDial(loop)) {
+        handshaker.dial(peer.node(), address);
+      }
+    }
+  }
+
+  private void establish(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first) {
+    int node = hello.node();
+    Peer peer = table.peer(node);
+    drop(peer);
+
+    PeerProgress progress = identity.onLinkUp(hello);
+    table.locate(node, hello.address());
+    table.setLink(peer, new Link(loop, hello, control, data, first, new LinkOwner(peer), progress));
+    rpc.forgetRouteTo(node);
+    rpc.flushSoon(peer);
+    listeners.forEach(listener -> listener.up(node));
+  }
+
+  private void drop(Peer peer) {
+    Link link = peer.link();
+    if (link != null) {
+      link.close();
+      table.setLink(peer, null);
+      identity.onLinkDown(peer.node());
+      probeDue |= peer.isWanted(loop.nanos());
+      rpc.abandon(peer);
+      listeners.forEach(listener -> listener.down(peer.node()));
+    }
+  }
+
+  private void watch(Peer peer, long nowNanos, long lateNanos) {
+    int node = peer.node();
+    Link link = peer.link();
+    boolean wanted = peer.isWanted(nowNanos);
+    if (link != null) {
+      link.discountPause(lateNanos);
+      if (link.hasFailed(nowNanos)) {
+        LOG.info("node {} has gone silent", node);
+        drop(peer);
+      } else if (link.hasStalled(nowNanos)) {
+        LOG.warn(
+            "One of the two connections from node {} has stalled, so its link counts as down. If"
+                + " that lasts, look for a firewall or an MTU that drops large packets.",
+            node);
+        handshaker.requireLargeFrameTrials(node);
+        drop(peer);
+      } else if (!wanted && !link.lastHeartbeat().wanted()) {
+        drop(peer);
+      }
+    } else if (peer.unsentBytes() > 0
+        && (nowNanos - peer.unsentSinceNanos() > WAIT_FOR_LINK_NANOS
+            || rpc.hasFoundRouteTo(node))) {
+      rpc.abandon(peer);
+    } else if (wanted) {
+      open(peer);
+    } else {
+      table.remove(peer);
+      rpc.forgetRouteTo(node);
+    }
+  }
+
+  private Heartbeat heartbeat(long sentBytes, long receivedBytes, boolean wanted) {
+    return new Heartbeat(
+        store.durablePosition(),
+        sentBytes,
+        receivedBytes + creditPerLinkBytes(),
+        identity.votingCeiling(),
+        identity.highestTerm(),
+        health.report(),
+        wanted);
+  }
+
+  /**
+   * How many bytes each link may have in flight to this node. A quarter of the store's memory is
+   * held back, so that a node whose disk has stopped can go on leading until it has transferred
+   * leadership.
+   */
+  private long creditPerLinkBytes() {
+    long spareBytes = store.roomBytes() - store.capacityBytes() / 4;
+    return Math.clamp(spareBytes / Math.clamp(table.up().size(), 4, 16), 0, MAX_CREDIT_BYTES);
+  }
+
+  private final class LinkOwner implements Link.Owner {
+    private final Peer peer;
+
+    LinkOwner(Peer peer) {
+      this.peer = peer;
+    }
+
+    @Override
+    public long durablePosition() {
+      return store.durablePosition();
+    }
+
+    @Override
+    public long creditShareBytes() {
+      return creditPerLinkBytes();
+    }
+
+    @Override
+    public void onMessage(FrameBuilder.Kind kind, Service service, int call, ByteBuffer bytes) {
+      rpc.deliver(peer, kind, service, call, bytes);
+    }
+
+    @Override
+    public void onCreditOwed() {
+      rpc.flushSoon(peer);
+    }
+
+    @Override
+    public void onBroken() {
+      drop(peer);
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package dev.keelson.peer.transport;
+
+/** Takes what the node at the other end of one link reports of itself. */
+public interface PeerProgress {
+  /** Called for each heartbeat, and for each frame before any of its messages is delivered. */
+  void onDurablePosition(long position);
+
+  /** Called for each heartbeat. */
+  void onHighestTerm(long term);
+}
