@@ -1,5 +1,6 @@
 package dev.keelson.cli;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.command.SettingSources;
@@ -13,7 +14,7 @@ class KeelsonTest {
   void aNodeKnowsTheNamesOfTheOtherCommandsSettings() {
     CommandLine root = Keelson.commandLine();
     Set<String> names = settings(root);
-    names.removeAll(settings(root.getSubcommands().get("server")));
+    names.removeAll(settings(requireNonNull(root.getSubcommands().get("server"))));
 
     assertThat(names).containsExactlyInAnyOrderElementsOf(SettingSources.TOOL_SETTINGS);
   }
