@@ -113,12 +113,12 @@ class VotingTest {
 
   @Test
   void replicaThatItsOwnLogDoesNotNameDoesNotCampaign() {
-    TestMember stranger = group.add(first.raft.membership());
+    TestMember outsider = group.add(first.raft.membership());
     var entry = new Entry(1, 1, Entry.Kind.LEADER, 0, 0, ByteBuffer.allocate(0));
-    stranger.hears(1, new AppendEntries(1, 0, 0, 0, false, List.of(entry)));
-    stranger.raft.stepDown();
+    outsider.hears(1, new AppendEntries(1, 0, 0, 0, false, List.of(entry)));
+    outsider.raft.stepDown();
 
-    assertThat(stranger.hears(2, new RequestPreVote(2, 0, 0)))
+    assertThat(outsider.hears(2, new RequestPreVote(2, 0, 0)))
         .containsExactly(new PreVoteResponse(2, false, 1));
   }
 

@@ -59,13 +59,13 @@ final class SeededRun {
       ending.demandConvergence();
       ending.demandQuiet();
     }
-    var streams = simulation.history.partitions();
+    var partitions = simulation.history.partitions();
     return new Summary(
         simulation.fingerprint(),
         simulation.nanos(),
         nemesis.inflicted(),
-        streams.stream().mapToLong(PartitionHistory::elections).sum(),
-        streams.stream().mapToLong(partition -> partition.lastCommitted().index).sum(),
+        partitions.stream().mapToLong(PartitionHistory::elections).sum(),
+        partitions.stream().mapToLong(partition -> partition.lastCommitted().index).sum(),
         liveness.tally());
   }
 
