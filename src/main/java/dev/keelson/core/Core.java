@@ -62,8 +62,7 @@ public final class Core {
     replicas =
         new ReplicaHost(
             loop, store, links, settings.account, settings.unansweredBytes, settings.maxProducers);
-    cluster =
-        new ClusterMember(loop, links, replicas.partitions(), replicas, store, settings.cluster);
+    cluster = new ClusterMember(loop, links, replicas, replicas, store, settings.cluster);
   }
 
   public Peers peers() {
@@ -71,7 +70,7 @@ public final class Core {
   }
 
   public Partitions partitions() {
-    return replicas.partitions();
+    return replicas;
   }
 
   public ReplicaManager replicaManager() {

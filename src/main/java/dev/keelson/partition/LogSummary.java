@@ -1,6 +1,5 @@
 package dev.keelson.partition;
 
-import dev.keelson.partition.replica.Replica;
 import dev.keelson.raft.Membership;
 import java.util.Comparator;
 
@@ -32,22 +31,5 @@ public record LogSummary(
 
   public int node() {
     return Assignment.ReplicaSlot.nodeOf(member);
-  }
-
-  public static LogSummary of(Replica replica) {
-    long lastIndex = replica.log.lastIndex();
-    return new LogSummary(
-        replica.partitionId,
-        replica.log.generation(),
-        replica.member(),
-        replica.leaderNode() >= 0,
-        replica.stateIndex() <= lastIndex,
-        replica.log.commitIndex(),
-        lastIndex,
-        replica.log.termAt(lastIndex),
-        replica.state.logEndOffset(),
-        replica.state.endOffset(),
-        replica.state.logEpoch().number(),
-        replica.raft.membership());
   }
 }

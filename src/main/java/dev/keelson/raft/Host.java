@@ -41,11 +41,11 @@ public interface Host {
   /** The payload of the entry with which this replica opens its term. */
   ByteBuffer openingPayload();
 
-  /** The index that the state in {@link #state()} covers. Never below the commit index. */
+  /** The index that the state in {@link #encodeState()} covers. Never below the commit index. */
   long stateIndex();
 
   /** The host's state, for a follower that is behind the start of the log. */
-  ByteBuffer state();
+  ByteBuffer encodeState();
 
   /** Replaces the log and the host's state with the leader's. */
   void install(Message.InstallSnapshot install);

@@ -104,7 +104,7 @@ final class Leader implements Role {
               log.termAt(base),
               host.stateIndex(),
               raft.committedMembership(),
-              host.state()));
+              host.encodeState()));
     }
   }
 

@@ -59,8 +59,7 @@ class IdleTest {
 
   private List<Long> ticked() {
     return cluster.nodes().stream()
-        .flatMap(node -> ((ReplicaHost) node.core().replicaManager()).rota.awake().stream())
-        .map(replica -> replica.partitionId)
+        .flatMap(node -> ((ReplicaHost) node.core().replicaManager()).activePartitions().stream())
         .toList();
   }
 }

@@ -58,7 +58,8 @@ class ManyPartitionsTest {
     runUntil(() -> ledPartitions() == PARTITIONS, seconds(10));
     cluster.runFor(seconds(3));
     assertThat(lostLinks).containsExactlyInAnyOrder("1 lost 3", "2 lost 3");
-    assertThat(((ReplicaHost) cluster.node(1).core().replicaManager()).rota.awake()).isEmpty();
+    assertThat(((ReplicaHost) cluster.node(1).core().replicaManager()).activePartitions())
+        .isEmpty();
 
     lostLinks.clear();
     cluster.node(3).start();

@@ -182,7 +182,7 @@ final class TestMember implements Host, Log {
   }
 
   @Override
-  public ByteBuffer state() {
+  public ByteBuffer encodeState() {
     return EMPTY;
   }
 

@@ -7,15 +7,16 @@ import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.ReadResult.Batches;
 import dev.keelson.partition.ReadResult.OutOfRange;
 import dev.keelson.partition.ReadResult.Unavailable;
-import dev.keelson.partition.host.ReplicaHost;
-import dev.keelson.partition.produce.ProduceService;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads for clients that cannot be sent to the leader: long polls, carried there if need be. */
@@ -28,15 +29,26 @@ public final class FetchRouter {
 
   public record Request(long partitionId, long offset, int maxBytes, long waitNanos) {}
 
-  private final ReplicaHost node;
-  private final ProduceService gateway;
+  private final Loop loop;
+  private final Links links;
+  private final Directory directory;
+  private final LongFunction<@Nullable Replica> replicas;
+  private final LongFunction<@Nullable LeaderHandle> leaderships;
   private long allowedBytes;
   private long allowanceEndsNanos;
 
-  public FetchRouter(ReplicaHost node, ProduceService gateway) {
-    this.node = node;
-    this.gateway = gateway;
-    node.links
+  public FetchRouter(
+      Loop loop,
+      Links links,
+      Directory directory,
+      LongFunction<@Nullable Replica> replicas,
+      LongFunction<@Nullable LeaderHandle> leaderships) {
+    this.loop = loop;
+    this.links = links;
+    this.directory = directory;
+    this.replicas = replicas;
+    this.leaderships = leaderships;
+    links
         .rpc()
         .respond(
             Service.READ,
@@ -53,30 +65,31 @@ public final class FetchRouter {
     if (!(result instanceof Batches found) || found.batches().isEmpty()) {
       return result;
     }
-    if (node.loop.nanos() >= allowanceEndsNanos) {
-      allowanceEndsNanos = node.loop.nanos() + ALLOWANCE_NANOS;
+    if (loop.nanos() >= allowanceEndsNanos) {
+      allowanceEndsNanos = loop.nanos() + ALLOWANCE_NANOS;
       allowedBytes = ALLOWANCE_BYTES;
     }
-    if (allowedBytes <= 0 || node.links.rpc().queuedBytes(reader) > ALLOWANCE_BYTES) {
+    if (allowedBytes <= 0 || links.rpc().queuedBytes(reader) > ALLOWANCE_BYTES) {
       return new Unavailable();
     }
     allowedBytes -= found.batches().stream().mapToLong(ByteBuffer::remaining).sum();
     return result;
   }
 
-  public void atLeader(Request request, Consumer<ReadResult> done) {
-    Replica replica = node.replica(request.partitionId);
+  /** {@code isCutOff} if this node has no hope of opening a link. */
+  public void atLeader(Request request, boolean isCutOff, Consumer<ReadResult> done) {
+    Replica replica = replicas.apply(request.partitionId);
     int leader = replica == null ? -1 : replica.leaderNode();
-    leader = leader >= 0 ? leader : node.directory.leaderOf(request.partitionId);
-    boolean outOfReach = gateway.isCutOff() && !node.links.isUp(leader);
-    if (leader < 0 || leader == node.links.self() || outOfReach) {
+    leader = leader >= 0 ? leader : directory.leaderOf(request.partitionId);
+    boolean outOfReach = isCutOff && !links.isUp(leader);
+    if (leader < 0 || leader == links.self() || outOfReach) {
       here(request, done);
       return;
     }
     var out = ByteBuffer.allocate(28).putLong(request.partitionId).putLong(request.offset);
     out.putInt(Math.min(request.maxBytes, MAX_REMOTE_BYTES)).putLong(request.waitNanos).flip();
     long timeoutNanos = request.waitNanos + REPLY_WITHIN_NANOS;
-    node.links
+    links
         .rpc()
         .call(
             leader,
@@ -88,7 +101,7 @@ public final class FetchRouter {
   }
 
   private void here(Request request, Consumer<ReadResult> done) {
-    LeaderHandle leadership = gateway.leadership(request.partitionId);
+    LeaderHandle leadership = leaderships.apply(request.partitionId);
     if (leadership == null) {
       done.accept(new Unavailable());
     } else if (request.offset == leadership.endOffset() && request.waitNanos > 0) {
@@ -114,7 +127,7 @@ public final class FetchRouter {
     }
 
     void start() {
-      timer = node.loop.schedule(Math.min(request.waitNanos, LONGEST_WAIT_NANOS), this);
+      timer = loop.schedule(Math.min(request.waitNanos, LONGEST_WAIT_NANOS), this);
       leadership.watch(this);
     }
 

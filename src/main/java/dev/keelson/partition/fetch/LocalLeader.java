@@ -2,11 +2,11 @@ package dev.keelson.partition.fetch;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.LeaderHandle.EpochEnd;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
-import dev.keelson.partition.host.ReplicaHost;
-import dev.keelson.partition.produce.PendingProduce;
+import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
@@ -25,7 +25,9 @@ public final class LocalLeader implements LeaderHandle {
   private record Confirmation(long round, Consumer<Boolean> done) {}
 
   private final Loop loop;
-  private final ProduceService gateway;
+  private final LeaderAppender appender;
+  private final ProduceService produce;
+  private final ColdReadThrottle coldReads;
   private final Replica replica;
   private final int epoch;
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
@@ -35,24 +37,31 @@ public final class LocalLeader implements LeaderHandle {
   private long watchedOffset;
   private boolean over;
 
-  public LocalLeader(ReplicaHost node, Replica replica, int epoch) {
-    this.loop = node.loop;
-    this.gateway = node.gateway;
-    this.diskReads = new DiskReads(node.loop);
+  public LocalLeader(
+      Loop loop,
+      Replica replica,
+      LeaderAppender appender,
+      ProduceService produce,
+      ColdReadThrottle coldReads) {
+    this.loop = loop;
     this.replica = replica;
-    this.epoch = epoch;
-    watchedOffset = replica.state.endOffset();
+    this.appender = appender;
+    this.produce = produce;
+    this.coldReads = coldReads;
+    this.diskReads = new DiskReads(loop);
+    this.epoch = replica.state().logEpoch().number();
+    watchedOffset = replica.state().endOffset();
   }
 
   /** A leader that re-elects itself, with no other in between, has had one unbroken leadership. */
   public boolean continues() {
-    return (replica.raft.isLeader() || replica.raft.isCandidate())
-        && replica.state.logEpoch().number() == epoch;
+    return (replica.raft().isLeader() || replica.raft().isCandidate())
+        && replica.state().logEpoch().number() == epoch;
   }
 
   @Override
   public long partitionId() {
-    return replica.partitionId;
+    return replica.partitionId();
   }
 
   @Override
@@ -72,7 +81,7 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public long endOffset() {
-    return replica.state.endOffset();
+    return replica.state().endOffset();
   }
 
   @Override
@@ -90,13 +99,13 @@ public final class LocalLeader implements LeaderHandle {
     } else if (offset == endOffset()) {
       done.accept(batches(List.of()));
     } else {
-      long index = replica.log.cachedIndexOf(offset);
+      long index = replica.log().cachedIndexOf(offset);
       if (index >= 0) {
-        done.accept(batches(replica.cached(index, replica.log.commitIndex(), maxBytes)));
+        done.accept(batches(replica.cached(index, replica.log().commitIndex(), maxBytes)));
       } else {
         fromDisk(
             maxBytes,
-            (bytes, then) -> replica.log.readFromOffset(offset, bytes, Priority.BACKGROUND, then),
+            (bytes, then) -> replica.log().readFromOffset(offset, bytes, Priority.BACKGROUND, then),
             done);
       }
     }
@@ -124,7 +133,7 @@ public final class LocalLeader implements LeaderHandle {
       loop.runOrFail(
           () ->
               fromDisk(
-                  0, (_, then) -> replica.log.findByTime(timeMillis, startOffset(), then), done));
+                  0, (_, then) -> replica.log().findByTime(timeMillis, startOffset(), then), done));
     }
   }
 
@@ -139,8 +148,7 @@ public final class LocalLeader implements LeaderHandle {
           }
         };
     diskReads.begin(
-        then -> gateway.replays.read(maxBytes, whileLeading, then),
-        read -> done.accept(resultOf(read)));
+        then -> coldReads.read(maxBytes, whileLeading, then), read -> done.accept(resultOf(read)));
   }
 
   private ReadResult resultOf(Read read) {
@@ -162,7 +170,7 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public EpochEnd endOfEpoch(int asked) {
-    return replica.state.epochs.endOf(asked, endOffset());
+    return replica.state().epochs().endOf(asked, endOffset());
   }
 
   @Override
@@ -170,7 +178,7 @@ public final class LocalLeader implements LeaderHandle {
     if (over) {
       done.accept(false);
     } else {
-      loop.runOrFail(() -> confirmations.addLast(new Confirmation(replica.raft.confirm(), done)));
+      loop.runOrFail(() -> confirmations.addLast(new Confirmation(replica.raft().confirm(), done)));
     }
   }
 
@@ -198,11 +206,7 @@ public final class LocalLeader implements LeaderHandle {
       done.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));
       return;
     }
-    PendingProduce publish = gateway.router(replica.partitionId).admit(kind, payload, done);
-    if (publish != null) {
-      publish.epoch = epoch;
-      replica.writer.offer(publish);
-    }
+    produce.appendInEpoch(appender, epoch, kind, payload, done);
   }
 
   @Override
@@ -227,7 +231,7 @@ public final class LocalLeader implements LeaderHandle {
 
   public void end() {
     over = true;
-    replica.writer.refuseWithin(epoch);
+    appender.refuseWithin(epoch);
     while (!confirmations.isEmpty()) {
       confirmations.removeFirst().done.accept(false);
     }

@@ -8,56 +8,79 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The replicas that get ticks. One that has nothing pending is left asleep until something happens
- * to it, so an idle partition costs no time, however many there are. When more are awake than one
- * tick has time for, as after a restart or the loss of a peer, they take turns.
+ * The replicas that get ticks. A replica with nothing pending is left asleep until something
+ * happens to it, so idle partitions cost no time, however many there are. When more are awake than
+ * one tick has time for, as after a restart or the loss of a peer, they take turns.
  */
-public final class ActiveReplicas {
+final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
   /** A few milliseconds of work, which leaves the loop time for heartbeats and clients. */
   static final int MAX_PER_TICK = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(ActiveReplicas.class);
 
-  private final List<Replica> all;
-  private final List<Replica> due = new ArrayList<>();
-  private final ArrayDeque<Replica> queued = new ArrayDeque<>();
+  /** A replica, with its place in the schedule. */
+  abstract static class Sleeper {
+    private boolean awake;
+    private long lastTurn;
+
+    abstract Replica replica();
+
+    /** Whether ticks would do nothing. */
+    abstract boolean isQuiet();
+
+    abstract void onWake();
+
+    final boolean isAwake() {
+      return awake;
+    }
+  }
+
+  private final List<R> all;
+  private final List<R> due = new ArrayList<>();
+  private final ArrayDeque<R> queued = new ArrayDeque<>();
   private long ticks;
   private int inspected;
 
-  ActiveReplicas(List<Replica> all) {
+  ActiveReplicas(List<R> all) {
     this.all = all;
   }
 
   /** The awake replicas whose turn it is. The list may grow while it is being walked. */
-  public List<Replica> awake() {
+  List<R> due() {
     return due;
   }
 
-  public void add(Replica replica) {
-    replica.lastTurn = ticks;
-    if (replica.isController() || (queued.isEmpty() && due.size() < MAX_PER_TICK)) {
-      due.add(replica);
+  void wake(R woken) {
+    Sleeper sleeper = woken;
+    if (sleeper.awake) {
+      return;
+    }
+    sleeper.awake = true;
+    sleeper.lastTurn = ticks;
+    sleeper.onWake();
+    if (sleeper.replica().isController() || (queued.isEmpty() && due.size() < MAX_PER_TICK)) {
+      due.add(woken);
     } else {
-      queued.addLast(replica);
+      queued.addLast(woken);
     }
   }
 
   /** How many ticks it takes for every awake replica to have a turn. At least 1. */
-  public int ticksPerRound() {
+  int ticksPerRound() {
     return 1 + Math.ceilDiv(queued.size(), MAX_PER_TICK);
   }
 
   /**
    * Whether work that the replica does once in {@code periodTicks} has fallen due since its last
-   * turn. Different partitions' work falls due at different ticks.
+   * turn. The work of different partitions falls due at different ticks.
    */
-  boolean hasPeriodEnded(Replica replica, int periodTicks) {
-    return (ticks + 1 + replica.partitionId) / periodTicks
-        > (replica.lastTurn + replica.partitionId) / periodTicks;
+  boolean hasPeriodEnded(Sleeper sleeper, int periodTicks) {
+    long shift = sleeper.replica().partitionId();
+    return (ticks + 1 + shift) / periodTicks > (sleeper.lastTurn + shift) / periodTicks;
   }
 
   /** Called at the end of each tick. */
-  void review() {
+  void endTick() {
     ticks++;
     boolean othersWait = !queued.isEmpty();
     due.removeIf(replica -> endTurn(replica, othersWait));
@@ -71,26 +94,28 @@ public final class ActiveReplicas {
   }
 
   /** Returns whether the replica misses the next tick. The controller never waits for a turn. */
-  private boolean endTurn(Replica replica, boolean othersWait) {
-    replica.lastTurn = ticks;
-    replica.awake = !replica.isDeleted() && !replica.isQuiet();
-    boolean yields = othersWait && !replica.isController();
-    if (replica.awake && yields) {
-      queued.addLast(replica);
+  private boolean endTurn(R ticked, boolean othersWait) {
+    Sleeper sleeper = ticked;
+    sleeper.lastTurn = ticks;
+    sleeper.awake = !sleeper.replica().isDeleted() && !sleeper.isQuiet();
+    boolean yields = othersWait && !sleeper.replica().isController();
+    if (sleeper.awake && yields) {
+      queued.addLast(ticked);
     }
-    return !replica.awake || yields;
+    return !sleeper.awake || yields;
   }
 
   /**
-   * A missed wake-up would stop a partition for good. This makes it a delay, and fails a
+   * A missed wake-up would stop a partition for good. This check makes it a delay, and fails a
    * simulation.
    */
-  private static void inspect(Replica replica) {
-    if (!replica.awake && !replica.isQuiet()) {
+  private void inspect(R sleeper) {
+    if (!sleeper.isAwake() && !sleeper.isQuiet()) {
       LOG.error(
-          "A stream was held up by a bug in Keelson. Please report it.",
-          new IllegalStateException("stream " + replica.partitionId + " slept with work to do"));
-      replica.wake();
+          "A partition was held up by a bug in Keelson. Please report it.",
+          new IllegalStateException(
+              "partition " + sleeper.replica().partitionId() + " slept with work to do"));
+      wake(sleeper);
     }
   }
 }

@@ -1,58 +1,59 @@
 package dev.keelson.partition.host;
 
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.leadership.LeaderBalancer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 
 /**
  * Bounds the elections that this node has under way. A new one begins when an earlier one has had
  * its answer, so the pace is whatever this node and its peers can finish. Without a bound, answers
  * queue for so long that every election has timed out before its own arrives.
  */
-public final class ElectionThrottle {
-  /** More than the leaders that a node of ordinary size inherits when a peer dies. */
-  public static final int MAX_UNDER_WAY = 256;
+final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
+
+  private static final int MAX_UNDER_WAY = LeaderBalancer.MAX_ELECTIONS_AT_ONCE;
 
   /** An election that gets no answer, or cannot commit, must not keep the others waiting. */
   private static final long GIVE_UP_NANOS = Nanos.millis(500);
 
-  private final Map<Replica, Long> admittedAtNanos = new LinkedHashMap<>();
-  private final SequencedSet<Replica> waiting = new LinkedHashSet<>();
+  private final Map<R, Long> admittedAtNanos = new LinkedHashMap<>();
+  private final SequencedSet<R> waiting = new LinkedHashSet<>();
 
   /** Whether the replica may campaign now. The controller always may; others may have to queue. */
-  public boolean admit(Replica replica) {
-    if (replica.isController() || admittedAtNanos.containsKey(replica)) {
+  boolean admit(R candidate, long nowNanos) {
+    if (candidate.replica().isController() || admittedAtNanos.containsKey(candidate)) {
       return true;
     } else if (admittedAtNanos.size() >= MAX_UNDER_WAY) {
-      waiting.add(replica);
+      waiting.add(candidate);
       return false;
     }
-    admittedAtNanos.put(replica, replica.nanos());
+    admittedAtNanos.put(candidate, nowNanos);
     return true;
   }
 
   /** A voter that refuses is keeping up, and may go on refusing for as long as it has a leader. */
-  public void onRefused(Replica replica) {
-    admittedAtNanos.remove(replica);
+  void onRefused(R candidate) {
+    admittedAtNanos.remove(candidate);
   }
 
   /** Gives the places of finished elections to those that have waited longest. Called each tick. */
-  void review(long nowNanos) {
+  void review(long nowNanos, Consumer<R> retry) {
     admittedAtNanos
         .entrySet()
         .removeIf(
             entry ->
-                !entry.getKey().raft.isElecting() || nowNanos - entry.getValue() >= GIVE_UP_NANOS);
+                !entry.getKey().replica().raft().isElecting()
+                    || nowNanos - entry.getValue() >= GIVE_UP_NANOS);
     for (int left = ActiveReplicas.MAX_PER_TICK;
         left > 0 && !waiting.isEmpty() && admittedAtNanos.size() < MAX_UNDER_WAY;
         left--) {
-      Replica replica = waiting.removeFirst();
-      if (replica.awake && !replica.isDeleted()) {
-        replica.catchUpOnLinks();
-        replica.raft.tick(); // It asks again, unless it has found a leader meanwhile.
+      R next = waiting.removeFirst();
+      if (next.isAwake() && !next.replica().isDeleted()) {
+        retry.accept(next);
       }
     }
   }

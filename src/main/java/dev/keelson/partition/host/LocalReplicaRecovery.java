@@ -10,20 +10,22 @@ import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** {@link ReplicaRecovery} on a live view of the node's replicas. */
-record LocalReplicaRecovery(Links links, Map<Long, Replica> byPartition)
+record LocalReplicaRecovery(
+    Links links, List<Replica> all, LongFunction<@Nullable Replica> replicas)
     implements ReplicaRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LocalReplicaRecovery.class);
   private static final int READ_BYTES = 1 << 20;
 
   @Override
   public List<LogSummary> logs() {
-    return byPartition.values().stream().map(LogSummary::of).toList();
+    return all.stream().map(ReplicaReports::summary).toList();
   }
 
   @Override
@@ -33,29 +35,34 @@ record LocalReplicaRecovery(Links links, Map<Long, Replica> byPartition)
 
   @Override
   public void read(long partitionId, long offset, Consumer<List<ByteBuffer>> done) {
-    Replica replica = byPartition.get(partitionId);
+    Replica replica = replicas.apply(partitionId);
     long from = replica == null ? 0 : Math.max(offset, replica.startOffset());
-    if (replica == null || from >= replica.log.endOffset()) {
+    if (replica == null || from >= replica.log().endOffset()) {
       done.accept(List.of());
       return;
     }
-    long index = replica.log.cachedIndexOf(from);
+    long index = replica.log().cachedIndexOf(from);
     if (index >= 0) {
-      done.accept(batchesIn(replica.cached(index, replica.log.lastIndex(), READ_BYTES)));
+      done.accept(batchesIn(replica.cached(index, replica.log().lastIndex(), READ_BYTES)));
       return;
     }
-    replica.log.readFromOffset(
-        from,
-        READ_BYTES,
-        Priority.URGENT,
-        read -> {
-          if (read instanceof Read.Entries found) {
-            done.accept(batchesIn(found.entries()));
-          } else {
-            LOG.warn("stream {} cannot be read on this disk from offset {} on", partitionId, from);
-            done.accept(List.of());
-          }
-        });
+    replica
+        .log()
+        .readFromOffset(
+            from,
+            READ_BYTES,
+            Priority.URGENT,
+            read -> {
+              if (read instanceof Read.Entries found) {
+                done.accept(batchesIn(found.entries()));
+              } else {
+                LOG.warn(
+                    "partition {} cannot be read on this disk from offset {} on",
+                    partitionId,
+                    from);
+                done.accept(List.of());
+              }
+            });
   }
 
   private static List<ByteBuffer> batchesIn(List<Entry> entries) {
@@ -67,8 +74,8 @@ record LocalReplicaRecovery(Links links, Map<Long, Replica> byPartition)
 
   @Override
   public void fence(long partitionId, long recoveryVersion) {
-    Replica replica = byPartition.get(partitionId);
-    if (replica != null && replica.log.generation() < recoveryVersion) {
+    Replica replica = replicas.apply(partitionId);
+    if (replica != null && replica.log().generation() < recoveryVersion) {
       replica.fence();
     }
   }

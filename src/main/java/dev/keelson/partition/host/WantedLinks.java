@@ -10,7 +10,7 @@ import org.agrona.collections.Int2IntCounterMap;
  * Keeps a link to each node with which this one shares a partition. It counts the replicas that
  * need each, so a change to one replica does not take a walk over them all.
  */
-public final class WantedLinks {
+final class WantedLinks {
   private final Loop loop;
   private final Links links;
   private final Int2IntCounterMap usesByNode = new Int2IntCounterMap(0);
@@ -22,7 +22,7 @@ public final class WantedLinks {
   }
 
   /** A replica that needed the nodes {@code before} now needs those {@code after}. */
-  public void replace(int[] before, int[] after) {
+  void replace(int[] before, int[] after) {
     for (int node : after) {
       usesByNode.incrementAndGet(node);
     }

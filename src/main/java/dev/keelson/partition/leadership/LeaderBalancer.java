@@ -1,12 +1,17 @@
 package dev.keelson.partition.leadership;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+import static dev.keelson.partition.replica.QuorumHealth.STUCK_NANOS;
+import static dev.keelson.partition.replica.QuorumHealth.STUCK_WHILE_BUSY_NANOS;
+import static dev.keelson.partition.replica.QuorumHealth.isWell;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.PartitionEvent;
 import dev.keelson.partition.PartitionEvent.Kind;
-import dev.keelson.partition.host.ElectionThrottle;
-import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
@@ -18,18 +23,21 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Who should lead: who stands first when a leader is lost, and when a leader gives way. */
 public final class LeaderBalancer {
+  /** More than the leaders that a node of ordinary size inherits when a peer dies. */
+  public static final int MAX_ELECTIONS_AT_ONCE = 256;
+
   private static final long PER_RANK_NANOS = Nanos.millis(60);
   private static final long UNFIT_NANOS = Nanos.millis(200);
   private static final long WAIT_FOR_FIRST_LEADER_NANOS = Nanos.seconds(1);
   private static final long RETRY_HAND_OFF_NANOS = Nanos.millis(500);
   private static final long RETRY_HAND_BACK_NANOS = Nanos.seconds(5);
   private static final long STEADY_LINK_NANOS = Nanos.seconds(5);
-  private static final long STUCK_NANOS = Nanos.seconds(2);
-  private static final long STUCK_WHILE_BUSY_NANOS = Nanos.seconds(15);
+
   private static final long BETWEEN_YIELDS_NANOS = Nanos.seconds(5);
   private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
   private static final long FEWEST_TICKS_TO_HAND_OFF = 8;
@@ -39,23 +47,35 @@ public final class LeaderBalancer {
 
   /** The first hand-off runs code for the first time on both nodes, so few should wait for it. */
   private static final Comparator<Replica> QUIETEST_FIRST =
-      Comparator.comparingLong(replica -> replica.log.lastIndex());
+      Comparator.comparingLong(replica -> replica.log().lastIndex());
 
-  private final ReplicaHost node;
+  private final Loop loop;
   private final Links links;
+  private final Directory directory;
+  private final Consumer<PartitionEvent> events;
   private final Map<Integer, Long> linkedAtNanos = new HashMap<>();
   private final Map<Integer, Integer> handedTo = new HashMap<>();
   private final Map<Integer, HandBackThrottle> handBacks = new HashMap<>();
   private final Map<Long, Long> yieldAgainAtNanos = new HashMap<>();
+
+  /**
+   * By partition. A hand-off that has failed is not tried again at once, since each try pauses the
+   * partition.
+   */
+  private final Map<Long, Long> handOffAfterNanos = new HashMap<>();
+
   private long couldLeadAtNanos;
 
-  public LeaderBalancer(ReplicaHost node) {
-    this.node = node;
-    this.links = node.links;
+  public LeaderBalancer(
+      Loop loop, Links links, Directory directory, Consumer<PartitionEvent> events) {
+    this.loop = loop;
+    this.links = links;
+    this.directory = directory;
+    this.events = events;
   }
 
   public void onLinkUp(int peer) {
-    linkedAtNanos.put(peer, node.loop.nanos());
+    linkedAtNanos.put(peer, loop.nanos());
     handBacks.remove(peer);
   }
 
@@ -69,7 +89,7 @@ public final class LeaderBalancer {
         break;
       }
       DiskReport disk = links.diskOf(other);
-      if (replica.log.lastIndex() == 0 && (disk == null || disk.fitness().canLead())) {
+      if (replica.log().lastIndex() == 0 && (disk == null || disk.fitness().canLead())) {
         return WAIT_FOR_FIRST_LEADER_NANOS + PER_RANK_NANOS * order.indexOf(links.self());
       }
       delayNanos += disk != null && disk.fitness().canLead() ? PER_RANK_NANOS : 0;
@@ -81,18 +101,19 @@ public final class LeaderBalancer {
    * Starts the hand-offs that are due. Each pauses one partition for a round trip, so they are
    * paced.
    */
-  public void tick(List<Replica> led) {
+  public void tick(List<Replica> led, int ticksPerRound) {
+    handOffAfterNanos.values().removeIf(atNanos -> atNanos <= loop.nanos());
     Fitness own = links.health().fitness();
     if (own.canLead()) {
       handedTo.clear();
-      couldLeadAtNanos = node.loop.nanos();
+      couldLeadAtNanos = loop.nanos();
     }
     var movable = new ArrayList<Replica>(0);
     for (Replica replica : led) {
       if (isInTheWay(replica) || yieldsToOthersOutOfReach(replica)) {
-        node.emit(Kind.LOST_QUORUM, replica.partitionId, -1);
-        replica.raft.abdicate();
-      } else if (node.loop.nanos() >= replica.handOffAfterNanos
+        events.accept(new PartitionEvent(Kind.LOST_QUORUM, replica.partitionId(), -1));
+        replica.raft().abdicate();
+      } else if (loop.nanos() >= handOffAfterNanos.getOrDefault(replica.partitionId(), 0L)
           && (!own.canLead() || belongsElsewhere(replica))) {
         movable.add(replica);
       }
@@ -100,27 +121,28 @@ public final class LeaderBalancer {
     movable.sort(QUIETEST_FIRST);
     long allowance =
         own.canLead()
-            ? 1 + (long) movable.size() * node.rota.ticksPerRound() / WAITING_PER_HAND_BACK
-            : Math.ceilDiv((long) led.size() * node.rota.ticksPerRound(), ticksLeftToHandOff());
-    allowance = Math.min(allowance, ElectionThrottle.MAX_UNDER_WAY);
+            ? 1 + (long) movable.size() * ticksPerRound / WAITING_PER_HAND_BACK
+            : Math.ceilDiv((long) led.size() * ticksPerRound, ticksLeftToHandOff());
+    allowance = Math.min(allowance, MAX_ELECTIONS_AT_ONCE);
     for (int i = 0; i < movable.size() && allowance > 0; i++) {
       allowance -= giveWay(movable.get(i), own) ? 1 : 0;
     }
   }
 
   private boolean belongsElsewhere(Replica replica) {
-    return replica.raft.isEstablished()
+    return replica.raft().isEstablished()
         && !slotsOf(replica).isEmpty()
         && slotsOf(replica).getFirst().node() != links.self();
   }
 
   private static List<ReplicaSlot> slotsOf(Replica replica) {
-    return replica.assignment == null ? List.of() : replica.assignment.slots();
+    Assignment assignment = replica.assignment();
+    return assignment == null ? List.of() : assignment.slots();
   }
 
   /** Commits do not need this disk, so there is no hurry while there is memory to write into. */
   private long ticksLeftToHandOff() {
-    long leftNanos = couldLeadAtNanos + HAND_OFF_WITHIN_NANOS - node.loop.nanos();
+    long leftNanos = couldLeadAtNanos + HAND_OFF_WITHIN_NANOS - loop.nanos();
     return Math.max(
         FEWEST_TICKS_TO_HAND_OFF,
         links.health().isMemoryShort() ? 0 : leftNanos / Links.TICK_NANOS);
@@ -132,10 +154,10 @@ public final class LeaderBalancer {
    * here, or a term above this node's ceiling, or may be out of this node's reach alone.
    */
   private boolean isInTheWay(Replica replica) {
-    long stuckNanos = replica.raft.stuckNanos();
+    long stuckNanos = replica.raft().stuckNanos();
     return stuckNanos > (links.health().fitness() == Fitness.SLOW ? STUCK_NANOS / 2 : STUCK_NANOS)
         && (stuckNanos > STUCK_WHILE_BUSY_NANOS || !seemsOnlyBusy(replica))
-        && replica.raft.membership().isMajority(m -> m != replica.raft.self() && mayBeWell(m));
+        && replica.raft().membership().isMajority(m -> m != replica.raft().self() && mayBeWell(m));
   }
 
   /**
@@ -144,15 +166,15 @@ public final class LeaderBalancer {
    * and then, since they may be unable to take it.
    */
   private boolean yieldsToOthersOutOfReach(Replica replica) {
-    Membership membership = replica.raft.membership();
-    if (node.loop.nanos() < yieldAgainAtNanos.getOrDefault(replica.partitionId, 0L)
+    Membership membership = replica.raft().membership();
+    if (loop.nanos() < yieldAgainAtNanos.getOrDefault(replica.partitionId(), 0L)
         || membership.isMajority(voter -> isKnownToBeFit(nodeOf(voter)))
         || !membership.isMajority(
-            voter -> voter != replica.raft.self() && mayBeFit(nodeOf(voter)))) {
+            voter -> voter != replica.raft().self() && mayBeFit(nodeOf(voter)))) {
       return false;
     }
-    yieldAgainAtNanos.values().removeIf(atNanos -> atNanos <= node.loop.nanos());
-    yieldAgainAtNanos.put(replica.partitionId, node.loop.nanos() + BETWEEN_YIELDS_NANOS);
+    yieldAgainAtNanos.values().removeIf(atNanos -> atNanos <= loop.nanos());
+    yieldAgainAtNanos.put(replica.partitionId(), loop.nanos() + BETWEEN_YIELDS_NANOS);
     return true;
   }
 
@@ -162,39 +184,18 @@ public final class LeaderBalancer {
   }
 
   private boolean mayBeFit(int voter) {
-    return links.diskOf(voter) == null ? node.directory.isUp(voter) : isKnownToBeFit(voter);
+    return links.diskOf(voter) == null ? directory.isUp(voter) : isKnownToBeFit(voter);
   }
 
   /** Followers that are short of credit would be no quicker under another leader. */
   private boolean seemsOnlyBusy(Replica replica) {
     return isWell(links.health().report())
-        && replica.raft.followers().stream().allMatch(Progress::isStreaming);
-  }
-
-  /**
-   * Whether the partition is led here, and a majority have sound disks and nothing to catch up on.
-   */
-  public boolean awaitsOnlyCredit(Replica replica) {
-    return replica.raft.isLeader()
-        && replica.raft.stuckNanos() < STUCK_WHILE_BUSY_NANOS
-        && replica.raft.membership().isMajority(voter -> isReady(replica, voter));
-  }
-
-  private boolean isReady(Replica replica, long voter) {
-    DiskReport disk = links.diskOf(nodeOf(voter));
-    return disk != null
-        && isWell(disk)
-        && replica.raft.isSelfOrFollower(
-            voter, f -> f.isStreaming() && f.nextIndex() > replica.log.commitIndex());
+        && replica.raft().followers().stream().allMatch(Progress::isStreaming);
   }
 
   private boolean mayBeWell(long member) {
     DiskReport disk = links.diskOf(nodeOf(member));
     return disk == null || isWell(disk);
-  }
-
-  private static boolean isWell(DiskReport disk) {
-    return disk.fitness() != Fitness.FULL && disk.latencyNanos() < STUCK_NANOS / 4;
   }
 
   private boolean giveWay(Replica replica, Fitness own) {
@@ -204,9 +205,9 @@ public final class LeaderBalancer {
     }
     Progress preferred = preferred(replica, slotsOf(replica));
     if (preferred != null) {
-      HandBackThrottle ramp =
+      HandBackThrottle throttle =
           handBacks.computeIfAbsent(nodeOf(preferred.member()), _ -> new HandBackThrottle());
-      return ramp.tryStep(node.loop.nanos())
+      return throttle.tryStep(loop.nanos())
           && handOff(replica, preferred, Kind.HANDED_BACK, RETRY_HAND_BACK_NANOS);
     }
     return Reconfiguration.awaitsOnlyLeader(replica, links)
@@ -217,10 +218,10 @@ public final class LeaderBalancer {
     if (to == null) {
       return false;
     }
-    replica.handOffAfterNanos = node.loop.nanos() + retryNanos;
+    handOffAfterNanos.put(replica.partitionId(), loop.nanos() + retryNanos);
     handedTo.merge(nodeOf(to.member()), 1, Integer::sum);
-    node.emit(why, replica.partitionId, nodeOf(to.member()));
-    replica.raft.transferTo(to);
+    events.accept(new PartitionEvent(why, replica.partitionId(), nodeOf(to.member())));
+    replica.raft().transferTo(to);
     return true;
   }
 
@@ -230,11 +231,11 @@ public final class LeaderBalancer {
     if (disk == null
         || disk.fitness() != Fitness.FIT
         || links.health().isFarBehindPeers(disk.pendingNanos())
-        || node.loop.nanos() - linkedAtNanos.getOrDefault(first, 0L) < STEADY_LINK_NANOS) {
+        || loop.nanos() - linkedAtNanos.getOrDefault(first, 0L) < STEADY_LINK_NANOS) {
       return null;
     }
-    for (Progress follower : replica.raft.followers()) {
-      if (nodeOf(follower.member()) == first && replica.raft.canTransferTo(follower)) {
+    for (Progress follower : replica.raft().followers()) {
+      if (nodeOf(follower.member()) == first && replica.raft().canTransferTo(follower)) {
         return follower;
       }
     }
@@ -244,8 +245,8 @@ public final class LeaderBalancer {
   /** The fittest follower that is level; among equals, the one that has been given the fewest. */
   private @Nullable Progress bestSuccessor(Replica replica, Fitness own) {
     List<Integer> seated = preferenceOrder(replica);
-    return replica.raft.followers().stream()
-        .filter(replica.raft::canTransferTo)
+    return replica.raft().followers().stream()
+        .filter(replica.raft()::canTransferTo)
         .filter(f -> isFitterThan(own, f))
         .filter(f -> !own.canLead() || seated.contains(nodeOf(f.member())))
         .min(
@@ -277,8 +278,8 @@ public final class LeaderBalancer {
   }
 
   private static List<Integer> preferenceOrder(Replica replica) {
-    return replica.assignment != null
-        ? replica.assignment.slots().stream().map(ReplicaSlot::node).toList()
-        : replica.raft.membership().voters().stream().map(ReplicaSlot::nodeOf).toList();
+    return replica.assignment() != null
+        ? slotsOf(replica).stream().map(ReplicaSlot::node).toList()
+        : replica.raft().membership().voters().stream().map(ReplicaSlot::nodeOf).toList();
   }
 }

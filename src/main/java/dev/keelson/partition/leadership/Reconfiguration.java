@@ -27,7 +27,7 @@ public final class Reconfiguration {
   private final Links links;
 
   private Reconfiguration(Replica replica, Assignment assignment, Links links) {
-    this.raft = replica.raft;
+    this.raft = replica.raft();
     this.now = raft.membership();
     this.assignment = assignment;
     this.links = links;
@@ -35,22 +35,23 @@ public final class Reconfiguration {
 
   /** Takes the next step, if there is one. Returns whether a move has been completed. */
   public static boolean advance(Replica replica, Links links) {
-    Assignment assignment = replica.assignment;
+    Assignment assignment = replica.assignment();
     // A leader whose metadata is behind must not undo what its predecessor did.
     return assignment != null
-        && replica.raft.canChangeMembership()
-        && assignment.version() >= replica.raft.membership().version()
+        && replica.raft().canChangeMembership()
+        && assignment.version() >= replica.raft().membership().version()
         && new Reconfiguration(replica, assignment, links).advance();
   }
 
   /** Whether the leader has no slot, and the next step is to remove it. */
   static boolean awaitsOnlyLeader(Replica replica, Links links) {
-    if (replica.assignment == null) {
+    Assignment assignment = replica.assignment();
+    if (assignment == null) {
       return false;
     }
-    var reconfiguration = new Reconfiguration(replica, replica.assignment, links);
+    var reconfiguration = new Reconfiguration(replica, assignment, links);
     Membership now = reconfiguration.now;
-    long self = replica.raft.self();
+    long self = replica.raft().self();
     return !reconfiguration.hasSlot(self)
         && (now.swapping() ? now.predecessor() == self : reconfiguration.allSlotsVote());
   }
@@ -60,8 +61,8 @@ public final class Reconfiguration {
    * or has no link to it.
    */
   public static boolean isSettled(Replica replica, Links links) {
-    Assignment assignment = replica.assignment;
-    Membership now = replica.raft.membership();
+    Assignment assignment = replica.assignment();
+    Membership now = replica.raft().membership();
     return assignment != null
         && assignment.leaving().isEmpty()
         && (assignment.slots().getFirst().node() == links.self()

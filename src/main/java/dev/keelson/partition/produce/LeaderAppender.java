@@ -1,18 +1,20 @@
 package dev.keelson.partition.produce;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Reason;
-import dev.keelson.partition.fetch.LocalLeader;
-import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.partition.state.PartitionState.Standing;
+import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's end of a publish: checks its sequence number, appends it, and answers when it has
@@ -25,14 +27,31 @@ public final class LeaderAppender {
   private static final long WAIT_FOR_SUCCESSOR_NANOS = Nanos.millis(300);
   private static final int MAX_PARKED = 1024;
 
+  /** What an appender needs from whoever hosts its replica. */
+  public interface Listener {
+    /** The appender now has something to do on its ticks. */
+    void onActivity();
+
+    /** It has an answer ready, and must be given {@link #onCommit} before the cycle ends. */
+    void notifySoon();
+
+    void onAppending(int payloadBytes);
+
+    /** Publishes that wait in the {@link ProduceRouter} may be able to move. */
+    void onMayTakeMore();
+  }
+
   /** An outcome that is true once the entry now at {@code index} has committed. */
   private record Waiting(long index, PendingProduce publish, Outcome outcome) {}
 
   /** A batch that has overtaken its predecessor, as can happen when a client changes nodes. */
   private record Parked(long key, PendingProduce publish, long untilNanos) {}
 
-  private final ReplicaHost node;
+  private final Loop loop;
+  private final Store store;
+  private final int self;
   private final Replica replica;
+  private final Listener listener;
   private final ArrayDeque<PendingProduce> inbox = new ArrayDeque<>(0);
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
   private final List<Parked> parked = new ArrayList<>(0);
@@ -41,10 +60,17 @@ public final class LeaderAppender {
   private boolean confirmingGaps;
   private boolean outOfSpace;
 
-  public LeaderAppender(ReplicaHost node, Replica replica) {
-    this.node = node;
+  public LeaderAppender(Loop loop, Store store, int self, Replica replica, Listener listener) {
+    this.loop = loop;
+    this.store = store;
+    this.self = self;
     this.replica = replica;
-    leaderKnownAtNanos = node.loop.nanos();
+    this.listener = listener;
+    leaderKnownAtNanos = loop.nanos();
+  }
+
+  Replica replica() {
+    return replica;
   }
 
   /**
@@ -52,16 +78,16 @@ public final class LeaderAppender {
    * as they would if each publish that timed out made room for another.
    */
   boolean canTake() {
-    return replica.raft.isAccepting()
+    return replica.raft().isAccepting()
         && !replica.awaitsVoters()
-        && replica.raft.stuckNanos() < TAKE_WHILE_STUCK_NANOS
-        && node.store.roomBytes() > 0
-        && replica.state.uncommittedBytes() < node.store.capacityBytes() / 8;
+        && replica.raft().stuckNanos() < TAKE_WHILE_STUCK_NANOS
+        && store.roomBytes() > 0
+        && replica.state().uncommittedBytes() < store.capacityBytes() / 8;
   }
 
   /** Takes a publish that cannot wait in this node's {@link ProduceRouter}, as soon as possible. */
-  public void offer(PendingProduce publish) {
-    replica.wake();
+  void offer(PendingProduce publish) {
+    listener.onActivity();
     inbox.addLast(publish);
     drainInbox();
   }
@@ -69,12 +95,12 @@ public final class LeaderAppender {
   /** Something has changed that may let publishes move. */
   public void drain() {
     drainInbox();
-    node.gateway.drain(replica.partitionId);
+    listener.onMayTakeMore();
   }
 
   private void drainInbox() {
     int leader = replica.leaderNode();
-    if (leader >= 0 && leader != node.links.self()) {
+    if (leader >= 0 && leader != self) {
       sendAllBack(leader);
     }
     while (!inbox.isEmpty() && canTake()) {
@@ -87,13 +113,14 @@ public final class LeaderAppender {
     if (publish.isAnswered()) {
       return;
     }
-    if (publish.epoch != 0 && publish.epoch != replica.state.logEpoch().number()) {
+    if (publish.epoch != PendingProduce.ANY_EPOCH
+        && publish.epoch != replica.state().logEpoch().number()) {
       publish.refuse(Reason.NO_LEADER);
     } else if (publish.kind == Entry.Kind.TRIM) {
-      var saved = new Outcome.Saved(publish.payload.getLong(0));
-      await(replica.raft.propose(Entry.Kind.TRIM, 0, 0, publish.payload), publish, saved);
+      var saved = new Outcome.Saved(publish.payload().getLong(0));
+      await(replica.raft().propose(Entry.Kind.TRIM, 0, 0, publish.payload()), publish, saved);
     } else {
-      long key = Payload.producerKey(publish.payload);
+      long key = Payload.producerKey(publish.payload());
       if (!judge(publish, false)) {
         park(key, publish);
       } else if (!parked.isEmpty()) {
@@ -107,18 +134,19 @@ public final class LeaderAppender {
    * confirmed may say that, as an old one would not know of the batches in between.
    */
   private boolean judge(PendingProduce publish, boolean confirmed) {
-    long last = replica.log.lastIndex();
-    switch (replica.state.standingOf(publish.payload)) {
-      case Standing.Next _ -> append(publish);
-      case Standing.Repeat repeat when repeat.saved() ->
+    long last = replica.log().lastIndex();
+    switch (replica.state().checkSequence(publish.payload())) {
+      case SequenceCheck.Next _ -> append(publish);
+      case SequenceCheck.Repeat repeat when repeat.saved() ->
           publish.answer(new Outcome.Duplicate(repeat.offset()));
-      case Standing.Repeat repeat -> await(last, publish, new Outcome.Duplicate(repeat.offset()));
-      case Standing.Fenced _ -> publish.refuse(Reason.FENCED);
-      case Standing.Early(int expected) when confirmed ->
+      case SequenceCheck.Repeat repeat ->
+          await(last, publish, new Outcome.Duplicate(repeat.offset()));
+      case SequenceCheck.Fenced _ -> publish.refuse(Reason.FENCED);
+      case SequenceCheck.Early(int expected) when confirmed ->
           await(last, publish, new Outcome.OutOfSequence(expected));
-      case Standing.Overlap(int expected) ->
+      case SequenceCheck.Overlap(int expected) ->
           await(last, publish, new Outcome.OutOfSequence(expected));
-      case Standing.Early _ -> {
+      case SequenceCheck.Early _ -> {
         return false;
       }
     }
@@ -130,33 +158,35 @@ public final class LeaderAppender {
       publish.refuse(Reason.DISK_FULL);
       return;
     }
-    ByteBuffer payload = publish.payload;
-    long offset = replica.log.endOffset();
-    if (offset != replica.state.logEndOffset()) {
-      throw new AssertionError("broken invariant: the log and the ledger agree on offsets");
+    ByteBuffer payload = publish.payload();
+    long offset = replica.log().endOffset();
+    if (offset != replica.state().logEndOffset()) {
+      throw new AssertionError("broken invariant: the log and the state agree on offsets");
     }
-    node.gateway.replays.published(payload.remaining());
-    Payload.stamp(payload, offset, replica.state.logEpoch().number());
+    listener.onAppending(payload.remaining());
+    Payload.stamp(payload, offset, replica.state().logEpoch().number());
     long index =
-        replica.raft.propose(
-            Entry.Kind.DATA, Payload.records(payload), Payload.timeMillis(payload), payload);
+        replica
+            .raft()
+            .propose(
+                Entry.Kind.DATA, Payload.records(payload), Payload.timeMillis(payload), payload);
     await(index, publish, new Outcome.Saved(offset));
   }
 
   private void await(long index, PendingProduce publish, Outcome outcome) {
-    replica.wake();
+    listener.onActivity();
     publish.releasePayload();
     waiting.addLast(new Waiting(index, publish, outcome));
-    ledAtNanos = node.loop.nanos();
-    if (index <= replica.log.commitIndex()) {
-      node.afterRaft(replica);
+    ledAtNanos = loop.nanos();
+    if (index <= replica.log().commitIndex()) {
+      listener.notifySoon();
     }
   }
 
   private void park(long key, PendingProduce publish) {
     if (parked.size() < MAX_PARKED) {
-      replica.wake();
-      parked.add(new Parked(key, publish, node.loop.nanos() + PARK_NANOS));
+      listener.onActivity();
+      parked.add(new Parked(key, publish, loop.nanos() + PARK_NANOS));
     } else {
       publish.refuse(Reason.OVERLOADED);
     }
@@ -172,7 +202,7 @@ public final class LeaderAppender {
   }
 
   private boolean retry(Parked batch, boolean confirmed) {
-    if (!replica.raft.isAccepting() || !parked.remove(batch)) {
+    if (!replica.raft().isAccepting() || !parked.remove(batch)) {
       return false;
     }
     if (batch.publish.isAnswered() || judge(batch.publish, confirmed)) {
@@ -182,7 +212,7 @@ public final class LeaderAppender {
     return false;
   }
 
-  private void reportGaps(LocalLeader leadership, long nowNanos) {
+  private void reportGaps(LeaderHandle leadership, long nowNanos) {
     List<Parked> overdue = parked.stream().filter(batch -> nowNanos >= batch.untilNanos).toList();
     if (!overdue.isEmpty()) {
       confirmingGaps = true;
@@ -199,7 +229,7 @@ public final class LeaderAppender {
   }
 
   public void onCommit() {
-    while (!waiting.isEmpty() && waiting.getFirst().index <= replica.log.commitIndex()) {
+    while (!waiting.isEmpty() && waiting.getFirst().index <= replica.log().commitIndex()) {
       Waiting first = waiting.removeFirst();
       first.publish.answer(first.outcome);
     }
@@ -213,7 +243,7 @@ public final class LeaderAppender {
       lost.addFirst(waiting.removeLast().publish);
     }
     if (!lost.isEmpty()) {
-      node.loop.atCycleEnd(() -> lost.forEach(publish -> publish.answer(new Outcome.Unknown())));
+      loop.atCycleEnd(() -> lost.forEach(publish -> publish.answer(new Outcome.Unknown())));
     }
   }
 
@@ -234,25 +264,27 @@ public final class LeaderAppender {
 
   /** A replica sleeps only while it has a leader. */
   public void onWake() {
-    leaderKnownAtNanos = node.loop.nanos();
+    leaderKnownAtNanos = loop.nanos();
   }
 
-  public void tick(long nowNanos) {
+  /** {@code leadership} is null unless the replica is serving as the leader. */
+  public void tick(@Nullable LeaderHandle leadership) {
+    long nowNanos = loop.nanos();
     // A successor that holds the entries will say when they commit, however slow the disks.
-    if (replica.raft.isLeader()
-        || (isWaiting() && replica.raft.sharesWithLeader(waiting.getLast().index))) {
+    if (replica.raft().isLeader()
+        || (isWaiting() && replica.raft().sharesWithLeader(waiting.getLast().index))) {
       ledAtNanos = nowNanos;
     } else if (nowNanos - ledAtNanos > WAIT_FOR_SUCCESSOR_NANOS && isWaiting()) {
       giveUpAfter(0);
     }
-    outOfSpace &= replica.raft.isLeader();
+    outOfSpace &= replica.raft().isLeader();
     if (replica.leaderNode() >= 0) {
       leaderKnownAtNanos = nowNanos;
     } else if (nowNanos - leaderKnownAtNanos > ProduceRouter.PATIENCE_FOR_LEADER_NANOS) {
       sendAllBack(-1);
     }
-    if (!parked.isEmpty() && !confirmingGaps && replica.leadership != null) {
-      reportGaps(replica.leadership, nowNanos);
+    if (!parked.isEmpty() && !confirmingGaps && leadership != null) {
+      reportGaps(leadership, nowNanos);
     }
     if (!inbox.isEmpty()) {
       inbox.removeIf(PendingProduce::isAnswered);

@@ -1,6 +1,8 @@
 package dev.keelson.partition.produce;
 
 import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -8,46 +10,80 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A batch on its way into a partition, from when this node takes it until it is answered. */
-public final class PendingProduce {
+final class PendingProduce {
+  static final int ANY_EPOCH = 0;
+
+  /** Whoever has admitted the publish, and has charged it to the budget. */
+  interface Owner {
+    /** The publish, or an earlier copy of it, is saved. */
+    void onSaved(PendingProduce publish);
+
+    void onNoLeader();
+
+    /** The publish has been answered or sent back, and holds no memory any more. */
+    void onEnded(PendingProduce publish);
+
+    /** The publish was not appended, and must be routed again. {@code leader} is a hint, or -1. */
+    void reroute(PendingProduce publish, int leader);
+  }
+
   private static final ByteBuffer RELEASED = ByteBuffer.allocate(0);
   private static final int OVERHEAD_BYTES = 256;
+  private static final int MAX_ATTEMPTS = 20;
 
+  /** Its place among the partition's publishes on this node. */
   final long arrival;
+
   final long arrivedNanos;
   final Entry.Kind kind;
   final int sizeBytes;
-  ByteBuffer payload;
 
-  /** The epoch that it may only be appended in, or 0 for any. */
-  public int epoch;
+  /** The only leader epoch in which it may be appended, or {@link #ANY_EPOCH}. */
+  final int epoch;
 
-  /** What to do instead if another node leads; null to route it again from here. */
-  @Nullable IntConsumer sendBack;
+  private final Owner owner;
 
-  /** Whether an earlier attempt was lost on its way, and so may have been stored. */
-  boolean perhapsStored;
+  /** Returns it to the node that forwarded it. Null if a client gave it to this node. */
+  private final @Nullable IntConsumer sendBack;
 
-  /** Whether another node has it now, and may store it. */
-  boolean forwarded;
-
-  int attempts;
-  private final ProduceRouter router;
+  private ByteBuffer payload;
   private @Nullable Consumer<Outcome> done;
 
+  /** Whether an earlier attempt was lost on its way, and so may have been stored. */
+  private boolean perhapsStored;
+
+  /** Whether another node has it now, and may store it. */
+  private boolean forwarded;
+
+  private int attempts;
+
   PendingProduce(
-      ProduceRouter router,
+      Owner owner,
       long arrival,
       long nowNanos,
       Entry.Kind kind,
       ByteBuffer payload,
+      int epoch,
+      @Nullable IntConsumer sendBack,
       Consumer<Outcome> done) {
-    this.router = router;
+    this.owner = owner;
     this.arrival = arrival;
     this.arrivedNanos = nowNanos;
     this.kind = kind;
     this.payload = payload;
     this.sizeBytes = payload.remaining() + OVERHEAD_BYTES;
+    this.epoch = epoch;
+    this.sendBack = sendBack;
     this.done = done;
+  }
+
+  ByteBuffer payload() {
+    return payload;
+  }
+
+  /** How often it has been forwarded. */
+  int attempts() {
+    return attempts;
   }
 
   boolean isAnswered() {
@@ -59,10 +95,40 @@ public final class PendingProduce {
     payload = RELEASED;
   }
 
+  void onForwarded() {
+    attempts++;
+    forwarded = true;
+  }
+
+  /**
+   * The node to which it was forwarded has replied, or the call has failed.
+   *
+   * @param outcome null if that node sent the publish back
+   * @param leader the node to try next, or -1
+   */
+  void onForwardEnded(@Nullable Outcome outcome, int leader) {
+    forwarded = false;
+    if (isAnswered()) {
+      return;
+    }
+    boolean unknown = outcome instanceof Outcome.Unknown;
+    // Only a batch that the leader can recognize as a duplicate may be sent again when its fate is
+    // unknown.
+    boolean repeatable = Payload.producerKey(payload) != Partitions.NO_PRODUCER;
+    perhapsStored |= unknown;
+    if (outcome != null && !(unknown && repeatable)) {
+      answer(outcome);
+    } else if (attempts < MAX_ATTEMPTS) {
+      redirect(leader);
+    } else {
+      refuse(Outcome.Reason.NO_LEADER);
+    }
+  }
+
   /** Only the first answer counts. */
   void answer(Outcome outcome) {
     if (outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate) {
-      router.progressed(this);
+      owner.onSaved(this);
     }
     Consumer<Outcome> waiting = finish();
     if (waiting != null) {
@@ -70,7 +136,10 @@ public final class PendingProduce {
     }
   }
 
-  /** The outcome is that of the last attempt. An earlier one may have been stored, or yet be. */
+  /**
+   * The outcome is that of the last attempt. An earlier attempt may have been stored, or may yet
+   * be.
+   */
   private static Outcome allowingForLostAttempt(Outcome outcome) {
     return switch (outcome) {
       case Outcome.Saved _, Outcome.Unknown _ -> outcome;
@@ -81,12 +150,15 @@ public final class PendingProduce {
 
   void refuse(Outcome.Reason reason) {
     if (reason == Outcome.Reason.NO_LEADER) {
-      router.foundNoLeader();
+      owner.onNoLeader();
     }
     answer(new Outcome.Refused(reason));
   }
 
-  /** Stops waiting. What has not been appended or sent on never will be, and so is refused. */
+  /**
+   * Stops waiting. A publish that has not been appended or forwarded never will be, and so is
+   * refused.
+   */
   void giveUp() {
     boolean appended = !payload.hasRemaining();
     answer(
@@ -97,10 +169,10 @@ public final class PendingProduce {
 
   /** This node will not append it. {@code leader} is the node to try next, or -1. */
   void redirect(int leader) {
-    if (epoch != 0) {
+    if (epoch != ANY_EPOCH) {
       refuse(Outcome.Reason.NO_LEADER);
     } else if (sendBack == null) {
-      router.reroute(this, leader);
+      owner.reroute(this, leader);
     } else if (finish() != null) {
       sendBack.accept(leader);
     }
@@ -111,7 +183,7 @@ public final class PendingProduce {
     if (waiting != null) {
       done = null;
       releasePayload();
-      router.answered(this);
+      owner.onEnded(this);
     }
     return waiting;
   }

@@ -7,25 +7,24 @@ import dev.keelson.partition.Outcome.Reason;
 import dev.keelson.partition.Outcome.Refused;
 import dev.keelson.partition.Outcome.Saved;
 import dev.keelson.partition.Outcome.Unknown;
-import dev.keelson.partition.Partitions;
-import dev.keelson.partition.host.ReplicaHost;
-import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.Service;
-import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries a publish to the leader's node, and its outcome back. A node that does not lead after all
- * sends it back instead of on, so that the node that took it stays in charge of the order. It then
- * sends back all that were on their way behind that one too, even if it has come to lead.
+ * returns the publish instead of passing it on, so that the node which took it from the client
+ * stays in charge of the order. It then returns the partition's later publishes from that node too,
+ * even if it has become the leader meanwhile: they would overtake the first.
  */
 public final class ProduceForwarder {
   private static final int SAVED = 0;
@@ -34,8 +33,13 @@ public final class ProduceForwarder {
   private static final int REFUSED = 3;
   private static final int UNKNOWN = 4;
   private static final int SENT_BACK = 5;
-  private static final int MAX_ATTEMPTS = 20;
+
   private static final List<Reason> REASONS = List.of(Reason.values());
+
+  /** Hears what became of a forwarded publish: see {@link PendingProduce#onForwardEnded}. */
+  interface Callback {
+    void accept(@Nullable Outcome outcome, int leader);
+  }
 
   private record Request(int origin, long partitionId, boolean isFirst, ByteBuffer payload) {
     static Request decode(ByteBuffer in) {
@@ -52,7 +56,6 @@ public final class ProduceForwarder {
    * @param leader the node to try next, or -1
    */
   private record Reply(@Nullable Outcome outcome, int leader) {
-    static final Reply NONE = new Reply(new Unknown(), -1);
 
     static Reply decode(ByteBuffer in) {
       int type = in.get();
@@ -63,8 +66,8 @@ public final class ProduceForwarder {
     }
   }
 
-  private final ReplicaHost node;
-  private final ProduceService gateway;
+  private final Links links;
+  private final LongFunction<ProduceService> services;
 
   /** The node that took a publish, and the one from which it came here: the same, or a relay. */
   private record Source(int origin, int from) {}
@@ -72,24 +75,23 @@ public final class ProduceForwarder {
   /** For each source, the partitions whose publishes are being sent back to it. */
   private final Map<Source, LongHashSet> sendingBack = new HashMap<>();
 
-  ProduceForwarder(ReplicaHost node, ProduceService gateway) {
-    this.node = node;
-    this.gateway = gateway;
-    node.links.rpc().respond(Service.FORWARD, Request::decode, this::receive);
+  /** {@code services} gives the service that has a partition. */
+  public ProduceForwarder(Links links, LongFunction<ProduceService> services) {
+    this.links = links;
+    this.services = services;
+    links.rpc().respond(Service.FORWARD, Request::decode, this::receive);
   }
 
   /** {@code isFirst} if no other publish to the partition is on its way from this node. */
-  void send(int leader, PendingProduce publish, boolean isFirst, ProduceRouter router) {
-    var request = ByteBuffer.allocate(13 + publish.payload.remaining());
+  void send(int leader, long partitionId, ByteBuffer payload, boolean isFirst, Callback done) {
+    var request = ByteBuffer.allocate(13 + payload.remaining());
     request
-        .putInt(node.links.self())
-        .putLong(router.partitionId)
+        .putInt(links.self())
+        .putLong(partitionId)
         .put((byte) (isFirst ? 1 : 0))
-        .put(publish.payload.duplicate())
+        .put(payload.duplicate())
         .flip();
-    publish.attempts++;
-    publish.forwarded = true;
-    node.links
+    links
         .rpc()
         .call(
             leader,
@@ -98,27 +100,12 @@ public final class ProduceForwarder {
             ProduceRouter.ANSWER_WITHIN_NANOS,
             Reply::decode,
             reply -> {
-              onReply(publish, reply == null ? Reply.NONE : reply);
-              router.forwardEnded();
+              if (reply == null) {
+                done.accept(new Unknown(), -1);
+              } else {
+                done.accept(reply.outcome, reply.leader);
+              }
             });
-  }
-
-  private static void onReply(PendingProduce publish, Reply reply) {
-    publish.forwarded = false;
-    if (publish.isAnswered()) {
-      return;
-    }
-    boolean unknown = reply.outcome instanceof Unknown;
-    // Only a batch that the leader can recognize may be sent again when its fate is unknown.
-    boolean repeatable = Payload.producerKey(publish.payload) != Partitions.NO_PRODUCER;
-    publish.perhapsStored |= unknown;
-    if (reply.outcome != null && !(unknown && repeatable)) {
-      publish.answer(reply.outcome);
-    } else if (publish.attempts < MAX_ATTEMPTS) {
-      publish.redirect(reply.leader);
-    } else {
-      publish.refuse(Reason.NO_LEADER);
-    }
   }
 
   public void onLinkDown(int peer) {
@@ -137,21 +124,13 @@ public final class ProduceForwarder {
           turnedAway.add(partitionId);
           reply.accept(encode(SENT_BACK, leader));
         };
-    Replica replica = node.replica(partitionId);
-    if (replica == null || turnedAway.contains(partitionId)) {
-      sendBack.accept(
-          replica == null ? node.directory.leaderOf(partitionId) : replica.leaderNode());
+    ProduceService service = services.apply(partitionId);
+    if (turnedAway.contains(partitionId)) {
+      sendBack.accept(service.leaderOf(partitionId));
       return;
     }
     var payload = ByteBuffer.allocate(request.payload.remaining()).put(request.payload).flip();
-    PendingProduce publish =
-        gateway
-            .router(partitionId)
-            .admit(Entry.Kind.DATA, payload, done -> reply.accept(encode(done)));
-    if (publish != null) {
-      publish.sendBack = sendBack;
-      replica.writer.offer(publish);
-    }
+    service.takeForwarded(partitionId, payload, sendBack, outcome -> reply.accept(encode(outcome)));
   }
 
   private static ByteBuffer encode(Outcome outcome) {

@@ -1,9 +1,11 @@
 package dev.keelson.partition.produce;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
@@ -13,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,20 +27,21 @@ import org.jspecify.annotations.Nullable;
  * <p>Order survives a change of leader, or of the path to it, because nothing is sent the new way
  * until everything sent the old way has been answered or sent back.
  */
-public final class ProduceRouter {
+final class ProduceRouter implements PendingProduce.Owner {
   static final long PATIENCE_FOR_LEADER_NANOS = Nanos.millis(500);
   static final long ANSWER_WITHIN_NANOS = Nanos.seconds(25);
 
   private static final long LEADERLESS_FOR_NANOS = Nanos.seconds(2);
   private static final int PROMPT_ATTEMPTS = 3;
 
-  final long partitionId;
-
-  /** Whether it is due the next tick. */
-  boolean awake;
-
-  private final ReplicaHost node;
-  private final ProduceService gateway;
+  private final long partitionId;
+  private final Loop loop;
+  private final Links links;
+  private final Directory directory;
+  private final ProduceBudget budget;
+  private final ProduceForwarder forwarder;
+  private final LongFunction<@Nullable LeaderAppender> appenders;
+  private final Consumer<ProduceRouter> tickSoon;
 
   private final ArrayDeque<PendingProduce> unanswered = new ArrayDeque<>(1);
   private final ArrayDeque<PendingProduce> queue = new ArrayDeque<>(1);
@@ -52,97 +57,118 @@ public final class ProduceRouter {
   private int hint = -1;
 
   /** The last node that sent a publish back and could name no leader. */
-  private int clueless = -1;
+  private int knewNoLeader = -1;
 
-  private boolean lagging;
-  private boolean resting;
+  private boolean stalled;
+  private boolean waitsForTick;
   private boolean draining;
+  private boolean tickDue;
 
-  ProduceRouter(ReplicaHost node, ProduceService gateway, long partitionId) {
-    this.node = node;
-    this.gateway = gateway;
+  ProduceRouter(
+      long partitionId,
+      Loop loop,
+      Links links,
+      Directory directory,
+      ProduceBudget budget,
+      ProduceForwarder forwarder,
+      LongFunction<@Nullable LeaderAppender> appenders,
+      Consumer<ProduceRouter> tickSoon) {
     this.partitionId = partitionId;
+    this.loop = loop;
+    this.links = links;
+    this.directory = directory;
+    this.budget = budget;
+    this.forwarder = forwarder;
+    this.appenders = appenders;
+    this.tickSoon = tickSoon;
+  }
+
+  long partitionId() {
+    return partitionId;
   }
 
   /** Charges a publish to the node's budget, or refuses it. */
-  public @Nullable PendingProduce admit(
-      Entry.Kind kind, ByteBuffer payload, Consumer<Outcome> done) {
-    wake();
-    long nowNanos = node.loop.nanos();
+  @Nullable PendingProduce admit(
+      Entry.Kind kind,
+      ByteBuffer payload,
+      int epoch,
+      @Nullable IntConsumer sendBack,
+      Consumer<Outcome> done) {
+    askForTick();
+    long nowNanos = loop.nanos();
     if (unanswered.isEmpty()) {
       progressAtNanos = nowNanos;
     }
-    if (gateway.isOverfull()
-        || (lagging && !gateway.laggards.haveRoomFor(payload.remaining(), heldBytes))) {
+    if (!budget.hasRoom()
+        || (stalled && !budget.hasRoomForStalled(payload.remaining(), heldBytes))) {
       done.accept(new Outcome.Refused(Outcome.Reason.OVERLOADED));
       return null;
     }
-    var publish = new PendingProduce(this, arrivals++, nowNanos, kind, payload, done);
+    var publish =
+        new PendingProduce(this, arrivals++, nowNanos, kind, payload, epoch, sendBack, done);
     unanswered.addLast(publish);
     charge(publish.sizeBytes);
     return publish;
   }
 
-  void wake() {
-    if (!awake) {
-      awake = true;
-      gateway.tickSoon(this);
+  void askForTick() {
+    if (!tickDue) {
+      tickDue = true;
+      tickSoon.accept(this);
     }
   }
 
   private void charge(long bytes) {
     heldBytes += bytes;
-    gateway.charge(bytes);
-    if (lagging) {
-      gateway.laggards.charge(bytes);
+    budget.charge(bytes);
+    if (stalled) {
+      budget.chargeAsStalled(bytes);
     }
   }
 
-  /** Finds out whether the partition is one of the {@link StalledPartitions}. */
+  /** Finds out whether the partition is stalled: see {@link ProduceBudget}. */
   private void assess(long nowNanos) {
-    Replica replica = node.replica(partitionId);
-    boolean stuck =
-        !unanswered.isEmpty()
-            && gateway.isStuckSince(progressAtNanos, nowNanos)
-            && (replica == null || !node.succession.awaitsOnlyCredit(replica));
-    boolean lags =
+    Replica replica = replica();
+    boolean stuck = !unanswered.isEmpty() && budget.isStuck(replica, progressAtNanos, nowNanos);
+    boolean stalls =
         stuck
             || nowNanos < leaderlessUntilNanos
-            || (replica != null && gateway.laggards.lacksQuickMajority(replica));
-    if (lags != lagging) {
-      lagging = lags;
-      gateway.laggards.charge(lags ? heldBytes : -heldBytes);
+            || (replica != null && budget.lacksQuickMajority(replica));
+    if (stalls != stalled) {
+      stalled = stalls;
+      budget.chargeAsStalled(stalls ? heldBytes : -heldBytes);
     }
   }
 
   /**
-   * Gives back what was admitted before the partition was known to lag. The oldest publish stays,
-   * so that a stuck partition is still known to be, unless such publishes alone hold too much.
+   * Gives back what was admitted before the partition was known to be stalled. The oldest publish
+   * stays, so that a stuck partition is still known to be, unless such publishes alone hold too
+   * much.
    */
   private void shed() {
-    while (lagging
-        && gateway.isNearlyFull()
-        && gateway.laggards.exceedShare()
-        && unanswered.size() > (gateway.laggards.farExceedShare() ? 0 : 1)) {
+    while (stalled && budget.mustShed() && unanswered.size() > (budget.mustShedAll() ? 0 : 1)) {
       unanswered.removeLast().giveUp();
     }
   }
 
-  void progressed(PendingProduce saved) {
-    progressAtNanos = node.loop.nanos();
+  @Override
+  public void onSaved(PendingProduce saved) {
+    progressAtNanos = loop.nanos();
     leaderlessUntilNanos = 0;
-    gateway.progressed(saved);
+    budget.onSaved(saved.arrivedNanos, progressAtNanos);
   }
 
   /**
-   * Its publishes are refused before any has waited long, but their retries hold memory all the
-   * same.
+   * Without a leader, publishes are refused before any has waited long, but their retries hold
+   * memory all the same.
    */
-  void foundNoLeader() {
-    leaderlessUntilNanos = node.loop.nanos() + LEADERLESS_FOR_NANOS;
+  @Override
+  public void onNoLeader() {
+    leaderlessUntilNanos = loop.nanos() + LEADERLESS_FOR_NANOS;
   }
 
-  void answered(PendingProduce publish) {
+  @Override
+  public void onEnded(PendingProduce publish) {
     charge(-publish.sizeBytes);
     while (!unanswered.isEmpty() && unanswered.getFirst().isAnswered()) {
       unanswered.removeFirst();
@@ -151,34 +177,48 @@ public final class ProduceRouter {
 
   void route(PendingProduce publish) {
     if (queue.isEmpty()) {
-      routableAtNanos = node.loop.nanos();
+      routableAtNanos = loop.nanos();
     }
     queue.addLast(publish);
     drain();
   }
 
   /** Takes back a publish that was not appended. It keeps its place in the order. */
-  void reroute(PendingProduce publish, int leader) {
-    wake();
+  @Override
+  public void reroute(PendingProduce publish, int leader) {
+    askForTick();
     sentBack.add(publish);
     hint = leader;
     if (leader < 0 && forwarded > 0) {
-      clueless = forwardedTo;
-    } else if (leader == clueless) {
-      clueless = -1;
+      knewNoLeader = forwardedTo;
+    } else if (leader == knewNoLeader) {
+      knewNoLeader = -1;
     }
-    resting |= publish.attempts >= PROMPT_ATTEMPTS;
-    routableAtNanos = node.loop.nanos();
+    waitsForTick |= publish.attempts() >= PROMPT_ATTEMPTS;
+    routableAtNanos = loop.nanos();
   }
 
-  /** A forwarded publish has been answered, sent back or lost. */
-  void forwardEnded() {
-    forwarded--;
-    drain();
+  private void forward(int leader, PendingProduce publish) {
+    publish.onForwarded();
+    forwarder.send(
+        leader,
+        partitionId,
+        publish.payload(),
+        forwarded == 1,
+        (outcome, nextLeader) -> {
+          publish.onForwardEnded(outcome, nextLeader);
+          forwarded--;
+          drain();
+        });
+  }
+
+  private @Nullable Replica replica() {
+    LeaderAppender appender = appenders.apply(partitionId);
+    return appender == null ? null : appender.replica();
   }
 
   void drain() {
-    if (draining || resting) {
+    if (draining || waitsForTick) {
       return;
     }
     draining = true;
@@ -188,7 +228,7 @@ public final class ProduceRouter {
       sentBack.clear();
     }
     while (!queue.isEmpty() && sentBack.isEmpty() && dispatchFirst()) {
-      routableAtNanos = node.loop.nanos();
+      routableAtNanos = loop.nanos();
     }
     draining = false;
   }
@@ -198,39 +238,38 @@ public final class ProduceRouter {
       queue.removeFirst();
       return true;
     }
-    Replica replica = node.replica(partitionId);
-    int leader = leader(replica);
-    PeerRpc.Path path =
-        leader < 0 || leader == node.links.self() ? null : node.links.rpc().pathTo(leader);
+    LeaderAppender appender = appenders.apply(partitionId);
+    int leader = leader(appender == null ? null : appender.replica());
+    PeerRpc.Path path = leader < 0 || leader == links.self() ? null : links.rpc().pathTo(leader);
     if (leader < 0
         || (forwarded > 0 && (leader != forwardedTo || !Objects.equals(path, forwardedBy)))) {
       return false;
     }
-    if (replica != null && leader == node.links.self()) {
-      if (!replica.writer.canTake()) {
+    if (appender != null && leader == links.self()) {
+      if (!appender.canTake()) {
         return false;
       }
-      replica.writer.take(queue.removeFirst());
+      appender.take(queue.removeFirst());
     } else {
       forwarded++;
       forwardedTo = leader;
       forwardedBy = path;
-      gateway.forwarding.send(leader, queue.removeFirst(), forwarded == 1, this);
+      forward(leader, queue.removeFirst());
     }
     return true;
   }
 
   /** A reachable node that seems to lead, or -1. The local replica knows best, if it knows. */
-  int leader(@Nullable Replica replica) {
+  private int leader(@Nullable Replica replica) {
     if (replica != null && replica.leaderNode() >= 0) {
       int leader = replica.leaderNode();
-      return leader == node.links.self() || node.links.isUp(leader) ? leader : -1;
+      return leader == links.self() || links.isUp(leader) ? leader : -1;
     }
-    int guess = hint >= 0 ? hint : node.directory.leaderOf(partitionId);
-    if (guess >= 0 && guess == clueless && replica == null) {
+    int guess = hint >= 0 ? hint : directory.leaderOf(partitionId);
+    if (guess >= 0 && guess == knewNoLeader && replica == null) {
       // Gossip may be cut off together with that node, so the other replicas are asked first.
-      for (int other : node.directory.replicasOf(partitionId)) {
-        if (other != clueless && canCall(other)) {
+      for (int other : directory.replicasOf(partitionId)) {
+        if (other != knewNoLeader && canCall(other)) {
           return other;
         }
       }
@@ -239,36 +278,43 @@ public final class ProduceRouter {
   }
 
   private boolean canCall(int other) {
-    return other >= 0 && other != node.links.self() && node.links.rpc().pathTo(other) != null;
+    return other >= 0 && other != links.self() && links.rpc().pathTo(other) != null;
   }
 
-  /** Whether no leader will turn up: this node is cut off, or the partition has been deleted. */
-  private boolean isHopeless() {
-    return gateway.isCutOff()
-        || (node.replica(partitionId) == null && node.directory.leaderOf(partitionId) < 0);
+  private boolean isDeleted() {
+    return replica() == null && directory.leaderOf(partitionId) < 0;
+  }
+
+  /** Returns whether the router is due another tick. */
+  boolean tick(boolean isCutOff) {
+    tickDue = false;
+    if (runTimers(loop.nanos(), isCutOff)) {
+      askForTick();
+    }
+    return tickDue;
   }
 
   /** Returns whether anything is still going on. */
-  boolean tick(long nowNanos) {
-    if (lagging || !unanswered.isEmpty()) {
+  private boolean runTimers(long nowNanos, boolean isCutOff) {
+    if (stalled || !unanswered.isEmpty()) {
       assess(nowNanos);
     }
     if (unanswered.isEmpty() && queue.isEmpty() && sentBack.isEmpty()) {
       hint = -1;
-      clueless = lagging ? clueless : -1;
-      return forwarded > 0 || lagging;
+      knewNoLeader = stalled ? knewNoLeader : -1;
+      return forwarded > 0 || stalled;
     }
     while (!unanswered.isEmpty()
         && nowNanos - unanswered.getFirst().arrivedNanos > ANSWER_WITHIN_NANOS) {
       unanswered.getFirst().giveUp();
     }
     shed();
-    resting = false;
+    waitsForTick = false;
     drain();
     hint = -1;
-    if (!queue.isEmpty() && leader(node.replica(partitionId)) >= 0) {
+    if (!queue.isEmpty() && leader(replica()) >= 0) {
       routableAtNanos = nowNanos;
-    } else if (nowNanos - routableAtNanos > PATIENCE_FOR_LEADER_NANOS || isHopeless()) {
+    } else if (nowNanos - routableAtNanos > PATIENCE_FOR_LEADER_NANOS || isCutOff || isDeleted()) {
       List<PendingProduce> stranded = List.copyOf(queue);
       queue.clear();
       stranded.forEach(publish -> publish.refuse(Outcome.Reason.NO_LEADER));

@@ -1,177 +1,131 @@
 package dev.keelson.partition.produce;
 
-import dev.keelson.loop.HeapAccount;
-import dev.keelson.loop.Nanos;
-import dev.keelson.partition.LeaderHandle;
+import dev.keelson.loop.Loop;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.Partitions;
-import dev.keelson.partition.ReadResult;
-import dev.keelson.partition.fetch.ColdReadThrottle;
-import dev.keelson.partition.fetch.FetchRouter;
-import dev.keelson.partition.host.ReplicaHost;
-import dev.keelson.partition.replica.Replica;
-import dev.keelson.partition.state.Payload;
+import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.peer.node.Links;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the front doors meet the partitions. It keeps the budget for publishes not yet answered.
+ * Takes the publishes for a set of partitions, with a {@link ProduceRouter} for each that has any.
  */
-public final class ProduceService implements Partitions {
-  private static final long STUCK_AFTER_NANOS = Nanos.seconds(1);
-  private static final int STUCK_AFTER_SYNCS = 4;
+public final class ProduceService {
+  private final Loop loop;
+  private final Links links;
+  private final Directory directory;
+  private final ProduceBudget budget;
+  private final ProduceForwarder forwarder;
+  private final LongFunction<@Nullable LeaderAppender> appenders;
+  private final Long2ObjectHashMap<ProduceRouter> routers = new Long2ObjectHashMap<>();
+  private final List<ProduceRouter> dueForTick = new ArrayList<>();
 
-  public final ProduceForwarder forwarding;
-  public final ColdReadThrottle replays;
-  final StalledPartitions laggards;
-  private final ReplicaHost node;
-  private final FetchRouter reading;
-  private final HeapAccount.Share unanswered;
-  private final Long2ObjectHashMap<ProduceRouter> intakes = new Long2ObjectHashMap<>();
-  private final List<ProduceRouter> awake = new ArrayList<>();
-  private final List<Consumer<LeaderHandle>> listeners = new ArrayList<>();
-  private long savedAtNanos;
-  private long newestSavedArrivedNanos;
-  private long patienceNanos = STUCK_AFTER_NANOS;
-  private boolean cutOff;
-
-  public ProduceService(ReplicaHost node, HeapAccount account, long budgetBytes) {
-    this.node = node;
-    unanswered = account.share(budgetBytes + budgetBytes / 2);
-    forwarding = new ProduceForwarder(node, this);
-    replays = new ColdReadThrottle(node.loop);
-    laggards = new StalledPartitions(node.links, this::budgetBytes);
-    reading = new FetchRouter(node, this);
+  /** {@code appenders} has one for each partition with a replica here, whether or not it leads. */
+  public ProduceService(
+      Loop loop,
+      Links links,
+      Directory directory,
+      ProduceBudget budget,
+      ProduceForwarder forwarder,
+      LongFunction<@Nullable LeaderAppender> appenders) {
+    this.loop = loop;
+    this.links = links;
+    this.directory = directory;
+    this.budget = budget;
+    this.forwarder = forwarder;
+    this.appenders = appenders;
   }
 
-  @Override
-  public void publish(
-      long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
-    ByteBuffer payload = Payload.of(producerKey, batch);
-    node.loop.runOrFail(
-        () -> {
-          ProduceRouter router = router(partitionId);
-          PendingProduce publish = router.admit(Entry.Kind.DATA, payload, done);
-          if (publish != null) {
-            router.route(publish);
-          }
-        });
-  }
-
-  @Override
-  public @Nullable LeaderHandle leadership(long partitionId) {
-    Replica replica = node.replica(partitionId);
-    return replica == null ? null : replica.leadership;
-  }
-
-  @Override
-  public void read(
-      long partitionId, long offset, int maxBytes, long waitNanos, Consumer<ReadResult> done) {
-    var request = new FetchRouter.Request(partitionId, offset, maxBytes, waitNanos);
-    node.loop.runOrFail(() -> reading.atLeader(request, done));
-  }
-
-  @Override
-  public boolean isCongested() {
-    return unansweredBytes() >= budgetBytes();
-  }
-
-  /** The last third of the share is for what other nodes forward. */
-  private long budgetBytes() {
-    return unanswered.limitBytes() - unanswered.limitBytes() / 3;
-  }
-
-  boolean isNearlyFull() {
-    return unansweredBytes() >= budgetBytes() - budgetBytes() / 4;
-  }
-
-  /** Doors stop reading at the budget, but other nodes cannot be made to stop forwarding. */
-  boolean isOverfull() {
-    return unansweredBytes() >= unanswered.limitBytes();
-  }
-
-  void progressed(PendingProduce saved) {
-    savedAtNanos = node.loop.nanos();
-    newestSavedArrivedNanos = Math.max(newestSavedArrivedNanos, saved.arrivedNanos);
+  /** Saves a client's batch, here or wherever the leader is. */
+  public void publish(long partitionId, ByteBuffer payload, Consumer<Outcome> done) {
+    ProduceRouter router = router(partitionId);
+    PendingProduce publish =
+        router.admit(Entry.Kind.DATA, payload, PendingProduce.ANY_EPOCH, null, done);
+    if (publish != null) {
+      router.route(publish);
+    }
   }
 
   /**
-   * Whether a partition that has saved nothing since then is getting nowhere: much later publishes
-   * have overtaken it, or nothing is saved at all. Under overload every partition waits long, and
-   * refusing them would only add their retries to the load.
+   * Saves an entry only if the local replica still leads in {@code epoch}. It is never forwarded.
    */
-  boolean isStuckSince(long sinceNanos, long nowNanos) {
-    return newestSavedArrivedNanos - sinceNanos > patienceNanos
-        || nowNanos - Math.max(sinceNanos, savedAtNanos) > patienceNanos;
-  }
-
-  public long unansweredBytes() {
-    return unanswered.usedBytes();
-  }
-
-  void charge(long bytes) {
-    unanswered.charge(bytes);
-  }
-
-  @Override
-  public boolean isCutOff() {
-    return cutOff;
-  }
-
-  @Override
-  public void onLeadership(Consumer<LeaderHandle> listener) {
-    listeners.add(listener);
-  }
-
-  public void began(LeaderHandle leadership) {
-    listeners.forEach(listener -> listener.accept(leadership));
-  }
-
-  public ProduceRouter router(long partitionId) {
-    ProduceRouter router = intakes.get(partitionId);
-    if (router == null) {
-      router = new ProduceRouter(node, this, partitionId);
-      intakes.put(partitionId, router);
+  public void appendInEpoch(
+      LeaderAppender appender,
+      int epoch,
+      Entry.Kind kind,
+      ByteBuffer payload,
+      Consumer<Outcome> done) {
+    PendingProduce publish =
+        router(appender.replica().partitionId()).admit(kind, payload, epoch, null, done);
+    if (publish != null) {
+      appender.offer(publish);
     }
-    return router;
   }
 
-  /** Gives the intake the next tick. */
-  void tickSoon(ProduceRouter router) {
-    awake.add(router);
+  /**
+   * Saves a batch that another node has forwarded. If this node does not lead, the batch goes back
+   * with the name of a node that may.
+   */
+  void takeForwarded(
+      long partitionId, ByteBuffer payload, IntConsumer sendBack, Consumer<Outcome> done) {
+    LeaderAppender appender = appenders.apply(partitionId);
+    if (appender == null) {
+      sendBack.accept(directory.leaderOf(partitionId));
+      return;
+    }
+    PendingProduce publish =
+        router(partitionId)
+            .admit(Entry.Kind.DATA, payload, PendingProduce.ANY_EPOCH, sendBack, done);
+    if (publish != null) {
+      appender.offer(publish);
+    }
   }
 
-  /** The partition's replica here is gone, so its intake goes too once it is empty. */
-  public void forget(long partitionId) {
-    router(partitionId).wake();
+  /** The node that leads, going by the local replica if there is one; -1 if none is known. */
+  int leaderOf(long partitionId) {
+    LeaderAppender appender = appenders.apply(partitionId);
+    return appender == null ? directory.leaderOf(partitionId) : appender.replica().leaderNode();
   }
 
-  void drain(long partitionId) {
-    ProduceRouter router = intakes.get(partitionId);
+  /** Something has changed at the local replica that may let waiting publishes move. */
+  public void drain(long partitionId) {
+    ProduceRouter router = routers.get(partitionId);
     if (router != null) {
       router.drain();
     }
   }
 
-  public void tick(long nowNanos, boolean isCutOff) {
-    long syncNanos = Math.min(node.disk().latencyNanos(), node.links.health().peersNanos());
-    patienceNanos = STUCK_AFTER_NANOS + STUCK_AFTER_SYNCS * syncNanos;
-    cutOff = isCutOff;
-    laggards.tick();
-    List<ProduceRouter> due = List.copyOf(awake);
-    awake.clear();
+  /** The partition's replica here is gone, so its router goes too once it is empty. */
+  public void onReplicaDeleted(long partitionId) {
+    router(partitionId).askForTick();
+  }
+
+  /** {@code isCutOff} if this node has no hope of reaching any leader. */
+  public void tick(boolean isCutOff) {
+    List<ProduceRouter> due = List.copyOf(dueForTick);
+    dueForTick.clear();
     for (ProduceRouter router : due) {
-      router.awake = false;
-      if (router.tick(nowNanos)) {
-        router.wake();
-      } else if (!router.awake && node.replica(router.partitionId) == null) {
-        intakes.remove(router.partitionId, router);
+      if (!router.tick(isCutOff) && appenders.apply(router.partitionId()) == null) {
+        routers.remove(router.partitionId(), router);
       }
     }
+  }
+
+  private ProduceRouter router(long partitionId) {
+    ProduceRouter router = routers.get(partitionId);
+    if (router == null) {
+      router =
+          new ProduceRouter(
+              partitionId, loop, links, directory, budget, forwarder, appenders, dueForTick::add);
+      routers.put(partitionId, router);
+    }
+    return router;
   }
 }

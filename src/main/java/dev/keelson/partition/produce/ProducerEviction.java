@@ -2,6 +2,7 @@ package dev.keelson.partition.produce;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.Links;
@@ -20,15 +21,22 @@ import org.slf4j.LoggerFactory;
  */
 public final class ProducerEviction {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerEviction.class);
+  private static final int TICKS_PER_COUNT = 8;
+  private static final int REPLICAS_PER_COUNT = 5_000;
   private static final long BETWEEN_WARNINGS_NANOS = Nanos.seconds(600);
 
+  private final Loop loop;
   private final Links links;
   private final List<Replica> replicas;
   private final LongSupplier maxProducers;
+  private long ticks;
+  private boolean mayBeTooMany;
   private long lastCounted;
   private long warnAfterNanos;
 
-  public ProducerEviction(Links links, List<Replica> replicas, LongSupplier maxProducers) {
+  public ProducerEviction(
+      Loop loop, Links links, List<Replica> replicas, LongSupplier maxProducers) {
+    this.loop = loop;
     this.links = links;
     this.replicas = replicas;
     this.maxProducers = maxProducers;
@@ -36,15 +44,27 @@ public final class ProducerEviction {
   }
 
   public long remembered() {
-    return replicas.stream().mapToLong(replica -> replica.state.producerCount()).sum();
+    return replicas.stream().mapToLong(replica -> replica.state().producerCount()).sum();
   }
 
   public long lastCounted() {
     return lastCounted;
   }
 
+  /**
+   * Counting the producers takes a walk over all replicas, so the more replicas there are, the
+   * rarer it is.
+   */
+  public void tick(boolean anyReplicaIsActive) {
+    mayBeTooMany |= anyReplicaIsActive;
+    if (++ticks % (TICKS_PER_COUNT * (1L + replicas.size() / REPLICAS_PER_COUNT)) == 0
+        && mayBeTooMany) {
+      mayBeTooMany = review(loop.nanos());
+    }
+  }
+
   /** Asks again each time, for as long as the node is over its bound. Returns whether it is. */
-  public boolean review(long nowNanos) {
+  private boolean review(long nowNanos) {
     lastCounted = remembered();
     long most = maxProducers.getAsLong();
     if (lastCounted <= most) {
@@ -54,7 +74,7 @@ public final class ProducerEviction {
     if (nowNanos >= warnAfterNanos) {
       warnAfterNanos = nowNanos + BETWEEN_WARNINGS_NANOS;
       LOG.warn(
-          "this node can remember {} producers, so its streams now keep only their {} most recent."
+          "this node can remember {} producers, so its partitions now keep only their {} most recent."
               + " Raise --memory if more than that may still retry.",
           most,
           kept);
@@ -68,7 +88,7 @@ public final class ProducerEviction {
 
   /** The most that each partition may keep, given that those with fewer keep all of theirs. */
   private int fairShare(long most) {
-    int[] counts = replicas.stream().mapToInt(r -> r.state.producerCount()).sorted().toArray();
+    int[] counts = replicas.stream().mapToInt(r -> r.state().producerCount()).sorted().toArray();
     long left = most;
     int small = 0;
     while (counts[small] <= left / (counts.length - small)) {
@@ -80,12 +100,12 @@ public final class ProducerEviction {
   /** Cuts down the partitions that this node leads and that have a replica on {@code node}. */
   private void relieve(int node, int kept) {
     for (Replica replica : replicas) {
-      if (replica.state.producerCount() > kept
-          && replica.raft.isAccepting()
-          && !replica.state.isForgetting()
-          && replica.raft.membership().members().stream().anyMatch(m -> nodeOf(m) == node)) {
+      if (replica.state().producerCount() > kept
+          && replica.raft().isAccepting()
+          && !replica.state().isForgetting()
+          && replica.raft().membership().members().stream().anyMatch(m -> nodeOf(m) == node)) {
         var payload = ByteBuffer.allocate(Integer.BYTES).putInt(0, kept);
-        replica.raft.propose(Entry.Kind.FORGET, 0, 0, payload);
+        replica.raft().propose(Entry.Kind.FORGET, 0, 0, payload);
       }
     }
   }

@@ -31,8 +31,8 @@ public final class CommitConflicts {
       Replica replica, int leader, long index, long sinceNanos, long lastNanos, boolean diverged) {
     boolean isOver() {
       return replica.isDeleted()
-          || replica.raft.sharesWithLeader(index)
-          || replica.raft.isEstablished();
+          || replica.raft().sharesWithLeader(index)
+          || replica.raft().isEstablished();
     }
   }
 
@@ -48,8 +48,8 @@ public final class CommitConflicts {
   }
 
   /** The replica has ignored a message from the node {@code leader}. */
-  void found(Replica replica, int leader, long index, boolean proven) {
-    Conflict known = byPartition.get(replica.partitionId);
+  public void found(Replica replica, int leader, long index, boolean proven) {
+    Conflict known = byPartition.get(replica.partitionId());
     long sinceNanos =
         known == null || loop.nanos() - known.lastNanos > LONGEST_GAP_NANOS
             ? loop.nanos()
@@ -57,13 +57,15 @@ public final class CommitConflicts {
     boolean wasDiverged = known != null && known.diverged;
     boolean diverged = wasDiverged || proven || loop.nanos() - sinceNanos >= PERSISTENT_NANOS;
     var conflict = new Conflict(replica, leader, index, sinceNanos, loop.nanos(), diverged);
-    byPartition.put(replica.partitionId, conflict);
+    byPartition.put(replica.partitionId(), conflict);
     log(conflict);
     if (known == null || known.leader != leader) {
-      events.accept(new PartitionEvent(PartitionEvent.Kind.CONFLICT, replica.partitionId, leader));
+      events.accept(
+          new PartitionEvent(PartitionEvent.Kind.CONFLICT, replica.partitionId(), leader));
     }
     if (diverged && !wasDiverged) {
-      events.accept(new PartitionEvent(PartitionEvent.Kind.DIVERGED, replica.partitionId, leader));
+      events.accept(
+          new PartitionEvent(PartitionEvent.Kind.DIVERGED, replica.partitionId(), leader));
     }
   }
 
@@ -78,7 +80,7 @@ public final class CommitConflicts {
         .filter(Conflict::diverged)
         .map(
             conflict ->
-                new ReplicaManager.Divergence(conflict.replica.partitionId, conflict.leader))
+                new ReplicaManager.Divergence(conflict.replica.partitionId(), conflict.leader))
         .toList();
   }
 
@@ -86,16 +88,16 @@ public final class CommitConflicts {
     if (conflict.diverged && loop.nanos() >= nextErrorNanos) {
       nextErrorNanos = loop.nanos() + BETWEEN_LINES_NANOS;
       LOG.error(
-          "the replicas of stream {} disagree: this node and its leader, node {}, differ on committed entry {}. This node keeps its copy, and follows no further. See 'Replicas that disagree' in docs/operations.md.",
-          conflict.replica.partitionId,
+          "the replicas of partition {} disagree: this node and its leader, node {}, differ on committed entry {}. This node keeps its copy, and follows no further. See 'Replicas that disagree' in docs/operations.md.",
+          conflict.replica.partitionId(),
           conflict.leader,
           conflict.index);
     } else if (!conflict.diverged && loop.nanos() >= nextWarningNanos) {
       nextWarningNanos = loop.nanos() + BETWEEN_LINES_NANOS;
       LOG.warn(
-          "ignoring node {} as the leader of stream {}, because it differs on committed entry {}. After a restart, it may be a leader that was deposed and does not know yet.",
+          "ignoring node {} as the leader of partition {}, because it differs on committed entry {}. After a restart, it may be a leader that was deposed and does not know yet.",
           conflict.leader,
-          conflict.replica.partitionId,
+          conflict.replica.partitionId(),
           conflict.index);
     }
   }

@@ -2,16 +2,12 @@ package dev.keelson.partition.replica;
 
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.partition.PartitionEvent;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
-import dev.keelson.partition.fetch.LocalLeader;
-import dev.keelson.partition.host.ReplicaHost;
-import dev.keelson.partition.leadership.Reconfiguration;
-import dev.keelson.partition.produce.LeaderAppender;
-import dev.keelson.partition.replication.FollowerCursor;
+import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.node.Links;
@@ -26,80 +22,102 @@ import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Snapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copy of one partition: it joins the partition's Raft core to its log, state and
- * links.
+ * This node's copy of one partition. It joins the partition's {@link Raft} to its log, its state
+ * and the links to the other replicas, and tells a {@link Listener} what comes of that.
  */
 public final class Replica implements Host, StoredLog.Owner {
+  /**
+   * What a replica needs from whoever hosts it. Raft is in the middle of a change when these are
+   * called, so a listener takes note, and calls back into the replica only later.
+   */
+  public interface Listener {
+    /** The replica may now have something to do on its ticks. */
+    void onActivity();
+
+    /** Its role, its leader, its membership or its readiness to take entries has changed. */
+    void onChanged();
+
+    /** A follower is due entries. The log's last entry took {@code entryBytes}. */
+    void onEntriesFor(Progress follower, int entryBytes);
+
+    void onCommit();
+
+    /** The entries after {@code index} are gone from this log, or no longer count. */
+    void onEntriesLost(long afterIndex);
+
+    /** See {@link Host#confirmed}. */
+    void onReadIndex(long round);
+
+    /** Committed entries from {@code index} on have failed their checksum. */
+    void onDamage(long index);
+
+    /** See {@link Host#conflicted}. */
+    void onConflict(int leaderNode, long index, boolean proven);
+
+    /** See {@link Host#electionDelayNanos}. */
+    long electionDelayNanos();
+
+    /** See {@link Host#admitElection}. */
+    boolean admitElection();
+  }
+
   /** The partition, and the low halves of the sending and the receiving member's names. */
   private static final int ENVELOPE_BYTES = 16;
 
   private static final byte SNAPSHOT_VERSION = 2;
-  private static final int[] NO_NODES = {};
 
-  public final long partitionId;
-  public final StoredLog log;
-  public final Raft raft;
-  public final LeaderAppender writer;
-  public PartitionState state = new PartitionState();
-  public @Nullable Assignment assignment;
-  public @Nullable LocalLeader leadership;
-
-  /**
-   * No hand-off is tried before this, so that one that fails does not stall the partition again.
-   */
-  public long handOffAfterNanos;
-
-  /** Whether {@link #notifyWaiting()} is already due in this cycle. */
-  public boolean notifying;
-
-  /** Whether it is on the {@link ActiveReplicas}. */
-  public boolean awake;
-
-  /** The tick at which the {@link ActiveReplicas} last gave it a turn, or woke it. */
-  public long lastTurn;
-
-  private final ReplicaHost node;
+  private final Loop loop;
   private final Links links;
-  private final List<FollowerCursor> feeds = new ArrayList<>(2);
-  private final Runnable settle = this::settle;
-  private Membership linkedFor = Membership.NONE;
-  private int[] linkedNodes = NO_NODES;
-  private long linkChangeSeen;
+  private final Directory directory;
+  private final Listener listener;
+  private final long partitionId;
+  private final StoredLog log;
+  private final Raft raft;
+  private PartitionState state = new PartitionState();
+  private @Nullable Assignment assignment;
   private int lastEntryBytes;
-  private boolean unsettled;
-  private boolean handedLeadership;
   private boolean deleted;
   private boolean takesPart;
 
   /** Whether it got its slot in this run, and not from a disk that may have been rolled back. */
   private boolean namedInThisRun;
 
-  /** Whether the partition has been recovered since this replica got its name. */
+  /** Whether an operator has recovered the partition since this replica got its name. */
   private boolean fenced;
 
-  public Replica(ReplicaHost node, StoredLog log, boolean isNew) {
-    namedInThisRun = isNew;
-    this.node = node;
-    this.links = node.links;
+  /** {@code isNew} if the log has just been created, and was not found on the disk. */
+  public Replica(
+      Loop loop,
+      Links links,
+      Directory directory,
+      StoredLog log,
+      boolean isNew,
+      Listener listener) {
+    this.loop = loop;
+    this.links = links;
+    this.directory = directory;
+    this.listener = listener;
     this.partitionId = log.id();
     this.log = log;
-    linkChangeSeen = node.linkChanges.latest();
+    this.namedInThisRun = isNew;
     Snapshot snapshot = log.recoveredSnapshot();
     Membership membership = Membership.NONE;
     if (snapshot.state().length > 0) {
       var in = ByteBuffer.wrap(snapshot.state());
       if (Byte.toUnsignedInt(in.get()) > SNAPSHOT_VERSION) {
-        throw new IllegalStateException("stream " + partitionId + " was stored by a newer Keelson");
+        throw new IllegalStateException(
+            "partition " + partitionId + " was stored by a newer Keelson");
       }
       membership = Membership.decode(in);
       state = PartitionState.decode(snapshot.index(), in);
     }
-    writer = new LeaderAppender(node, this);
     raft = new Raft(member(), links.ceiling().bootTerm(), membership, log, this);
     log.replay(
         entry -> {
@@ -110,6 +128,29 @@ public final class Replica implements Host, StoredLog.Owner {
     log.attach(this);
   }
 
+  public long partitionId() {
+    return partitionId;
+  }
+
+  public StoredLog log() {
+    return log;
+  }
+
+  public Raft raft() {
+    return raft;
+  }
+
+  /** A snapshot from the leader replaces it, so it must not be kept. */
+  public PartitionState state() {
+    return state;
+  }
+
+  /** Null until this node's metadata names the replica, which after a restart may take a while. */
+  public @Nullable Assignment assignment() {
+    return assignment;
+  }
+
+  /** The replica's name in Raft: see {@link ReplicaSlot#member}. */
   public long member() {
     return new ReplicaSlot(links.self(), log.generation()).member(links.incarnation());
   }
@@ -119,23 +160,14 @@ public final class Replica implements Host, StoredLog.Owner {
     return raft.leader() == Raft.NOBODY ? -1 : nodeOf(raft.leader());
   }
 
-  /** The nodes that have a copy of the partition, or are to have one. Some come twice. */
-  Stream<Integer> nodes() {
-    return Stream.concat(
-        raft.membership().members().stream().map(ReplicaSlot::nodeOf),
-        assignment == null ? Stream.empty() : assignment.slots().stream().map(ReplicaSlot::node));
-  }
-
-  /** Asks for links to the {@link #nodes()}, in place of those that it asked for before. */
-  public void reviewLinks() {
+  /** The nodes that have a copy of the partition, or are to have one. A node may be named twice. */
+  public int[] nodes() {
     List<Long> members = raft.membership().members();
     List<ReplicaSlot> slots = assignment == null ? List.of() : assignment.slots();
-    int[] wanted = deleted ? NO_NODES : new int[members.size() + slots.size()];
-    for (int i = 0; i < wanted.length; i++) {
-      wanted[i] = i < slots.size() ? slots.get(i).node() : nodeOf(members.get(i - slots.size()));
-    }
-    node.wantedLinks.replace(linkedNodes, wanted);
-    linkedNodes = wanted;
+    int[] nodes = new int[members.size() + slots.size()];
+    Arrays.setAll(
+        nodes, i -> i < slots.size() ? slots.get(i).node() : nodeOf(members.get(i - slots.size())));
+    return nodes;
   }
 
   public boolean isController() {
@@ -146,23 +178,8 @@ public final class Replica implements Host, StoredLog.Owner {
     return Math.max(state.startOffset(), log.base().offset());
   }
 
-  /** Whatever may make {@link #isQuiet} false must call this. */
-  public void wake() {
-    if (!awake) {
-      awake = true;
-      writer.onWake();
-      node.rota.add(this);
-    }
-  }
-
-  public boolean isQuiet() {
-    return raft.isQuiet()
-        && writer.isQuiet()
-        && (!raft.isLeader() || Reconfiguration.isSettled(this, links));
-  }
-
   public void assign(Assignment next) {
-    wake();
+    listener.onActivity();
     assignment = next;
     RecoveryPoint recovery = next.recovery();
     raft.campaignAbove(recovery.term());
@@ -176,21 +193,20 @@ public final class Replica implements Host, StoredLog.Owner {
       raft.forceSoleVoter(recovery.version());
     }
     retain();
-    reviewLinks();
   }
 
   /** Takes no further part under the present name. The log is then either kept or deleted. */
   public void fence() {
     fenced = true;
     raft.stepDown();
-    writer.giveUpAfter(0);
+    listener.onEntriesLost(0);
   }
 
   public boolean isFenced() {
     return fenced;
   }
 
-  /** Moves a log from before a recovery to its new slot, if it agrees with the survivor's. */
+  /** Moves a log from before a recovery to its new slot, if it agrees with the survivor's log. */
   public void keepThroughRecovery(Assignment next, long generation) {
     long newName = new ReplicaSlot(links.self(), generation).member(links.incarnation());
     long kept = next.recovery().keptIndex(log, stateIndex(), next.founders().contains(newName));
@@ -206,7 +222,7 @@ public final class Replica implements Host, StoredLog.Owner {
   /** Whether a recovery has left too few voters so far for a message to be called saved. */
   public boolean awaitsVoters() {
     return assignment != null
-        && partitionId != ReplicaManager.CONTROLLER_PARTITION
+        && !isController()
         && raft.membership().voters().size() < assignment.recovery().minVoters();
   }
 
@@ -216,69 +232,63 @@ public final class Replica implements Host, StoredLog.Owner {
     }
   }
 
-  /** A message for the member that this node used to be is not for this one. */
+  /** Whether a message is for this replica under its present name, and may be acted on. */
+  public boolean accepts(RaftCodec.Envelope envelope) {
+    return !fenced && envelope.to() == (int) raft.self() && takesPart();
+  }
+
+  /** Only for a message that it {@link #accepts}. */
   public void receive(int fromNode, RaftCodec.Envelope envelope) {
-    long from = (long) fromNode << 32 | Integer.toUnsignedLong(envelope.from());
-    if (!fenced && envelope.to() == (int) raft.self() && takesPart()) {
-      wake();
-      catchUpOnLinks();
-      Message message = envelope.message();
-      handedLeadership |= message instanceof Message.TimeoutNow;
-      if (message instanceof Message.PreVoteResponse vote && !vote.granted()) {
-        node.elections.onRefused(this);
-      }
-      raft.receive(from, message);
-    }
+    raft.receive(
+        (long) fromNode << 32 | Integer.toUnsignedLong(envelope.from()), envelope.message());
   }
 
   /**
    * False while the replica waits after a restart: see {@link RestartWait}. It then ignores leaders
-   * as well as candidates, because a rollback could have made it forget that it helped to depose
-   * one.
+   * as well as candidates, because a rollback could have made it forget that it helped to depose a
+   * leader.
    */
   public boolean takesPart() {
-    RestartWait wait = links.restartWait();
-    takesPart =
-        takesPart
-            || (wait.hasWaitedForReachablePeers() && (wait.isOver() || hasHeardTheOtherReplicas()));
+    if (!takesPart) {
+      RestartWait wait = links.restartWait();
+      takesPart = wait.hasWaitedForReachablePeers() && (wait.isOver() || hasHeardTheOtherReplicas());
+    }
     return takesPart;
   }
 
-  /** A slot that was given to this very process has no past that a peer could know of. */
   private boolean hasHeardTheOtherReplicas() {
     if (assignment == null) {
       return false;
     }
-    // The operator has given up the absent nodes, so there may never be a link for the wait to
-    // count.
+    // After a recovery the absent nodes may be gone for good. The usual wait counts only time with
+    // a link, so it might never end.
     if (assignment.recovery().version() > 0
         && (namedInThisRun || links.restartWait().isOverIfAlone())
         && raft.membership().voters().equals(assignment.founders())
-        && assignment.founders().stream()
-            .map(ReplicaSlot::nodeOf)
-            .allMatch(peer -> peer == links.self() || links.restartWait().isOverFor(peer))) {
+        && hasHeard(assignment.founders().stream().mapToInt(ReplicaSlot::nodeOf))) {
       return true;
     }
-    boolean isCurrent = assignment.version() >= raft.membership().version();
-    return node.directory.isAfterStart(log.generation())
-        || (isCurrent ? assignment.slotsAndLeaving().map(ReplicaSlot::node) : nodes())
-            .allMatch(peer -> peer == links.self() || links.restartWait().isOverFor(peer));
+    // A slot that was given to this very process has no past that a peer could know of.
+    return directory.isAfterStart(log.generation())
+        || hasHeard(
+            assignment.version() >= raft.membership().version()
+                ? assignment.slotsAndLeaving().mapToInt(ReplicaSlot::node)
+                : Arrays.stream(nodes()));
   }
 
-  /** Tells Raft of the {@link LinkChanges} that it has not heard of. The replica is awake. */
-  public void catchUpOnLinks() {
-    long seen = linkChangeSeen;
-    linkChangeSeen = node.linkChanges.latest();
-    if (seen == linkChangeSeen) {
-      return;
-    }
+  private boolean hasHeard(IntStream nodes) {
+    return nodes.allMatch(node -> node == links.self() || links.restartWait().isOverFor(node));
+  }
+
+  /** Tells Raft that the links to some nodes have come up or gone down. */
+  public void onLinksChanged(IntPredicate hasChanged) {
     for (long member : raft.membership().members()) {
-      if (node.linkChanges.hasChangedSince(seen, nodeOf(member)) && member != raft.leader()) {
+      if (hasChanged.test(nodeOf(member)) && member != raft.leader()) {
         raft.onLinkChanged(member);
       }
     }
-    // A replica that is being filled may not yet know its leader as a member.
-    if (node.linkChanges.hasChangedSince(seen, leaderNode())) {
+    // A replica that is still catching up may not yet have its leader in its membership.
+    if (hasChanged.test(leaderNode())) {
       raft.onLinkChanged(raft.leader());
     }
   }
@@ -301,74 +311,35 @@ public final class Replica implements Host, StoredLog.Owner {
     return entries;
   }
 
-  public void delete() {
+  /** Leaves the partition for good. {@code beforeLogGoes} may still read the log. */
+  public void delete(Runnable beforeLogGoes) {
     raft.stepDown();
     deleted = true;
-    endLeadership();
-    writer.close();
+    beforeLogGoes.run();
     log.delete();
-    reviewLinks();
-  }
-
-  /** Whether the member's node has come back as another, so that the member will never answer. */
-  public boolean hasLostItsDisk(long member) {
-    Integer incarnation = links.incarnationOf(nodeOf(member));
-    return assignment != null && incarnation != null && !assignment.holds(member, incarnation);
   }
 
   public boolean isDeleted() {
     return deleted;
   }
 
-  /** Acts on a change only once Raft has finished making it. */
+  /**
+   * Whether the member's node has come back with a new incarnation, so that the member will never
+   * answer.
+   */
+  public boolean hasLostItsDisk(long member) {
+    Integer incarnation = links.incarnationOf(nodeOf(member));
+    return assignment != null && incarnation != null && !assignment.holds(member, incarnation);
+  }
+
   @Override
   public void changed() {
-    wake();
-    if (!unsettled) {
-      unsettled = true;
-      node.loop.atCycleEnd(settle);
-    }
-  }
-
-  private void settle() {
-    unsettled = false;
-    if (deleted) {
-      return;
-    }
-    feeds.removeIf(feed -> !raft.followers().contains(feed.follower));
-    if (!linkedFor.equals(raft.membership())) {
-      linkedFor = raft.membership();
-      reviewLinks();
-    }
-    if (leadership != null && !leadership.continues()) {
-      endLeadership();
-      if (!raft.membership().isMajority(m -> m == raft.self() || isReachable(m))) {
-        node.emit(PartitionEvent.Kind.LOST_QUORUM, partitionId, -1);
-        writer.giveUpAfter(0);
-      }
-    }
-    if (leadership == null && raft.isEstablished()) {
-      leadership = new LocalLeader(node, this, state.logEpoch().number());
-      if (!handedLeadership) {
-        node.emit(PartitionEvent.Kind.ELECTED, partitionId, -1);
-      }
-      node.gateway.began(leadership);
-    }
-    handedLeadership &= leadership == null && (raft.isLeader() || raft.isCandidate());
-    writer.drain();
-  }
-
-  private void endLeadership() {
-    LocalLeader ended = leadership;
-    leadership = null;
-    if (ended != null) {
-      ended.end();
-    }
+    listener.onChanged();
   }
 
   @Override
   public long nanos() {
-    return node.loop.nanos();
+    return loop.nanos();
   }
 
   @Override
@@ -389,17 +360,17 @@ public final class Replica implements Host, StoredLog.Owner {
 
   @Override
   public long electionDelayNanos() {
-    return node.succession.electionDelayNanos(this);
+    return listener.electionDelayNanos();
   }
 
   @Override
   public boolean admitElection() {
-    return node.elections.admit(this);
+    return listener.admitElection();
   }
 
   @Override
   public long jitterNanos(long boundNanos) {
-    return node.loop.random().nextLong(boundNanos);
+    return loop.random().nextLong(boundNanos);
   }
 
   @Override
@@ -416,17 +387,7 @@ public final class Replica implements Host, StoredLog.Owner {
 
   @Override
   public void replicateTo(Progress follower) {
-    node.feederOf(nodeOf(follower.member())).add(feedOf(follower), lastEntryBytes);
-  }
-
-  private FollowerCursor feedOf(Progress follower) {
-    for (FollowerCursor feed : feeds) {
-      if (feed.follower == follower) {
-        return feed;
-      }
-    }
-    feeds.add(new FollowerCursor(this, follower));
-    return feeds.getLast();
+    listener.onEntriesFor(follower, lastEntryBytes);
   }
 
   @Override
@@ -441,7 +402,7 @@ public final class Replica implements Host, StoredLog.Owner {
   }
 
   @Override
-  public ByteBuffer state() {
+  public ByteBuffer encodeState() {
     var out = ByteBuffer.allocate(8 + state.encodedBytes()).putLong(log.base().offset());
     return state.encode(out).flip();
   }
@@ -452,13 +413,13 @@ public final class Replica implements Host, StoredLog.Owner {
     var base = new StoredLog.Base(install.baseIndex(), install.baseTerm(), in.getLong());
     state = PartitionState.decode(install.stateIndex(), in);
     log.reset(base, snapshot());
-    writer.giveUpAfter(0);
+    listener.onEntriesLost(0);
     retain();
   }
 
   @Override
   public void appended(Entry entry) {
-    wake();
+    listener.onActivity();
     lastEntryBytes = RaftCodec.encodedBytes(entry);
     state.appended(entry);
   }
@@ -466,7 +427,7 @@ public final class Replica implements Host, StoredLog.Owner {
   @Override
   public void truncatedAfter(long index) {
     state.truncateAfter(index);
-    writer.giveUpAfter(index);
+    listener.onEntriesLost(index);
   }
 
   @Override
@@ -476,30 +437,17 @@ public final class Replica implements Host, StoredLog.Owner {
     if (state.startOffset() != start) {
       retain();
     }
-    if (leadership != null || writer.isWaiting()) {
-      node.afterRaft(this);
-    }
+    listener.onCommit();
   }
 
   @Override
   public void confirmed(long round) {
-    if (leadership != null && leadership.noteConfirmed(round)) {
-      node.afterRaft(this);
-    }
+    listener.onReadIndex(round);
   }
 
   @Override
   public void conflicted(long leader, long index, boolean proven) {
-    node.conflicts.found(this, nodeOf(leader), index, proven);
-  }
-
-  /** Tells those who were waiting for a commit or a confirmation. They may call back into Raft. */
-  public void notifyWaiting() {
-    notifying = false;
-    writer.onCommit();
-    if (leadership != null) {
-      leadership.notifyWaiting();
-    }
+    listener.onConflict(nodeOf(leader), index, proven);
   }
 
   @Override
@@ -517,6 +465,6 @@ public final class Replica implements Host, StoredLog.Owner {
 
   @Override
   public void onDamage(long index) {
-    node.repairs.begin(this, index);
+    listener.onDamage(index);
   }
 }

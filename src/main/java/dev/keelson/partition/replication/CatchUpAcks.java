@@ -1,7 +1,8 @@
 package dev.keelson.partition.replication;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -11,9 +12,10 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 
 /**
- * Receipts for catch-ups. A leader asks for one behind the chunks that it sends, so the answer says
- * that they have left the link. It also says how many leaders are feeding the follower's node: each
- * sees only its own link, and together they would fill the way in.
+ * Acknowledgments that catch-up data has arrived, which come before it is durable. A leader asks
+ * for one behind the chunks that it sends, so the answer says that they have left the link. It also
+ * says how many leaders are feeding the follower's node: each sees only its own link, and together
+ * they would fill the way in.
  */
 public final class CatchUpAcks {
   /** Several times the gap between two chunks at the slowest pace. */
@@ -21,31 +23,29 @@ public final class CatchUpAcks {
 
   private static final long TIMEOUT_NANOS = Nanos.seconds(10);
 
-  private final ReplicaHost node;
+  private final Loop loop;
+  private final PeerRpc rpc;
   private final Map<Integer, Long> askedAtNanosByNode = new HashMap<>();
 
-  public CatchUpAcks(ReplicaHost node) {
-    this.node = node;
-    node.links
-        .rpc()
-        .respond(Service.RECEIPT, Function.identity(), (from, _, reply) -> give(from, reply));
+  public CatchUpAcks(Loop loop, PeerRpc rpc) {
+    this.loop = loop;
+    this.rpc = rpc;
+    rpc.respond(Service.RECEIPT, Function.identity(), (from, _, reply) -> give(from, reply));
   }
 
   /** {@code done} gets the number of leaders, at least 1, and is called if the link fails too. */
   void ask(int follower, IntConsumer done) {
-    node.links
-        .rpc()
-        .call(
-            follower,
-            Service.RECEIPT,
-            ByteBuffer.allocate(0),
-            TIMEOUT_NANOS,
-            ByteBuffer::getInt,
-            leaders -> done.accept(leaders == null ? 1 : Math.max(1, leaders)));
+    rpc.call(
+        follower,
+        Service.RECEIPT,
+        ByteBuffer.allocate(0),
+        TIMEOUT_NANOS,
+        ByteBuffer::getInt,
+        leaders -> done.accept(leaders == null ? 1 : Math.max(1, leaders)));
   }
 
   private void give(int leader, Consumer<ByteBuffer> reply) {
-    long nowNanos = node.loop.nanos();
+    long nowNanos = loop.nanos();
     askedAtNanosByNode.put(leader, nowNanos);
     askedAtNanosByNode.values().removeIf(askedAtNanos -> nowNanos - askedAtNanos > FEEDING_NANOS);
     reply.accept(ByteBuffer.allocate(Integer.BYTES).putInt(0, askedAtNanosByNode.size()));

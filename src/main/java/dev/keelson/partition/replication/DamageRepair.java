@@ -1,11 +1,12 @@
 package dev.keelson.partition.replication;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.PartitionEvent;
-import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog.Base;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,12 +38,22 @@ public final class DamageRepair {
   /** Where a peer's log starts, and some of its committed entries. */
   private record Loan(Base base, List<Entry> entries) {}
 
-  private final ReplicaHost node;
+  private final Loop loop;
+  private final Links links;
+  private final LongFunction<@Nullable Replica> replicas;
+  private final Consumer<PartitionEvent> events;
   private final Set<Long> underWay = new HashSet<>();
 
-  public DamageRepair(ReplicaHost node) {
-    this.node = node;
-    node.links
+  public DamageRepair(
+      Loop loop,
+      Links links,
+      LongFunction<@Nullable Replica> replicas,
+      Consumer<PartitionEvent> events) {
+    this.loop = loop;
+    this.links = links;
+    this.replicas = replicas;
+    this.events = events;
+    links
         .rpc()
         .respond(
             Service.REPAIR,
@@ -53,16 +66,17 @@ public final class DamageRepair {
   }
 
   public void begin(Replica replica, long index) {
-    if (underWay.add(replica.partitionId)) {
+    if (underWay.add(replica.partitionId())) {
       LOG.warn(
-          "stream {} is damaged on this disk at entry {}; asking peers",
-          replica.partitionId,
+          "partition {} is damaged on this disk at entry {}; asking peers",
+          replica.partitionId(),
           index);
-      node.emit(PartitionEvent.Kind.DAMAGE_FOUND, replica.partitionId, -1);
+      events.accept(
+          new PartitionEvent(PartitionEvent.Kind.DAMAGE_FOUND, replica.partitionId(), -1));
       List<Integer> peers =
-          replica.raft.membership().members().stream()
+          replica.raft().membership().members().stream()
               .map(ReplicaSlot::nodeOf)
-              .filter(node.links::isUp)
+              .filter(links::isUp)
               .toList();
       ask(replica, index, index, peers);
     }
@@ -74,8 +88,8 @@ public final class DamageRepair {
       checkLater(replica, damaged);
       return;
     }
-    var request = ByteBuffer.allocate(16).putLong(replica.partitionId).putLong(index).flip();
-    node.links
+    var request = ByteBuffer.allocate(16).putLong(replica.partitionId()).putLong(index).flip();
+    links
         .rpc()
         .call(
             peers.getFirst(),
@@ -98,7 +112,7 @@ public final class DamageRepair {
     Base base = loan.base;
     List<Entry> entries = loan.entries;
     if (base.index() >= damaged) {
-      long needed = replica.log.startAt(base, entries);
+      long needed = replica.log().startAt(base, entries);
       if (needed == 0) {
         checkLater(replica, damaged);
       } else if (entries.isEmpty()) {
@@ -110,55 +124,62 @@ public final class DamageRepair {
       return false;
     } else {
       // Until the copies are written, every read reports the damage again.
-      replica.log.repair(
-          entries,
-          () -> {
-            node.emit(PartitionEvent.Kind.REPAIRED, replica.partitionId, peers.getFirst());
-            checkFrom(replica, entries.getLast().index() + 1);
-          });
+      replica
+          .log()
+          .repair(
+              entries,
+              () -> {
+                events.accept(
+                    new PartitionEvent(
+                        PartitionEvent.Kind.REPAIRED, replica.partitionId(), peers.getFirst()));
+                checkFrom(replica, entries.getLast().index() + 1);
+              });
     }
     return true;
   }
 
   private void checkLater(Replica replica, long index) {
-    node.loop.schedule(RETRY_NANOS, () -> checkFrom(replica, index));
+    loop.schedule(RETRY_NANOS, () -> checkFrom(replica, index));
   }
 
   /** If the damage goes on, the read reports it, and the next repair begins. */
   private void checkFrom(Replica replica, long index) {
-    underWay.remove(replica.partitionId);
-    if (holdsCommitted(replica, index) && replica.log.cached(index) == null) {
-      replica.log.readFromIndex(index, 1, Priority.BACKGROUND, _ -> {});
+    underWay.remove(replica.partitionId());
+    if (holdsCommitted(replica, index) && replica.log().cached(index) == null) {
+      replica.log().readFromIndex(index, 1, Priority.BACKGROUND, _ -> {});
     }
   }
 
   /** Lends what it has from {@code wanted} on, which may begin later than that, or be nothing. */
   private void lend(long partitionId, long wanted, Consumer<ByteBuffer> reply) {
-    Replica replica = node.replica(partitionId);
+    Replica replica = replicas.apply(partitionId);
     if (replica == null || replica.isFenced()) {
       reply.accept(ByteBuffer.allocate(0));
       return;
     }
-    Base base = replica.log.base();
+    Base base = replica.log().base();
     long index = Math.max(wanted, base.index() + 1);
     Consumer<List<Entry>> send = entries -> reply.accept(encode(base, index, entries));
     if (!holdsCommitted(replica, index)) {
       send.accept(List.of());
-    } else if (replica.log.cached(index) != null) {
-      send.accept(replica.cached(index, replica.log.commitIndex(), CHUNK_BYTES));
+    } else if (replica.log().cached(index) != null) {
+      send.accept(replica.cached(index, replica.log().commitIndex(), CHUNK_BYTES));
     } else {
-      replica.log.readFromIndex(
-          index,
-          CHUNK_BYTES,
-          Priority.BACKGROUND,
-          read -> send.accept(read instanceof Read.Entries found ? found.entries() : List.of()));
+      replica
+          .log()
+          .readFromIndex(
+              index,
+              CHUNK_BYTES,
+              Priority.BACKGROUND,
+              read ->
+                  send.accept(read instanceof Read.Entries found ? found.entries() : List.of()));
     }
   }
 
   private static boolean holdsCommitted(Replica replica, long index) {
     return !replica.isDeleted()
-        && index > replica.log.baseIndex()
-        && index <= replica.log.commitIndex();
+        && index > replica.log().baseIndex()
+        && index <= replica.log().commitIndex();
   }
 
   /** Empty if the peer has no replica. The entries are copies, since they are written later. */

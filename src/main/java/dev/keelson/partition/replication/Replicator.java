@@ -1,17 +1,20 @@
 package dev.keelson.partition.replication;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.PartitionEvent;
-import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.partition.replication.FollowerCursor.Lane;
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.node.Links;
 import dev.keelson.raft.Entry;
+import dev.keelson.raft.Progress;
+import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Sends entries to one other node, for all the partitions that this one leads and that one follows,
@@ -19,89 +22,143 @@ import java.util.List;
  * on without the follower then take turns, at a {@link CatchUpThrottle} and within a {@link
  * CatchUpWindow}, unless a commit is waiting.
  */
-public final class Replicator {
+final class Replicator {
   private static final int CHUNK_BYTES = 128 << 10;
   private static final int MAX_READS = 2;
   private static final long WAIT_FOR_REPAIR_NANOS = Nanos.millis(200);
 
-  private final ReplicaHost node;
+  /** One follower of one partition, and where it stands in this replicator's queues. */
+  static final class FollowerCursor {
+    private final Replica replica;
+    private final Progress follower;
+    private Queue queue = Queue.NONE;
+    private boolean fromDisk;
+
+    /** Set while a read is under way, and for a while after a read that found damage. */
+    private long busyUntilNanos;
+
+    FollowerCursor(Replica replica, Progress follower) {
+      this.replica = replica;
+      this.follower = follower;
+    }
+
+    Progress follower() {
+      return follower;
+    }
+
+    private boolean hasEntriesToSend() {
+      return follower.isStreaming() && follower.nextIndex() <= replica.log().lastIndex();
+    }
+
+    /** Whether the partition has committed without this follower. */
+    private boolean isBehind() {
+      return follower.nextIndex() <= replica.log().commitIndex();
+    }
+
+    /** Whether a commit is waiting for this follower. */
+    private boolean isUrgent() {
+      return follower.isVoter() && replica.raft().isStalled();
+    }
+  }
+
+  private enum Queue {
+    NONE,
+    LIVE,
+    CATCH_UP
+  }
+
+  private final Loop loop;
+  private final Store store;
+  private final Links links;
+  private final CatchUpAcks acks;
+  private final Consumer<PartitionEvent> events;
   private final int peer;
-  private final CatchUpThrottle pace;
+  private final CatchUpThrottle throttle;
   private final CatchUpWindow window = new CatchUpWindow();
   private final ArrayDeque<FollowerCursor> live = new ArrayDeque<>();
   private final ArrayDeque<FollowerCursor> behind = new ArrayDeque<>();
-  private long bytesSinceReceiptAsked;
+  private long bytesSinceAckAsked;
   private int reads;
   private boolean peerIsFull;
 
-  public Replicator(ReplicaHost node, int peer) {
-    this.node = node;
+  Replicator(
+      Loop loop,
+      Store store,
+      Links links,
+      CatchUpAcks acks,
+      Consumer<PartitionEvent> events,
+      int peer) {
+    this.loop = loop;
+    this.store = store;
+    this.links = links;
+    this.acks = acks;
+    this.events = events;
     this.peer = peer;
-    pace = new CatchUpThrottle(node.loop);
+    throttle = new CatchUpThrottle(loop);
   }
 
   /** The partition's log has grown by {@code bytes}, or the follower has begun to partition. */
-  public void add(FollowerCursor feed, int bytes) {
-    switch (feed.lane) {
+  void add(FollowerCursor cursor, int bytes) {
+    switch (cursor.queue) {
       case NONE -> {
-        feed.lane = Lane.LIVE;
-        live.addLast(feed);
-        node.links.rpc().flushSoon();
+        cursor.queue = Queue.LIVE;
+        live.addLast(cursor);
+        links.rpc().flushSoon();
       }
       case LIVE -> {}
       case CATCH_UP -> {
-        pace.fellBehindBy(bytes);
+        throttle.fellBehindBy(bytes);
         window.fellBehindBy(bytes);
       }
     }
   }
 
-  public boolean hasBacklog() {
+  boolean hasBacklog() {
     return !live.isEmpty() || !behind.isEmpty();
   }
 
-  public void tick() {
-    DiskReport disk = node.links.diskOf(peer);
+  void tick() {
+    DiskReport disk = links.diskOf(peer);
     peerIsFull = disk != null && disk.fitness() == DiskReport.Fitness.FULL;
     if (disk != null && !behind.isEmpty()) {
-      long pendingNanos = Math.max(disk.pendingNanos(), node.store.oldestPendingWriteNanos());
-      pace.adjust(pendingNanos, node.links.health().peersNanos());
+      long pendingNanos = Math.max(disk.pendingNanos(), store.oldestPendingWriteNanos());
+      throttle.adjust(pendingNanos, links.health().peersNanos());
     }
     window.tick(!behind.isEmpty());
     if (hasBacklog()) {
-      node.links.rpc().flushSoon();
+      links.rpc().flushSoon();
     }
   }
 
-  public void drain() {
+  void drain() {
     // Live entries could take all the credit for ever, so a waiting commit gets one turn first.
     for (int turns = behind.size(); turns > 0; turns--) {
-      FollowerCursor feed = behind.removeFirst();
-      if (feed.isUrgent() && feed.hasEntriesToSend()) {
-        catchUp(feed);
+      FollowerCursor cursor = behind.removeFirst();
+      if (cursor.isUrgent() && cursor.hasEntriesToSend()) {
+        catchUp(cursor);
       }
-      requeue(feed);
+      requeue(cursor);
     }
     sendLive();
-    for (int idle = 0; idle < behind.size() && node.links.rpc().creditBytes(peer) > 0; ) {
-      FollowerCursor feed = behind.removeFirst();
-      idle = !feed.hasEntriesToSend() || catchUp(feed) ? 0 : idle + 1;
-      requeue(feed);
+    for (int idle = 0; idle < behind.size() && links.rpc().creditBytes(peer) > 0; ) {
+      FollowerCursor cursor = behind.removeFirst();
+      idle = !cursor.hasEntriesToSend() || catchUp(cursor) ? 0 : idle + 1;
+      requeue(cursor);
     }
-    if (bytesSinceReceiptAsked > 0) {
-      askForReceipt();
+    if (bytesSinceAckAsked > 0) {
+      askForAck();
     }
   }
 
-  private void askForReceipt() {
-    long bytes = bytesSinceReceiptAsked;
-    bytesSinceReceiptAsked = 0;
-    node.receipts.ask(
+  private void askForAck() {
+    long bytes = bytesSinceAckAsked;
+    bytesSinceAckAsked = 0;
+    acks.ask(
         peer,
         leaders -> {
           window.arrived(bytes);
-          pace.shareAmong(leaders);
-          node.links.rpc().flushSoon();
+          throttle.shareAmong(leaders);
+          links.rpc().flushSoon();
         });
   }
 
@@ -111,16 +168,16 @@ public final class Replicator {
   private void sendLive() {
     FollowerCursor cutShort = null;
     for (int turns = live.size(); turns > 0; turns--) {
-      FollowerCursor feed = live.removeFirst();
+      FollowerCursor cursor = live.removeFirst();
       boolean sent = false;
-      while (feed.hasEntriesToSend() && !feed.isBehind() && mayBeSent(feed)) {
-        send(feed, cached(feed, chunkBytes()));
+      while (cursor.hasEntriesToSend() && !cursor.isBehind() && mayBeSent(cursor)) {
+        send(cursor, cached(cursor, chunkBytes()));
         sent = true;
       }
-      if (sent && feed.hasEntriesToSend() && cutShort == null) {
-        cutShort = feed;
+      if (sent && cursor.hasEntriesToSend() && cutShort == null) {
+        cutShort = cursor;
       } else {
-        requeue(feed);
+        requeue(cursor);
       }
     }
     if (cutShort != null) {
@@ -128,101 +185,109 @@ public final class Replicator {
     }
   }
 
-  private void requeue(FollowerCursor feed) {
-    if (!feed.hasEntriesToSend()) {
-      feed.lane = Lane.NONE;
-      if (feed.fromDisk) {
-        feed.fromDisk = false;
-        node.emit(PartitionEvent.Kind.CATCH_UP_ENDED, feed.replica.partitionId, peer);
+  private void requeue(FollowerCursor cursor) {
+    if (!cursor.hasEntriesToSend()) {
+      cursor.queue = Queue.NONE;
+      if (cursor.fromDisk) {
+        cursor.fromDisk = false;
+        events.accept(
+            new PartitionEvent(
+                PartitionEvent.Kind.CATCH_UP_ENDED, cursor.replica.partitionId(), peer));
       }
-    } else if (feed.isBehind()) {
-      feed.lane = Lane.CATCH_UP;
-      behind.addLast(feed);
+    } else if (cursor.isBehind()) {
+      cursor.queue = Queue.CATCH_UP;
+      behind.addLast(cursor);
     } else {
-      feed.lane = Lane.LIVE;
-      live.addLast(feed);
+      cursor.queue = Queue.LIVE;
+      live.addLast(cursor);
     }
   }
 
   /** A full disk keeps some space in reserve, for what cannot commit without it. */
-  private boolean mayBeSent(FollowerCursor feed) {
-    return node.links.rpc().creditBytes(peer) > 0 && (!peerIsFull || feed.isUrgent());
+  private boolean mayBeSent(FollowerCursor cursor) {
+    return links.rpc().creditBytes(peer) > 0 && (!peerIsFull || cursor.isUrgent());
   }
 
   /** Returns whether anything was done. */
-  private boolean catchUp(FollowerCursor feed) {
-    Replica replica = feed.replica;
-    if (!mayBeSent(feed)
-        || node.loop.nanos() < feed.busyUntilNanos
-        || !(feed.isUrgent() || (pace.allows() && window.admits(reads)))) {
+  private boolean catchUp(FollowerCursor cursor) {
+    Replica replica = cursor.replica;
+    if (!mayBeSent(cursor)
+        || loop.nanos() < cursor.busyUntilNanos
+        || !(cursor.isUrgent() || (throttle.allows() && window.admits(reads)))) {
       return false;
     }
-    if (feed.follower.nextIndex() <= replica.log.baseIndex()) {
-      replica.raft.resynchronize(feed.follower);
+    if (cursor.follower.nextIndex() <= replica.log().baseIndex()) {
+      replica.raft().resynchronize(cursor.follower);
       return true;
     }
-    List<Entry> entries = cached(feed, pacedChunkBytes(feed));
+    List<Entry> entries = cached(cursor, pacedChunkBytes(cursor));
     if (!entries.isEmpty()) {
-      sendPaced(feed, entries);
+      sendPaced(cursor, entries);
       return true;
     }
-    return reads < (feed.isUrgent() ? 2 * MAX_READS : MAX_READS) && read(feed);
+    return reads < (cursor.isUrgent() ? 2 * MAX_READS : MAX_READS) && read(cursor);
   }
 
-  private boolean read(FollowerCursor feed) {
-    if (!feed.fromDisk) {
-      feed.fromDisk = true;
-      node.emit(PartitionEvent.Kind.CATCH_UP_BEGAN, feed.replica.partitionId, peer);
+  private boolean read(FollowerCursor cursor) {
+    if (!cursor.fromDisk) {
+      cursor.fromDisk = true;
+      events.accept(
+          new PartitionEvent(
+              PartitionEvent.Kind.CATCH_UP_BEGAN, cursor.replica.partitionId(), peer));
     }
-    long index = feed.follower.nextIndex();
+    long index = cursor.follower.nextIndex();
     reads++;
-    feed.busyUntilNanos = Long.MAX_VALUE;
-    feed.replica.log.readFromIndex(
-        index,
-        pacedChunkBytes(feed),
-        feed.isUrgent() ? Priority.URGENT : Priority.BACKGROUND,
-        read -> onRead(feed, index, read));
+    cursor.busyUntilNanos = Long.MAX_VALUE;
+    cursor
+        .replica
+        .log()
+        .readFromIndex(
+            index,
+            pacedChunkBytes(cursor),
+            cursor.isUrgent() ? Priority.URGENT : Priority.BACKGROUND,
+            read -> onRead(cursor, index, read));
     return true;
   }
 
-  private void onRead(FollowerCursor feed, long index, Read read) {
+  private void onRead(FollowerCursor cursor, long index, Read read) {
     reads--;
-    feed.busyUntilNanos = 0;
+    cursor.busyUntilNanos = 0;
     if (!(read instanceof Read.Entries found)) {
-      feed.busyUntilNanos = node.loop.nanos() + WAIT_FOR_REPAIR_NANOS;
-    } else if (feed.hasEntriesToSend()
-        && feed.follower.nextIndex() == index
-        && index > feed.replica.log.baseIndex()
-        && (mayBeSent(feed) || feed.isUrgent())) {
-      sendPaced(feed, found.entries());
+      cursor.busyUntilNanos = loop.nanos() + WAIT_FOR_REPAIR_NANOS;
+    } else if (cursor.hasEntriesToSend()
+        && cursor.follower.nextIndex() == index
+        && index > cursor.replica.log().baseIndex()
+        && (mayBeSent(cursor) || cursor.isUrgent())) {
+      sendPaced(cursor, found.entries());
     }
-    node.links.rpc().flushSoon();
+    links.rpc().flushSoon();
   }
 
-  private List<Entry> cached(FollowerCursor feed, int maxBytes) {
-    return feed.replica.cached(feed.follower.nextIndex(), feed.replica.log.lastIndex(), maxBytes);
+  private List<Entry> cached(FollowerCursor cursor, int maxBytes) {
+    return cursor.replica.cached(
+        cursor.follower.nextIndex(), cursor.replica.log().lastIndex(), maxBytes);
   }
 
   private int chunkBytes() {
-    return Math.clamp(node.links.rpc().creditBytes(peer), 1, CHUNK_BYTES);
+    return Math.clamp(links.rpc().creditBytes(peer), 1, CHUNK_BYTES);
   }
 
-  private int pacedChunkBytes(FollowerCursor feed) {
-    return feed.isUrgent() ? chunkBytes() : Math.min(chunkBytes(), window.chunkBytes());
+  private int pacedChunkBytes(FollowerCursor cursor) {
+    return cursor.isUrgent() ? chunkBytes() : Math.min(chunkBytes(), window.chunkBytes());
   }
 
-  private void sendPaced(FollowerCursor feed, List<Entry> entries) {
+  private void sendPaced(FollowerCursor cursor, List<Entry> entries) {
     int bytes = RaftCodec.encodedBytes(entries);
-    pace.spend(bytes);
+    throttle.spend(bytes);
     window.sent(bytes);
-    bytesSinceReceiptAsked += bytes;
-    send(feed, entries);
+    bytesSinceAckAsked += bytes;
+    send(cursor, entries);
   }
 
-  private static void send(FollowerCursor feed, List<Entry> entries) {
+  private static void send(FollowerCursor cursor, List<Entry> entries) {
     if (entries.isEmpty()) {
       throw new AssertionError("broken invariant: uncommitted entries are in memory");
     }
-    feed.replica.raft.send(feed.follower, entries);
+    cursor.replica.raft().send(cursor.follower, entries);
   }
 }

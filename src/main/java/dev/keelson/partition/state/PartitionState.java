@@ -21,21 +21,21 @@ public final class PartitionState {
   private static final long OLDEST_RECOGNIZED = 1 << 30;
 
   /** Where a batch stands in its producer's sequence. */
-  public sealed interface Standing {
-    Standing NEXT = new Next();
+  public sealed interface SequenceCheck {
+    SequenceCheck NEXT = new Next();
 
-    record Next() implements Standing {}
+    record Next() implements SequenceCheck {}
 
     /** It is in the log already, and all of it has committed if it is {@code saved}. */
-    record Repeat(long offset, boolean saved) implements Standing {}
+    record Repeat(long offset, boolean saved) implements SequenceCheck {}
 
     /** Some of its predecessors are missing, and may be on their way. */
-    record Early(int expected) implements Standing {}
+    record Early(int expected) implements SequenceCheck {}
 
     /** It begins with messages that are in the log, and goes on past them. */
-    record Overlap(int expected) implements Standing {}
+    record Overlap(int expected) implements SequenceCheck {}
 
-    record Fenced() implements Standing {}
+    record Fenced() implements SequenceCheck {}
   }
 
   private sealed interface Summary {
@@ -64,7 +64,7 @@ public final class PartitionState {
     }
   }
 
-  public final LeaderEpochs epochs = new LeaderEpochs();
+  private final LeaderEpochs epochs = new LeaderEpochs();
   private final ProducerStates producers = new ProducerStates();
 
   /**
@@ -82,6 +82,10 @@ public final class PartitionState {
   private long uncommittedBytes;
   private long forgettingIndex;
   private Epoch logEpoch = epochs.last();
+
+  public LeaderEpochs epochs() {
+    return epochs;
+  }
 
   public long appliedIndex() {
     return appliedIndex;
@@ -208,25 +212,25 @@ public final class PartitionState {
    * A producer, and each of its epochs, must start at 0 and leave no gap. That is what makes every
    * lower sequence number a known duplicate, however old.
    */
-  public Standing standingOf(ByteBuffer payload) {
+  public SequenceCheck checkSequence(ByteBuffer payload) {
     long key = Payload.producerKey(payload);
     if (key == Partitions.NO_PRODUCER) {
-      return Standing.NEXT;
+      return SequenceCheck.NEXT;
     }
     indexUncommitted();
     short epoch = Payload.producerEpoch(payload);
     long next = nextSequence(key, epoch);
     if (next < 0) {
-      return new Standing.Fenced();
+      return new SequenceCheck.Fenced();
     }
     int expected = (int) (next & SEQUENCE_MASK);
     int behind = (expected - Payload.sequence(payload)) & SEQUENCE_MASK;
     if (behind == 0) {
-      return Standing.NEXT;
+      return SequenceCheck.NEXT;
     } else if (behind > Math.min(next, OLDEST_RECOGNIZED)) {
-      return new Standing.Early(expected);
+      return new SequenceCheck.Early(expected);
     } else if (behind < Payload.records(payload)) {
-      return new Standing.Overlap(expected);
+      return new SequenceCheck.Overlap(expected);
     }
     return repeat(key, epoch, next - behind, Payload.records(payload));
   }
@@ -266,15 +270,15 @@ public final class PartitionState {
         : epoch == known.epoch ? known.nextSequence : -1;
   }
 
-  private Standing repeat(long key, short epoch, long sequence, int records) {
+  private SequenceCheck repeat(long key, short epoch, long sequence, int records) {
     Producer known = producers.get(key);
     boolean begunSaved = known != null && known.epoch == epoch && sequence < known.nextSequence;
     long offset = known != null && begunSaved ? known.offsetOf(sequence) : -1;
     if (known != null && begunSaved && sequence + records <= known.nextSequence) {
-      return new Standing.Repeat(offset, true);
+      return new SequenceCheck.Repeat(offset, true);
     }
     Published first = uncommittedHolding(key, epoch, sequence);
-    return new Standing.Repeat(
+    return new SequenceCheck.Repeat(
         first == null ? offset : first.offset + sequence - first.sequence, false);
   }
 

@@ -89,6 +89,6 @@ class ProducerEvictionTest {
 
   private static int remembered(SimNode node, long partitionId) {
     var replicas = (ReplicaHost) node.core().replicaManager();
-    return requireNonNull(replicas.replica(partitionId)).state.producerCount();
+    return requireNonNull(replicas.replica(partitionId)).state().producerCount();
   }
 }

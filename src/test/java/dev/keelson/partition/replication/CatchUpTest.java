@@ -2,14 +2,18 @@ package dev.keelson.partition.replication;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.partition.ReplicaStatus;
-import dev.keelson.partition.host.ReplicaHost;
+import dev.keelson.peer.node.Links;
+import dev.keelson.peer.transport.Service;
+
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;
 import dev.keelson.store.StoreSettings;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,7 +61,16 @@ class CatchUpTest {
       cluster
           .node(leader)
           .<Integer>request(
-              (core, done) -> ((ReplicaHost) core.replicaManager()).receipts.ask(3, done::accept),
+              (core, done) ->
+                  ((Links) core.peers())
+                      .rpc()
+                      .call(
+                          3,
+                          Service.RECEIPT,
+                          ByteBuffer.allocate(0),
+                          seconds(10),
+                          ByteBuffer::getInt,
+                          leaders -> done.accept(requireNonNull(leaders))),
               0,
               counts::add);
       cluster.runFor(millis(120));

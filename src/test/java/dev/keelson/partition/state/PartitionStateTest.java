@@ -3,7 +3,7 @@ package dev.keelson.partition.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.partition.Headers;
-import dev.keelson.partition.state.PartitionState.Standing;
+import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
@@ -28,12 +28,13 @@ class PartitionStateTest {
     append(batch(1, 0, 2, 1));
     long wrap = 1L << 31;
 
-    assertThat(state.standingOf(batch(1, 0, 3, 1))).isEqualTo(Standing.NEXT);
-    assertThat(state.standingOf(batch(1, 0, 2, 1))).isEqualTo(new Standing.Repeat(wrap + 2, false));
-    assertThat(state.standingOf(batch(1, 0, 9, 1))).isEqualTo(new Standing.Early(3));
+    assertThat(state.checkSequence(batch(1, 0, 3, 1))).isEqualTo(SequenceCheck.NEXT);
+    assertThat(state.checkSequence(batch(1, 0, 2, 1)))
+        .isEqualTo(new SequenceCheck.Repeat(wrap + 2, false));
+    assertThat(state.checkSequence(batch(1, 0, 9, 1))).isEqualTo(new SequenceCheck.Early(3));
     state.commit(lastIndex);
-    assertThat(state.standingOf(batch(1, 0, Integer.MAX_VALUE, 3)))
-        .isEqualTo(new Standing.Repeat(wrap - 1, true));
+    assertThat(state.checkSequence(batch(1, 0, Integer.MAX_VALUE, 3)))
+        .isEqualTo(new SequenceCheck.Repeat(wrap - 1, true));
   }
 
   @Test
@@ -42,15 +43,15 @@ class PartitionStateTest {
     save(batch(1, 0, Integer.MAX_VALUE, 1));
     save(batch(1, 1, 0, 1));
 
-    assertThat(state.standingOf(batch(1, 0, 1, 1))).isEqualTo(new Standing.Fenced());
+    assertThat(state.checkSequence(batch(1, 0, 1, 1))).isEqualTo(new SequenceCheck.Fenced());
   }
 
   @Test
   void sequenceNumberFarBeyondAProducersFewIsNoDuplicate() {
     save(batch(1, 0, 0, 5));
 
-    assertThat(state.standingOf(batch(1, 0, Integer.MAX_VALUE, 1)))
-        .isEqualTo(new Standing.Early(5));
+    assertThat(state.checkSequence(batch(1, 0, Integer.MAX_VALUE, 1)))
+        .isEqualTo(new SequenceCheck.Early(5));
   }
 
   @Test
@@ -58,8 +59,9 @@ class PartitionStateTest {
     save(batch(1, 0, 0, 2));
     append(batch(1, 0, 2, 2));
 
-    assertThat(state.standingOf(batch(1, 0, 1, 2))).isEqualTo(new Standing.Repeat(1, false));
-    assertThat(state.standingOf(batch(1, 0, 3, 2))).isEqualTo(new Standing.Overlap(4));
+    assertThat(state.checkSequence(batch(1, 0, 1, 2)))
+        .isEqualTo(new SequenceCheck.Repeat(1, false));
+    assertThat(state.checkSequence(batch(1, 0, 3, 2))).isEqualTo(new SequenceCheck.Overlap(4));
   }
 
   @Test
@@ -72,8 +74,8 @@ class PartitionStateTest {
       }
     }
 
-    assertThat(state.standingOf(batch(1, 0, 0, 1))).isEqualTo(new Standing.Repeat(0, true));
-    assertThat(state.standingOf(batch(2, 0, 1, 1))).isEqualTo(new Standing.Early(0));
+    assertThat(state.checkSequence(batch(1, 0, 0, 1))).isEqualTo(new SequenceCheck.Repeat(0, true));
+    assertThat(state.checkSequence(batch(2, 0, 1, 1))).isEqualTo(new SequenceCheck.Early(0));
     assertThat(state.producerCount()).isGreaterThanOrEqualTo(ProducerStates.REMEMBERED);
   }
 

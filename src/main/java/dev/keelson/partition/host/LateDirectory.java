@@ -1,0 +1,48 @@
+package dev.keelson.partition.host;
+
+import dev.keelson.partition.ReplicaManager.Directory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands in for the cluster layer, which is built after the replicas. Until then nothing is known.
+ */
+final class LateDirectory implements Directory {
+  private @Nullable Directory real;
+
+  void set(Directory directory) {
+    real = directory;
+  }
+
+  @Override
+  public int leaderOf(long partitionId) {
+    return real == null ? -1 : real.leaderOf(partitionId);
+  }
+
+  @Override
+  public List<Integer> replicasOf(long partitionId) {
+    return real == null ? List.of() : real.replicasOf(partitionId);
+  }
+
+  @Override
+  public boolean isUp(int node) {
+    return real != null && real.isUp(node);
+  }
+
+  @Override
+  public boolean isAfterStart(long version) {
+    return real != null && real.isAfterStart(version);
+  }
+
+  @Override
+  public boolean hasCaughtUpWith(int node) {
+    return real != null && real.hasCaughtUpWith(node);
+  }
+
+  @Override
+  public void settled(long partitionId, long version) {
+    if (real != null) {
+      real.settled(partitionId, version);
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.keelson.partition.host;
+
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.LogSummary;
+import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.partition.WaitingPartitions;
+import dev.keelson.partition.produce.LeaderAppender;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.node.Links;
+import dev.keelson.raft.Membership;
+import dev.keelson.raft.Progress;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+
+/** Describes replicas for the status, the metrics and a recovery. It changes nothing. */
+final class ReplicaReports {
+  /** No disk is slower than its peers when all are slow, but clients are waiting all the same. */
+  private static final long SLOW_NANOS = Nanos.millis(250);
+
+  private ReplicaReports() {}
+
+  static ReplicaStatus status(Replica replica) {
+    return new ReplicaStatus(
+        replica.partitionId(),
+        replica.leaderNode(),
+        replica.state().epochs().last().number(),
+        replica.raft().isVoter(),
+        replica.startOffset(),
+        replica.state().endOffset(),
+        replica.log().sizeBytes(),
+        followersOf(replica));
+  }
+
+  private static List<ReplicaStatus.Follower> followersOf(Replica replica) {
+    List<Progress> followers = replica.raft().followers();
+    var described = new ReplicaStatus.Follower[followers.size()];
+    Arrays.setAll(described, i -> describe(replica, followers.get(i)));
+    return List.of(described);
+  }
+
+  private static ReplicaStatus.Follower describe(Replica replica, Progress follower) {
+    return new ReplicaStatus.Follower(
+        ReplicaSlot.nodeOf(follower.member()),
+        follower.isVoter(),
+        replica.raft().isInTouch(follower) && !replica.hasLostItsDisk(follower.member()),
+        Math.max(0, replica.log().commitIndex() - follower.durableIndex()));
+  }
+
+  static LogSummary summary(Replica replica) {
+    long lastIndex = replica.log().lastIndex();
+    return new LogSummary(
+        replica.partitionId(),
+        replica.log().generation(),
+        replica.member(),
+        replica.leaderNode() >= 0,
+        replica.stateIndex() <= lastIndex,
+        replica.log().commitIndex(),
+        lastIndex,
+        replica.log().termAt(lastIndex),
+        replica.state().logEndOffset(),
+        replica.state().endOffset(),
+        replica.state().logEpoch().number(),
+        replica.raft().membership());
+  }
+
+  static WaitingPartitions waiting(Collection<Replica> replicas, Links links) {
+    int slowed = 0;
+    int stuck = 0;
+    int needRecovery = 0;
+    var slowNodes = new TreeSet<Integer>();
+    boolean anySlow =
+        isSlow(links.self(), links) || links.up().stream().anyMatch(node -> isSlow(node, links));
+    for (Replica replica : replicas) {
+      needRecovery += needsRecovery(replica) ? 1 : 0;
+      if (replica.raft().isLeader()) {
+        List<Integer> needed =
+            anySlow ? slowDisksNeeded(replica.raft().membership(), links) : List.of();
+        slowNodes.addAll(needed);
+        if (!replica.isController()) {
+          slowed += needed.isEmpty() ? 0 : 1;
+          stuck +=
+              replica.raft().stuckNanos() >= LeaderAppender.TAKE_WHILE_STUCK_NANOS
+                      || replica.awaitsVoters()
+                  ? 1
+                  : 0;
+        }
+      }
+    }
+    return new WaitingPartitions(slowed, stuck, List.copyOf(slowNodes), needRecovery);
+  }
+
+  /** An empty log knows only the founders, who may have been replaced long ago. */
+  private static boolean needsRecovery(Replica replica) {
+    return replica.leaderNode() < 0
+        && replica.log().lastIndex() > 0
+        && !replica.raft().membership().isMajority(voter -> !replica.hasLostItsDisk(voter));
+  }
+
+  private static List<Integer> slowDisksNeeded(Membership membership, Links links) {
+    if (membership.isMajority(
+        voter -> isUp(nodeOf(voter), links) && !isSlow(nodeOf(voter), links))) {
+      return List.of();
+    }
+    return membership.voters().stream()
+        .map(ReplicaSlot::nodeOf)
+        .filter(node -> isSlow(node, links))
+        .toList();
+  }
+
+  private static boolean isUp(int node, Links links) {
+    return node == links.self() || links.isUp(node);
+  }
+
+  private static boolean isSlow(int node, Links links) {
+    DiskReport disk = links.diskOf(node);
+    return disk != null && (disk.fitness() == Fitness.SLOW || disk.latencyNanos() >= SLOW_NANOS);
+  }
+}

@@ -1,0 +1,138 @@
+package dev.keelson.partition.produce;
+
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.replica.QuorumHealth;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.node.Links;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory for publishes that this node has taken and not yet answered.
+ *
+ * <p>A partition is <i>stalled</i> if it saves far more slowly than others on this node can, or not
+ * at all. Stalled partitions together may fill only half of the budget, so that they never make the
+ * node stop reading from the clients of the rest.
+ */
+public final class ProduceBudget {
+  private static final long STUCK_AFTER_NANOS = Nanos.seconds(1);
+  private static final int STUCK_AFTER_SYNCS = 4;
+
+  private final Links links;
+  private final QuorumHealth quorum;
+  private final HeapAccount.Share unanswered;
+  private long stalledBytes;
+  private long savedAtNanos;
+  private long newestSavedArrivedNanos;
+  private long patienceNanos = STUCK_AFTER_NANOS;
+  private long attainableNanos;
+
+  public ProduceBudget(Links links, QuorumHealth quorum, HeapAccount account, long budgetBytes) {
+    this.links = links;
+    this.quorum = quorum;
+    unanswered = account.share(budgetBytes + budgetBytes / 2);
+  }
+
+  public long unansweredBytes() {
+    return unanswered.usedBytes();
+  }
+
+  /** Whether the listeners should stop reading from their clients. */
+  public boolean isCongested() {
+    return unansweredBytes() >= budgetBytes();
+  }
+
+  /** The last third of the share is for what other nodes forward: they cannot be made to wait. */
+  private long budgetBytes() {
+    return unanswered.limitBytes() - unanswered.limitBytes() / 3;
+  }
+
+  private long stalledShareBytes() {
+    return budgetBytes() / 2;
+  }
+
+  boolean hasRoom() {
+    return unansweredBytes() < unanswered.limitBytes();
+  }
+
+  /**
+   * A stalled partition may hold as much as is still free in the stalled partitions' share, so a
+   * busy one leaves room for a quiet one. A publish may overdraw that share, or a large one could
+   * never pass, but it may not take the budget's last quarter.
+   */
+  boolean hasRoomForStalled(long publishBytes, long heldByItsPartitionBytes) {
+    return heldByItsPartitionBytes < stalledShareBytes() - stalledBytes
+        && stalledBytes + publishBytes <= stalledShareBytes() + stalledShareBytes() / 2;
+  }
+
+  /**
+   * Whether stalled partitions must give back what they took before they were known to be stalled.
+   */
+  boolean mustShed() {
+    return unansweredBytes() >= budgetBytes() - budgetBytes() / 4
+        && stalledBytes > stalledShareBytes();
+  }
+
+  /** Whether even their oldest publishes must go. */
+  boolean mustShedAll() {
+    return stalledBytes > stalledShareBytes() + stalledShareBytes() / 2;
+  }
+
+  void charge(long bytes) {
+    unanswered.charge(bytes);
+  }
+
+  /** Counts bytes that are already charged toward the stalled partitions' share. */
+  void chargeAsStalled(long bytes) {
+    stalledBytes += bytes;
+  }
+
+  void onSaved(long arrivedNanos, long nowNanos) {
+    savedAtNanos = nowNanos;
+    newestSavedArrivedNanos = Math.max(newestSavedArrivedNanos, arrivedNanos);
+  }
+
+  /**
+   * Whether a partition that has saved nothing since {@code sinceNanos} is getting nowhere: much
+   * later publishes have overtaken it, or nothing is saved at all. Under overload every partition
+   * waits long, and refusing them would only add their retries to the load.
+   */
+  boolean isStuck(@Nullable Replica replica, long sinceNanos, long nowNanos) {
+    return (newestSavedArrivedNanos - sinceNanos > patienceNanos
+            || nowNanos - Math.max(sinceNanos, savedAtNanos) > patienceNanos)
+        && (replica == null || !quorum.awaitsOnlyCredit(replica));
+  }
+
+  /** Heartbeats tell this within a few ticks, long before the partition's own silence would. */
+  boolean lacksQuickMajority(Replica replica) {
+    return replica.raft().isVoter()
+        && !replica.raft().membership().isMajority(voter -> isQuick(nodeOf(voter)));
+  }
+
+  private boolean isQuick(int node) {
+    DiskReport disk = links.diskOf(node);
+    return disk != null && !disk.isFarBehind(attainableNanos);
+  }
+
+  /**
+   * A commit takes two disks, so the second quickest in sight is the standard. Where that disk is
+   * slow too, no partition is better off than another, and all are left to wait.
+   */
+  public void tick() {
+    long quickestNanos = links.health().report().latencyNanos();
+    patienceNanos =
+        STUCK_AFTER_NANOS
+            + STUCK_AFTER_SYNCS * Math.min(quickestNanos, links.health().peersNanos());
+    attainableNanos = links.up().isEmpty() ? quickestNanos : Long.MAX_VALUE;
+    for (int peer : links.up()) {
+      DiskReport disk = links.diskOf(peer);
+      if (disk != null) {
+        attainableNanos = Math.min(attainableNanos, Math.max(quickestNanos, disk.latencyNanos()));
+        quickestNanos = Math.min(quickestNanos, disk.latencyNanos());
+      }
+    }
+  }
+}

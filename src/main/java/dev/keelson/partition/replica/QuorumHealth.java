@@ -1,0 +1,70 @@
+package dev.keelson.partition.replica;
+
+import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.node.Links;
+import java.util.function.LongPredicate;
+
+/**
+ * Says whether a partition's voters can commit, going by what their nodes report of their disks.
+ */
+public final class QuorumHealth {
+  /** A leader that has come no nearer to a commit for this long is stuck. */
+  public static final long STUCK_NANOS = Nanos.seconds(2);
+
+  /** The same, for a leader whose followers seem only to be short of credit. */
+  public static final long STUCK_WHILE_BUSY_NANOS = Nanos.seconds(15);
+
+  private final Links links;
+
+  public QuorumHealth(Links links) {
+    this.links = links;
+  }
+
+  public static boolean isWell(DiskReport disk) {
+    return disk.fitness() != Fitness.FULL && disk.latencyNanos() < STUCK_NANOS / 4;
+  }
+
+  /**
+   * Whether the partition is led here, and a majority have sound disks and nothing to catch up on.
+   */
+  public boolean awaitsOnlyCredit(Replica replica) {
+    return replica.raft().isLeader()
+        && replica.raft().stuckNanos() < STUCK_WHILE_BUSY_NANOS
+        && replica.raft().membership().isMajority(voter -> isReady(replica, voter));
+  }
+
+  private boolean isReady(Replica replica, long voter) {
+    DiskReport disk = links.diskOf(nodeOf(voter));
+    return disk != null
+        && isWell(disk)
+        && replica
+            .raft()
+            .isSelfOrFollower(
+                voter, f -> f.isStreaming() && f.nextIndex() > replica.log().commitIndex());
+  }
+
+  public boolean isAnyDiskFull() {
+    return isFull(links.self()) || links.up().stream().anyMatch(this::isFull);
+  }
+
+  /**
+   * Whether every majority within reach includes a full disk. The controller's partition is never
+   * out of space: deleting a stream frees space, and that takes a write to it.
+   */
+  public boolean isOutOfSpace(Replica replica) {
+    LongPredicate hasSpace =
+        member ->
+            !isFull(nodeOf(member))
+                && (member == replica.raft().self() || replica.isReachable(member));
+    return !replica.isController() && !replica.raft().membership().isMajority(hasSpace);
+  }
+
+  private boolean isFull(int node) {
+    DiskReport disk = links.diskOf(node);
+    return disk != null && disk.fitness() == Fitness.FULL;
+  }
+}
