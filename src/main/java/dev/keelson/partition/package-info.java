@@ -1,5 +1,8 @@
 /**
- * A replicated partition: offsets, duplicates, reads, forwarding and hand-off. Runs on the loop.
+ * What the layers above see of partitions: {@link dev.keelson.partition.Partitions} to publish and
+ * read, and {@link dev.keelson.partition.ReplicaManager} to assign replicas to this node. A
+ * partition is one Raft group. The sub-packages implement these interfaces. It runs on the node's
+ * loop.
  */
 @NullMarked
 package dev.keelson.partition;

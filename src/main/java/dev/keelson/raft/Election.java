@@ -89,7 +89,7 @@ final class Election {
   boolean canCampaign() {
     return raft.host.nanos() >= abstainUntilNanos
         && couldWin(raft.self())
-        && raft.log.lastIndex() >= raft.host.stateIndex();
+        && raft.log.lastIndex() >= raft.stateMachine.stateIndex();
   }
 
   /** Starts a pre-vote, if there is any point. */

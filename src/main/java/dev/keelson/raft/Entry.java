@@ -20,9 +20,7 @@ public record Entry(
     LEADER,
     /** A new {@code Membership}, in force as soon as it is in the log. */
     MEMBERSHIP,
-    /** Moves the partition's start offset forward. */
-    TRIM,
-    /** Has the partition forget all but so many of its most recent producers. */
-    FORGET
+    /** Anything else that the {@link StateMachine} is to apply. It takes up no offsets. */
+    COMMAND
   }
 }

@@ -102,7 +102,7 @@ final class Follower implements Role {
     if (install.baseIndex() > log.commitIndex()
         && !holds(install.baseIndex(), install.baseTerm())) {
       raft.memberships.reset(install.membership());
-      raft.host.install(install);
+      raft.stateMachine.install(install);
       raft.host.changed();
     }
     append(

@@ -1,7 +1,5 @@
 package dev.keelson.raft;
 
-import java.nio.ByteBuffer;
-
 /**
  * The node on which a replica runs: what it knows of time and of other nodes, and where the
  * replica's effects go. No method calls back into the replica to change it.
@@ -37,24 +35,6 @@ public interface Host {
 
   /** The follower has entries to come. The host passes them to {@link Raft#send} when it can. */
   void replicateTo(Progress follower);
-
-  /** The payload of the entry with which this replica opens its term. */
-  ByteBuffer openingPayload();
-
-  /** The index that the state in {@link #encodeState()} covers. Never below the commit index. */
-  long stateIndex();
-
-  /** The host's state, for a follower that is behind the start of the log. */
-  ByteBuffer encodeState();
-
-  /** Replaces the log and the host's state with the leader's. */
-  void install(Message.InstallSnapshot install);
-
-  void appended(Entry entry);
-
-  void truncatedAfter(long index);
-
-  void committed(long index);
 
   /** A majority has answered {@link Raft#confirm()} for this round and all before it. */
   void confirmed(long round);

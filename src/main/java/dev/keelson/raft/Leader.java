@@ -53,7 +53,7 @@ final class Leader implements Role {
   /** Earlier terms' entries commit only behind one of this term, so write one at once. */
   void openTerm() {
     followMembership();
-    append(Entry.Kind.LEADER, 0, 0, host.openingPayload());
+    append(Entry.Kind.LEADER, 0, 0, raft.stateMachine.leaderEntryPayload());
   }
 
   @Override
@@ -102,9 +102,9 @@ final class Leader implements Role {
               term,
               base,
               log.termAt(base),
-              host.stateIndex(),
+              raft.stateMachine.stateIndex(),
               raft.committedMembership(),
-              host.encodeState()));
+              raft.stateMachine.encodeState()));
     }
   }
 

@@ -23,6 +23,7 @@ public final class Raft {
 
   final Log log;
   final Host host;
+  final StateMachine stateMachine;
   final Memberships memberships;
   final Election election = new Election(this);
   private long self;
@@ -37,7 +38,14 @@ public final class Raft {
    * @param bootTerm the durable term ceiling with which the node started
    * @param membership as of the host's state; later entries are then passed to {@link #recovered}
    */
-  public Raft(long self, long bootTerm, Membership membership, Log log, Host host) {
+  public Raft(
+      long self,
+      long bootTerm,
+      Membership membership,
+      Log log,
+      StateMachine stateMachine,
+      Host host) {
+    this.stateMachine = stateMachine;
     this.self = self;
     this.log = log;
     this.host = host;
@@ -328,7 +336,7 @@ public final class Raft {
 
   void append(Entry entry) {
     log.append(entry);
-    host.appended(entry);
+    stateMachine.appended(entry);
     if (entry.kind() == Entry.Kind.MEMBERSHIP) {
       memberships.appended(entry);
       host.changed();
@@ -339,7 +347,7 @@ public final class Raft {
     check(index >= log.commitIndex(), "committed entries stay");
     log.truncateAfter(index);
     memberships.truncateAfter(index);
-    host.truncatedAfter(index);
+    stateMachine.truncatedAfter(index);
     host.changed();
   }
 
@@ -348,7 +356,7 @@ public final class Raft {
       committedSinceStart = true;
       log.commit(index);
       memberships.commit(index);
-      host.committed(index);
+      stateMachine.committed(index);
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A replica of a {@link TestGroup}, with its log in memory. Its disk syncs at once, unless frozen.
  */
-final class TestMember implements Host, Log {
+final class TestMember implements Host, Log, StateMachine {
   private static final long PER_RANK_NANOS = 60_000_000;
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
@@ -34,12 +34,12 @@ final class TestMember implements Host, Log {
   TestMember(TestGroup group, long id, Membership known) {
     this.group = group;
     this.id = id;
-    raft = new Raft(id, 0, known, this, this);
+    raft = new Raft(id, 0, known, this, this, this);
   }
 
   /** Starts again with its log, as a node does whose durable ceiling is {@code bootTerm}. */
   void restart(long bootTerm) {
-    raft = new Raft(id, bootTerm, raft.committedMembership(), this, this);
+    raft = new Raft(id, bootTerm, raft.committedMembership(), this, this, this);
   }
 
   /** Wins the next term with a vote of member 3, which knows nothing of it. */
@@ -172,7 +172,7 @@ final class TestMember implements Host, Log {
   public void replicateTo(Progress follower) {}
 
   @Override
-  public ByteBuffer openingPayload() {
+  public ByteBuffer leaderEntryPayload() {
     return EMPTY;
   }
 

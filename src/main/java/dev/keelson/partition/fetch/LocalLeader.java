@@ -9,6 +9,7 @@ import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.Command;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog.Priority;
@@ -198,7 +199,7 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public void trimBefore(long offset, Consumer<Outcome> done) {
-    loop.runOrFail(() -> write(Entry.Kind.TRIM, ByteBuffer.allocate(8).putLong(0, offset), done));
+    loop.runOrFail(() -> write(Entry.Kind.COMMAND, new Command.Trim(offset).encode(), done));
   }
 
   private void write(Entry.Kind kind, ByteBuffer payload, Consumer<Outcome> done) {

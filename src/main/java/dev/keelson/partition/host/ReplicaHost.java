@@ -329,7 +329,9 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   /** Whether the replica is waiting for an absent peer after a restart. */
   public boolean isWaitingAfterRestart(long partitionId) {
     Replica replica = replica(partitionId);
-    return replica != null && !replica.takesPart() && links.restartWait().hasWaitedForReachablePeers();
+    return replica != null
+        && !replica.takesPart()
+        && links.restartWait().hasWaitedForReachablePeers();
   }
 
   /** The partitions whose replicas get the next tick. An idle partition is not among them. */

@@ -1,4 +1,7 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * All the replicas on one node. It builds the other parts of {@code partition}, divides the
+ * partitions into shards, and decides which replicas get a tick. It runs on the node's loop.
+ */
 @NullMarked
 package dev.keelson.partition.host;
 

@@ -1,4 +1,7 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * Who should lead a partition, and who should be in it: leadership transfers away from unfit nodes
+ * and back to the preferred leader, and membership changes. It runs on the node's loop.
+ */
 @NullMarked
 package dev.keelson.partition.leadership;
 

@@ -6,6 +6,7 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Reason;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.Command;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
@@ -116,9 +117,13 @@ public final class LeaderAppender {
     if (publish.epoch != PendingProduce.ANY_EPOCH
         && publish.epoch != replica.state().logEpoch().number()) {
       publish.refuse(Reason.NO_LEADER);
-    } else if (publish.kind == Entry.Kind.TRIM) {
-      var saved = new Outcome.Saved(publish.payload().getLong(0));
-      await(replica.raft().propose(Entry.Kind.TRIM, 0, 0, publish.payload()), publish, saved);
+    } else if (publish.kind == Entry.Kind.COMMAND) {
+      long offset =
+          Command.decode(publish.payload()) instanceof Command.Trim trim ? trim.offset() : -1;
+      await(
+          replica.raft().propose(Entry.Kind.COMMAND, 0, 0, publish.payload()),
+          publish,
+          new Outcome.Saved(offset));
     } else {
       long key = Payload.producerKey(publish.payload());
       if (!judge(publish, false)) {

@@ -5,6 +5,7 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.Command;
 import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
@@ -104,8 +105,9 @@ public final class ProducerEviction {
           && replica.raft().isAccepting()
           && !replica.state().isForgetting()
           && replica.raft().membership().members().stream().anyMatch(m -> nodeOf(m) == node)) {
-        var payload = ByteBuffer.allocate(Integer.BYTES).putInt(0, kept);
-        replica.raft().propose(Entry.Kind.FORGET, 0, 0, payload);
+        replica
+            .raft()
+            .propose(Entry.Kind.COMMAND, 0, 0, new Command.ForgetProducers(kept).encode());
       }
     }
   }

@@ -1,4 +1,7 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * The way of a publish: admission within a memory budget, routing or forwarding to the leader, the
+ * sequence check, the append and the answer. It runs on the node's loop.
+ */
 @NullMarked
 package dev.keelson.partition.produce;
 

@@ -1,5 +1,6 @@
 package dev.keelson.partition.replica;
 
+import dev.keelson.partition.state.Command;
 import dev.keelson.partition.state.LeaderEpochs;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
@@ -168,12 +169,8 @@ public final class RaftCodec {
             Membership.decode(payload.duplicate());
             yield 0;
           }
-          case TRIM -> {
-            require(payload.remaining() == Long.BYTES, "a trim names no offset");
-            yield 0;
-          }
-          case FORGET -> {
-            require(payload.remaining() == Integer.BYTES, "an order to forget names no number");
+          case COMMAND -> {
+            Command.decode(payload);
             yield 0;
           }
         };

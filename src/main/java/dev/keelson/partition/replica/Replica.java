@@ -18,6 +18,7 @@ import dev.keelson.raft.Membership;
 import dev.keelson.raft.Message;
 import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
+import dev.keelson.raft.StateMachine;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Snapshot;
 import java.nio.ByteBuffer;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * This node's copy of one partition. It joins the partition's {@link Raft} to its log, its state
  * and the links to the other replicas, and tells a {@link Listener} what comes of that.
  */
-public final class Replica implements Host, StoredLog.Owner {
+public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /**
    * What a replica needs from whoever hosts it. Raft is in the middle of a change when these are
    * called, so a listener takes note, and calls back into the replica only later.
@@ -118,7 +119,7 @@ public final class Replica implements Host, StoredLog.Owner {
       membership = Membership.decode(in);
       state = PartitionState.decode(snapshot.index(), in);
     }
-    raft = new Raft(member(), links.ceiling().bootTerm(), membership, log, this);
+    raft = new Raft(member(), links.ceiling().bootTerm(), membership, log, this, this);
     log.replay(
         entry -> {
           raft.recovered(entry);
@@ -251,7 +252,8 @@ public final class Replica implements Host, StoredLog.Owner {
   public boolean takesPart() {
     if (!takesPart) {
       RestartWait wait = links.restartWait();
-      takesPart = wait.hasWaitedForReachablePeers() && (wait.isOver() || hasHeardTheOtherReplicas());
+      takesPart =
+          wait.hasWaitedForReachablePeers() && (wait.isOver() || hasHeardTheOtherReplicas());
     }
     return takesPart;
   }
@@ -391,7 +393,7 @@ public final class Replica implements Host, StoredLog.Owner {
   }
 
   @Override
-  public ByteBuffer openingPayload() {
+  public ByteBuffer leaderEntryPayload() {
     int lowest = assignment == null ? 0 : assignment.recovery().epoch();
     return state.logEpoch().followedBy(links.self(), state.logEndOffset(), lowest).encode();
   }

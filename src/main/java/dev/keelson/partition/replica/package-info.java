@@ -1,4 +1,7 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * One replica, which joins a Raft instance to its stored log, its state and the links to peers; and
+ * the wire format of Raft's messages. It runs on the node's loop.
+ */
 @NullMarked
 package dev.keelson.partition.replica;
 

@@ -130,11 +130,17 @@ public final class PartitionState {
       switch (entry.kind()) {
         case DATA -> add(summarize(entry));
         case LEADER -> add(new Opened(entry.index(), Epoch.decode(payload.duplicate())));
-        case TRIM -> add(new Trimmed(entry.index(), payload.getLong(payload.position())));
-        case FORGET -> add(new Forgot(entry.index(), payload.getInt(payload.position())));
+        case COMMAND -> add(summarize(entry.index(), Command.decode(payload)));
         case MEMBERSHIP -> {}
       }
     }
+  }
+
+  private static Summary summarize(long index, Command command) {
+    return switch (command) {
+      case Command.Trim(long offset) -> new Trimmed(index, offset);
+      case Command.ForgetProducers(int kept) -> new Forgot(index, kept);
+    };
   }
 
   private Published summarize(Entry entry) {

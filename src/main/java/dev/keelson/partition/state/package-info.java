@@ -1,4 +1,7 @@
-/** TODO: say what this package owns, and on which thread it runs. */
+/**
+ * A partition's replicated state machine: its offsets, leader epochs and producers, and the layout
+ * of an entry's payload. It does no I/O. It runs on the node's loop.
+ */
 @NullMarked
 package dev.keelson.partition.state;
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.Service;
-
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.SimProducer;

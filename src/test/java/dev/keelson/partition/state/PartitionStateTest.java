@@ -91,7 +91,7 @@ class PartitionStateTest {
   @Test
   void truncatedEntriesLeaveNothingBehind() {
     append(batch(1, 0, 0, 1));
-    append(Entry.Kind.FORGET, 0, ByteBuffer.allocate(4));
+    append(Entry.Kind.COMMAND, 0, new Command.ForgetProducers(0).encode());
 
     state.truncateAfter(0);
 
@@ -100,7 +100,7 @@ class PartitionStateTest {
   }
 
   private long startAfterTrimBefore(long offset) {
-    append(Entry.Kind.TRIM, 0, ByteBuffer.allocate(8).putLong(0, offset));
+    append(Entry.Kind.COMMAND, 0, new Command.Trim(offset).encode());
     state.commit(lastIndex);
     return state.startOffset();
   }

@@ -13,6 +13,7 @@ import static dev.keelson.sim.checks.Invariant.SEQUENCE_ADVICE_IS_TRUE;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.state.Command;
 import dev.keelson.raft.Entry;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.clients.Publish;
@@ -54,8 +55,9 @@ public final class ResponseChecker {
   /** A leader has written a new entry. */
   void written(WrittenEntry written, ByteBuffer payload) {
     longestLogBytes = Math.max(longestLogBytes, written.endBytes);
-    if (written.kind == Entry.Kind.TRIM) {
-      trimmedBelow = Math.max(trimmedBelow, payload.getLong(payload.position()));
+    if (written.kind == Entry.Kind.COMMAND
+        && Command.decode(payload) instanceof Command.Trim trim) {
+      trimmedBelow = Math.max(trimmedBelow, trim.offset());
     }
   }
 

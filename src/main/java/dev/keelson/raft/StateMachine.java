@@ -1,0 +1,35 @@
+package dev.keelson.raft;
+
+import java.nio.ByteBuffer;
+
+/**
+ * What a replicated log is applied to. Raft reads the payloads of membership entries only; all
+ * others mean whatever the state machine makes of them.
+ *
+ * <p>Unlike the state machine of the Raft paper, this one sees each entry when it is appended, and
+ * is later told only the index that has committed. It keeps what it needs of each entry meanwhile,
+ * so that applying an entry never reads the log. No method calls back into the replica to change
+ * it.
+ */
+public interface StateMachine {
+  /** The payload of the entry with which this replica begins a term as leader. */
+  ByteBuffer leaderEntryPayload();
+
+  /** The entry is now the last in the log. It has not committed. */
+  void appended(Entry entry);
+
+  /** The entries after {@code index} have left the log without committing. */
+  void truncatedAfter(long index);
+
+  /** Applies the entries up to {@code index}, which have committed. */
+  void committed(long index);
+
+  /** The index that {@link #encodeState()} covers. It is never below the commit index. */
+  long stateIndex();
+
+  /** A snapshot, for a follower that is behind the start of the log. */
+  ByteBuffer encodeState();
+
+  /** Replaces the log and the state with the leader's snapshot. */
+  void install(Message.InstallSnapshot install);
+}
