@@ -107,10 +107,11 @@ public final class BootstrapRpc {
     caller.readNothing(() -> release(caller), () -> release(caller));
   }
 
+  /** Answers a request from a node of this cluster, and closes the connection of any other. */
   void answer(FrameChannel caller, Request request) {
     hold(caller);
     if (clusterId != null && clusterId == request.clusterId()) {
-      responder.called(request.node(), request.request(), caller::send);
+      responder.called(request.node(), request.body(), caller::send);
     } else {
       release(caller);
     }

@@ -67,7 +67,7 @@ public sealed interface HandshakeMessage {
   /**
    * A {@link BootstrapRpc} request. The next frame is the answer, in a format of the caller's own.
    */
-  record Request(long clusterId, int node, ByteBuffer request) implements HandshakeMessage {}
+  record Request(long clusterId, int node, ByteBuffer body) implements HandshakeMessage {}
 
   default ByteBuffer encode() {
     var out = ByteBuffer.allocate(16 << 10).putInt(MAGIC).putShort(VERSION);
@@ -86,8 +86,8 @@ public sealed interface HandshakeMessage {
             trials == 0 ? 0 : Network.LARGE_FRAME_BYTES + trials * Attach.MORE_BYTES_PER_TRIAL,
             out);
       }
-      case Request(long clusterId, int node, ByteBuffer request) ->
-          out.put((byte) 2).putLong(clusterId).putInt(node).put(request.duplicate());
+      case Request(long clusterId, int node, ByteBuffer body) ->
+          out.put((byte) 2).putLong(clusterId).putInt(node).put(body.duplicate());
     }
     return out.flip();
   }

@@ -74,7 +74,7 @@ final class Link implements FrameBuilder.Reader {
     data.readWith(FrameBuilder::check, this::onData, owner::onBroken);
   }
 
-  /** Tells this link from every other that its node has had, in this run or an earlier run. */
+  /** A random number that tells this link from all others, including those of earlier runs. */
   long session() {
     return hello.session();
   }

@@ -40,7 +40,7 @@ final class Relays {
 
   private static final List<Service> SERVICES = List.of(Service.values());
 
-  /** The third node, and its link to the target. */
+  /** The third node, and the session of its link to the target. */
   record Route(int via, long session) implements PeerRpc.Path {}
 
   private static final class Search {

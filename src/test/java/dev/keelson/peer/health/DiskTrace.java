@@ -38,7 +38,7 @@ record DiskTrace(String name, Model own, Model peers) {
     }
   }
 
-  /** Takes one tick's view. */
+  /** Takes what the detector would see in one tick. */
   interface Observer {
     void observe(long lastSyncNanos, long pendingNanos, long peersNanos);
   }

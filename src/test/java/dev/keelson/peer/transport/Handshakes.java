@@ -5,7 +5,7 @@ import dev.keelson.peer.Boot;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** For tests, in other packages, that knock at a peer port. */
+/** Handshake frames for tests in other packages that connect to a peer port. */
 public final class Handshakes {
   private Handshakes() {}
 
