@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,19 +43,18 @@ public final class PeerRpc {
   private final Map<Service, Responder<ByteBuffer>> responders = new EnumMap<>(Service.class);
   private final Loop loop;
   private final PeerTable table;
-  private final IntPredicate reach;
+  private final Dialer dialer;
   private final Relays relays;
   private final List<Peer> dueForFlush = new ArrayList<>();
   private final Runnable flush = this::flush;
   private Runnable beforeFlush = () -> {};
   private boolean flushScheduled;
 
-  /** {@code reach} says whether a node's link is up, and starts to open it if it is not. */
-  PeerRpc(Loop loop, PeerTable table, IntPredicate reach) {
+  PeerRpc(Loop loop, PeerTable table, Dialer dialer) {
     this.loop = loop;
     this.table = table;
-    this.reach = reach;
-    relays = new Relays(loop, table, reach, this);
+    this.dialer = dialer;
+    relays = new Relays(loop, table, dialer, this);
   }
 
   public <T> void receive(Service service, Function<ByteBuffer, T> decoder, Receiver<T> receiver) {
@@ -127,7 +125,7 @@ public final class PeerRpc {
    * then looked for. Calls keep their order for as long as the paths that they take are equal.
    */
   public @Nullable Path pathTo(int node) {
-    Link link = reach.test(node) ? table.link(node) : null;
+    Link link = dialer.reach(node) ? table.link(node) : null;
     return link != null ? new Direct(link) : relays.routeTo(node);
   }
 
@@ -143,7 +141,7 @@ public final class PeerRpc {
 
   private boolean canQueue(int node, ByteBuffer message) {
     return node != table.self()
-        && (reach.test(node)
+        && (dialer.reach(node)
             || table.peer(node).unsentBytes() + message.remaining() <= MAX_WAITING_BYTES);
   }
 

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,14 +65,14 @@ final class Relays {
 
   private final Loop loop;
   private final PeerTable table;
-  private final IntPredicate reach;
+  private final Dialer dialer;
   private final PeerRpc rpc;
   private final Map<Integer, Search> searches = new HashMap<>();
 
-  Relays(Loop loop, PeerTable table, IntPredicate reach, PeerRpc rpc) {
+  Relays(Loop loop, PeerTable table, Dialer dialer, PeerRpc rpc) {
     this.loop = loop;
     this.table = table;
-    this.reach = reach;
+    this.dialer = dialer;
     this.rpc = rpc;
     rpc.respond(Service.FIND_ROUTE, ByteBuffer::getInt, (_, target, reply) -> offer(target, reply));
     rpc.respond(Service.RELAY, Relayed::decode, (_, call, reply) -> relay(call, reply));
@@ -117,7 +116,7 @@ final class Relays {
     // on.
     if (++search.rounds > 2 && Integer.bitCount(search.rounds) == 1) {
       someOf(table.known().stream().filter(node -> !table.isUp(node)).toList())
-          .forEach(reach::test);
+          .forEach(dialer::reach);
     }
     for (int via : someOf(table.up())) {
       rpc.call(
@@ -160,7 +159,7 @@ final class Relays {
   }
 
   private void offer(int target, Consumer<ByteBuffer> reply) {
-    Link link = table.knows(target) && reach.test(target) ? table.link(target) : null;
+    Link link = table.knows(target) && dialer.reach(target) ? table.link(target) : null;
     reply.accept(
         ByteBuffer.allocate(Long.BYTES).putLong(0, link == null ? NO_LINK : link.session()));
   }
