@@ -1,27 +1,30 @@
 package dev.keelson.loop;
 
-/** Pauses that double, with jitter so that nodes which failed together do not retry together. */
+/** Exponential back-off, with jitter so that nodes which failed together do not retry together. */
 public final class Backoff {
   private final Loop loop;
   private final long firstNanos;
-  private final long lastNanos;
-  private long leastNanos;
+  private final long maxNanos;
+  private long baseNanos;
 
-  /** Each pause is from one to two times a figure that goes from the first to the last. */
-  public Backoff(Loop loop, long firstNanos, long lastNanos) {
+  /**
+   * Each pause is random, between a base and twice that base. The base starts at {@code
+   * firstNanos}, and doubles with each pause up to {@code maxNanos}.
+   */
+  public Backoff(Loop loop, long firstNanos, long maxNanos) {
     this.loop = loop;
     this.firstNanos = firstNanos;
-    this.lastNanos = lastNanos;
-    leastNanos = firstNanos;
+    this.maxNanos = maxNanos;
+    baseNanos = firstNanos;
   }
 
   public long nextNanos() {
-    long pauseNanos = leastNanos + loop.random().nextLong(leastNanos);
-    leastNanos = Math.min(2 * leastNanos, lastNanos);
+    long pauseNanos = baseNanos + loop.random().nextLong(baseNanos);
+    baseNanos = Math.min(2 * baseNanos, maxNanos);
     return pauseNanos;
   }
 
   public void reset() {
-    leastNanos = firstNanos;
+    baseNanos = firstNanos;
   }
 }

@@ -7,6 +7,7 @@ import dev.keelson.cluster.gossip.LeaderGossip;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.loop.Backoff;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -25,8 +26,8 @@ import java.util.function.Function;
 public final class ControllerClient {
   private static final long GIVE_UP_NANOS = Nanos.seconds(25);
   private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(5);
-  private static final long FIRST_PAUSE_NANOS = Nanos.millis(5);
-  private static final long LONGEST_PAUSE_NANOS = Nanos.millis(500);
+  private static final long FIRST_BACKOFF_NANOS = Nanos.micros(2_500);
+  private static final long MAX_BACKOFF_NANOS = Nanos.millis(250);
   private static final int MAX_UNANSWERED = 10_000;
   private static final int NOBODY = -1;
 
@@ -112,7 +113,7 @@ public final class ControllerClient {
     private final Function<Boolean, ControllerRequest> request;
     private final Consumer<CommandResult> done;
     private final Loop.Timer deadline = loop.schedule(GIVE_UP_NANOS, this::giveUp);
-    private long pauseNanos = FIRST_PAUSE_NANOS;
+    private final Backoff backoff = new Backoff(loop, FIRST_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
     private boolean mayBeCarriedOut;
     private boolean calling;
     private boolean decided;
@@ -129,7 +130,7 @@ public final class ControllerClient {
       if (!decided) {
         round++;
         mayBeCarriedOut |= calling;
-        pauseNanos = FIRST_PAUSE_NANOS;
+        backoff.reset();
         call(NOBODY, NOBODY);
       }
     }
@@ -183,8 +184,7 @@ public final class ControllerClient {
 
     /** The jitter keeps a thousand nodes that started together from calling together. */
     private void callLater(int advised, int justFailed) {
-      long waitNanos = loop.random().nextLong(pauseNanos / 2, pauseNanos);
-      pauseNanos = Math.min(pauseNanos * 2, LONGEST_PAUSE_NANOS);
+      long waitNanos = backoff.nextNanos();
       int thisRound = round;
       loop.schedule(
           waitNanos,

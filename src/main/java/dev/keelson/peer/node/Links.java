@@ -49,7 +49,7 @@ public final class Links implements Peers {
   /** Must be the first thing to write to the store. Nothing happens until the loop next runs. */
   public Links(Loop loop, Network network, Store store, PeerSettings settings) {
     this.loop = loop;
-    table = new PeerTable(settings.node());
+    table = new PeerTable(loop, settings.node());
     bootstrapRpc = new BootstrapRpc(loop, network, settings.node());
     identity = new NodeIdentity(loop, store, settings, table, bootstrapRpc, new IdentityChanges());
     health = new DiskHealth(loop, store, TICK_NANOS, identity.isFirstRun());

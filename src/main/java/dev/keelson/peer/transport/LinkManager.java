@@ -168,7 +168,7 @@ public final class LinkManager {
   private void open(Peer peer) {
     if (peer.link() == null && policy.mayDial()) {
       Address address = table.addressOf(peer.node());
-      if (address != null && !handshaker.isOpening(peer.node()) && peer.tryStartDial(loop)) {
+      if (address != null && !handshaker.isOpening(peer.node()) && peer.tryStartDial()) {
         handshaker.dial(peer.node(), address);
       }
     }

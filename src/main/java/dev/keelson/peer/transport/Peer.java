@@ -1,5 +1,6 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.Backoff;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.nio.ByteBuffer;
@@ -16,10 +17,12 @@ final class Peer {
   private static final long IDLE_NANOS = Nanos.seconds(10);
 
   private static final long FIRST_REDIAL_NANOS = Nanos.millis(20);
-  private static final long LAST_REDIAL_NANOS = Nanos.millis(300);
+  private static final long MAX_REDIAL_NANOS = Nanos.millis(300);
   private static final int FULL_FRAME_BYTES = 256 << 10;
 
+  private final Loop loop;
   private final int node;
+  private final Backoff redialBackoff;
   private final FrameBuilder unsent = new FrameBuilder();
   private final Set<Service> keptFor = EnumSet.noneOf(Service.class);
   private @Nullable Link link;
@@ -27,10 +30,11 @@ final class Peer {
   private long unsentSinceNanos;
   private long wantedUntilNanos;
   private long redialAtNanos;
-  private long redialNanos = FIRST_REDIAL_NANOS;
 
-  Peer(int node) {
+  Peer(Loop loop, int node) {
+    this.loop = loop;
     this.node = node;
+    redialBackoff = new Backoff(loop, FIRST_REDIAL_NANOS, MAX_REDIAL_NANOS);
   }
 
   int node() {
@@ -44,7 +48,7 @@ final class Peer {
   void setLink(@Nullable Link newLink) {
     link = newLink;
     if (newLink != null) {
-      redialNanos = FIRST_REDIAL_NANOS;
+      redialBackoff.reset();
     }
   }
 
@@ -69,19 +73,18 @@ final class Peer {
   }
 
   /** Whether it is time to dial again. If so, the next attempt is put off for longer. */
-  boolean tryStartDial(Loop loop) {
+  boolean tryStartDial() {
     if (loop.nanos() < redialAtNanos) {
       return false;
     }
-    redialAtNanos = loop.nanos() + redialNanos + loop.random().nextLong(redialNanos);
-    redialNanos = Math.min(2 * redialNanos, LAST_REDIAL_NANOS);
+    redialAtNanos = loop.nanos() + redialBackoff.nextNanos();
     return true;
   }
 
   /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
-  ByteBuffer add(FrameBuilder.Kind kind, Service service, int call, int length, long nowNanos) {
+  ByteBuffer add(FrameBuilder.Kind kind, Service service, int call, int length) {
     if (unsent.sizeBytes() == 0) {
-      unsentSinceNanos = nowNanos;
+      unsentSinceNanos = loop.nanos();
     }
     return unsent.add(kind, service, call, length);
   }

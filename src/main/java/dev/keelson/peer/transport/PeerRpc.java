@@ -179,7 +179,7 @@ public final class PeerRpc {
   private ByteBuffer add(Peer peer, Kind kind, Service service, int call, int length) {
     peer.sendIfFull();
     flushSoon(peer);
-    return peer.add(kind, service, call, length, loop.nanos());
+    return peer.add(kind, service, call, length);
   }
 
   private void add(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {

@@ -1,5 +1,6 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
@@ -15,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * closes nothing; {@link LinkManager} does, and records the outcome here.
  */
 public final class PeerTable {
+  private final Loop loop;
   private final int self;
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final Map<Integer, Address> addresses = new HashMap<>();
   private List<Integer> up = List.of();
 
-  public PeerTable(int self) {
+  public PeerTable(Loop loop, int self) {
+    this.loop = loop;
     this.self = self;
   }
 
@@ -102,7 +105,12 @@ public final class PeerTable {
 
   /** The node's entry, which is added if there is none. */
   Peer peer(int node) {
-    return peers.computeIfAbsent(node, Peer::new);
+    Peer peer = peers.get(node);
+    if (peer == null) {
+      peer = new Peer(loop, node);
+      peers.put(node, peer);
+    }
+    return peer;
   }
 
   @Nullable Link link(int node) {
