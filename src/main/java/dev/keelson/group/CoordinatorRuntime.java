@@ -165,7 +165,7 @@ final class CoordinatorRuntime {
     }
 
     private void confirmAndSend(ByteBuffer answer) {
-      leadership.confirm(
+      leadership.readIndex(
           leads -> {
             if (leads) {
               send(answer);

@@ -1,6 +1,6 @@
 package dev.keelson.metrics;
 
-import dev.keelson.partition.PartitionEvent.Kind;
+import dev.keelson.partition.NodeEvent.Kind;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.PublishStats;

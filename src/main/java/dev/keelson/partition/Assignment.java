@@ -10,17 +10,17 @@ import java.util.stream.Stream;
  * @param version the metadata version at which {@code slots} last changed
  * @param slots the replicas wanted; the first is the preferred leader
  * @param leaving former slots, whose nodes keep their replicas until the move has settled
- * @param founders the partition's first voters; see {@link ReplicaSlot#member}
+ * @param initialVoters the partition's first voters; see {@link ReplicaSlot#member}
  * @param retentionMillis how long messages are kept, or -1 for no limit
  * @param retentionBytes how much is kept, or -1 for no limit
- * @param recovery after one, {@code founders} are the first voters since then
+ * @param recovery after one, {@code initialVoters} are the first voters since then
  */
 public record Assignment(
     long partitionId,
     long version,
     List<ReplicaSlot> slots,
     List<ReplicaSlot> leaving,
-    List<Long> founders,
+    List<Long> initialVoters,
     long retentionMillis,
     long retentionBytes,
     RecoveryPoint recovery) {
@@ -31,7 +31,7 @@ public record Assignment(
       long version,
       List<ReplicaSlot> slots,
       List<ReplicaSlot> leaving,
-      List<Long> founders,
+      List<Long> initialVoters,
       long retentionMillis,
       long retentionBytes) {
     this(
@@ -39,7 +39,7 @@ public record Assignment(
         version,
         slots,
         leaving,
-        founders,
+        initialVoters,
         retentionMillis,
         retentionBytes,
         RecoveryPoint.NONE);

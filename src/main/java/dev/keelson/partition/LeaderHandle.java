@@ -21,7 +21,9 @@ public interface LeaderHandle {
 
   long startOffset();
 
-  /** The offset after the last saved message. See {@link #confirm} before reporting it as final. */
+  /**
+   * The offset after the last saved message. See {@link #readIndex} before reporting it as final.
+   */
   long endOffset();
 
   /**
@@ -40,7 +42,7 @@ public interface LeaderHandle {
    * Asks a majority whether this node still leads. If so, nothing that was saved before the call
    * lies beyond {@link #endOffset()}.
    */
-  void confirm(Consumer<Boolean> done);
+  void readIndex(Consumer<Boolean> done);
 
   /**
    * Saves a batch with no producer, within this leadership: it is never forwarded. If one such

@@ -44,7 +44,7 @@ public interface ReplicaManager {
    */
   record Divergence(long partitionId, int leader) {}
 
-  void consult(Directory directory);
+  void setDirectory(Directory directory);
 
   /**
    * Creates or updates a replica. This node is among the slots or the leaving. It does nothing
@@ -61,7 +61,7 @@ public interface ReplicaManager {
    */
   List<Long> deleteUnassigned(long version, Map<Long, Long> generations);
 
-  ReplicaRecovery salvage();
+  ReplicaRecovery recovery();
 
   /** Hands off every partition and takes no more. Calls back by {@link #LEAVE_WITHIN_NANOS}. */
   void leave(Runnable done);
@@ -79,7 +79,7 @@ public interface ReplicaManager {
 
   List<Divergence> divergences();
 
-  WaitingPartitions holdups();
+  WaitingPartitions waitingPartitions();
 
   /** Bytes of publishes that this node has taken and not yet answered. */
   long unansweredBytes();
@@ -87,5 +87,5 @@ public interface ReplicaManager {
   /** How many producers its replicas remember, together. */
   long producers();
 
-  void onEvent(Consumer<PartitionEvent> listener);
+  void onEvent(Consumer<NodeEvent> listener);
 }

@@ -28,7 +28,7 @@ final class Candidate implements Role {
       raft.election.succeeded();
       var leader = new Leader(raft);
       raft.become(leader);
-      leader.openTerm();
+      leader.beginTerm();
     }
   }
 

@@ -14,16 +14,16 @@ final class Election {
   static final long PATIENCE_NANOS = 150_000_000;
 
   private static final long ABSTAIN_NANOS = 1_000_000_000;
-  private static final long HOLD_OUT_NANOS = ABSTAIN_NANOS / 2;
+  private static final long AWAIT_ALL_VOTERS_NANOS = ABSTAIN_NANOS / 2;
   private static final long NOT_YET = Long.MAX_VALUE;
   private static final long FIRST_RETRY_NANOS = 10_000_000;
   private static final int MAX_DOUBLINGS = 6;
 
   private final Raft raft;
   private long votedFor = NOBODY;
-  private long loyalUntilNanos;
+  private long refusePreVotesUntilNanos;
   private long abstainUntilNanos;
-  private long holdOutUntilNanos = NOT_YET;
+  private long awaitAllVotersUntilNanos = NOT_YET;
   private long highestTermSeen;
   private int attempts;
 
@@ -54,7 +54,7 @@ final class Election {
 
   void succeeded() {
     attempts = 0;
-    holdOutUntilNanos = NOT_YET;
+    awaitAllVotersUntilNanos = NOT_YET;
   }
 
   /**
@@ -69,8 +69,9 @@ final class Election {
     if (nextTerm() == raft.lastTerm() + 1 || raft.log.lastIndex() == 0) {
       return true;
     }
-    holdOutUntilNanos = Math.min(holdOutUntilNanos, raft.host.nanos() + HOLD_OUT_NANOS);
-    return raft.host.nanos() >= holdOutUntilNanos
+    awaitAllVotersUntilNanos =
+        Math.min(awaitAllVotersUntilNanos, raft.host.nanos() + AWAIT_ALL_VOTERS_NANOS);
+    return raft.host.nanos() >= awaitAllVotersUntilNanos
         || raft.membership().voters().stream()
             .allMatch(voter -> granted.test(voter) || !raft.host.isReachable(voter));
   }
@@ -120,30 +121,30 @@ final class Election {
   }
 
   /** The request is of the current term. */
-  void answer(long from, RequestVote ask) {
+  void answer(long from, RequestVote request) {
     if ((votedFor == NOBODY || votedFor == from)
-        && raft.host.canVote(raft.self(), ask.term())
-        && compareWithOwnLog(ask.lastTerm(), ask.lastIndex()) >= 0) {
+        && raft.host.canVote(raft.self(), request.term())
+        && compareWithOwnLog(request.lastTerm(), request.lastIndex()) >= 0) {
       votedFor = from;
-      loyalUntilNanos = raft.host.nanos() + PATIENCE_NANOS;
-      raft.host.send(from, new VoteGranted(ask.term()));
+      refusePreVotesUntilNanos = raft.host.nanos() + PATIENCE_NANOS;
+      raft.host.send(from, new VoteGranted(request.term()));
     }
   }
 
-  void answer(long from, RequestPreVote ask) {
+  void answer(long from, RequestPreVote request) {
     if (raft.leader() == from) {
       raft.stepDown();
     }
-    raft.host.sawTerm(ask.term());
-    int theirLog = compareWithOwnLog(ask.lastTerm(), ask.lastIndex());
-    boolean free = isFree();
+    raft.host.sawTerm(request.term());
+    int theirLog = compareWithOwnLog(request.lastTerm(), request.lastIndex());
+    boolean free = mayGrantPreVote();
     boolean prefersItself = theirLog < 0 || (theirLog == 0 && winsTieWith(from));
     boolean granted =
         free
             && !prefersItself
-            && ask.term() > raft.term()
-            && raft.host.canVote(raft.self(), ask.term());
-    raft.host.send(from, new PreVoteResponse(ask.term(), granted, raft.term()));
+            && request.term() > raft.term()
+            && raft.host.canVote(raft.self(), request.term());
+    raft.host.send(from, new PreVoteResponse(request.term(), granted, raft.term()));
     if (granted) {
       raft.stepDown();
     } else if (raft.role() instanceof Leader leader) {
@@ -158,8 +159,10 @@ final class Election {
   }
 
   /** A replica that has a leader, or is about to, does not help to depose it (thesis 4.2.3). */
-  private boolean isFree() {
-    return raft.leader() == NOBODY && !raft.isCandidate() && raft.host.nanos() >= loyalUntilNanos;
+  private boolean mayGrantPreVote() {
+    return raft.leader() == NOBODY
+        && !raft.isCandidate()
+        && raft.host.nanos() >= refusePreVotesUntilNanos;
   }
 
   /**

@@ -56,9 +56,9 @@ final class Follower implements Role {
       switch (order) {
         case AppendEntries append -> append(append);
         case InstallSnapshot install -> install(install);
-        case TimeoutNow takeOver -> timeoutNow(takeOver);
-        case ReadIndex confirm ->
-            raft.host.send(leader, new ReadIndexResponse(raft.term(), confirm.round()));
+        case TimeoutNow request -> timeoutNow(request);
+        case ReadIndex request ->
+            raft.host.send(leader, new ReadIndexResponse(raft.term(), request.round()));
       }
     } else if (message instanceof Resigned && from == leader) {
       raft.stepDown();

@@ -36,8 +36,8 @@ public interface Host {
   /** The follower has entries to come. The host passes them to {@link Raft#send} when it can. */
   void replicateTo(Progress follower);
 
-  /** A majority has answered {@link Raft#confirm()} for this round and all before it. */
-  void confirmed(long round);
+  /** A majority has answered {@link Raft#requestReadIndex()} for this round and all before it. */
+  void readIndexConfirmed(long round);
 
   /**
    * The leader's log differs from this one at {@code index}, which is committed here, so its

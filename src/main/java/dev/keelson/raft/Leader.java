@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Replicates the log for one term, and decides what is committed. */
 final class Leader implements Role {
-  private static final long SURVEY_NANOS = 100_000_000;
+  private static final long CHECK_INTERVAL_NANOS = 100_000_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   final List<Progress> followers = new ArrayList<>();
@@ -24,34 +24,34 @@ final class Leader implements Role {
   private final Log log;
   private final Host host;
   private final long term;
-  private final long openingIndex;
+  private final long termStartIndex;
 
   /** A learner leads only to give the voters its log, and stands down once that has committed. */
   private final boolean voter;
 
   private @Nullable Transfer transfer;
-  private long renewAtNanos = NEVER;
-  private long surveyAtNanos;
-  private long commitAtSurvey;
+  private long reelectAtNanos = NEVER;
+  private long nextCheckAtNanos;
+  private long commitAtLastCheck;
   private long lastIndexAtTick;
   private long commitAtTick;
   private boolean stalled;
-  private long durableAtSurvey;
-  private long movedAtNanos;
+  private long durableAtLastCheck;
+  private long progressAtNanos;
 
   Leader(Raft raft) {
     this.raft = raft;
     this.log = raft.log;
     this.host = raft.host;
     this.term = raft.term();
-    this.openingIndex = log.lastIndex() + 1;
+    this.termStartIndex = log.lastIndex() + 1;
     this.voter = raft.isVoter();
-    this.commitAtSurvey = log.commitIndex();
-    this.movedAtNanos = host.nanos();
+    this.commitAtLastCheck = log.commitIndex();
+    this.progressAtNanos = host.nanos();
   }
 
   /** Earlier terms' entries commit only behind one of this term, so write one at once. */
-  void openTerm() {
+  void beginTerm() {
     followMembership();
     append(Entry.Kind.LEADER, 0, 0, raft.stateMachine.leaderEntryPayload());
   }
@@ -63,7 +63,7 @@ final class Leader implements Role {
 
   long append(Entry.Kind kind, int records, long timeMillis, ByteBuffer payload) {
     if (log.commitIndex() == log.lastIndex()) {
-      movedAtNanos = host.nanos();
+      progressAtNanos = host.nanos();
     }
     long index = log.lastIndex() + 1;
     raft.append(new Entry(index, term, kind, records, timeMillis, payload));
@@ -127,30 +127,30 @@ final class Leader implements Role {
       return;
     }
     follower.heard(host.nanos());
-    if (message instanceof AppendResponse appended) {
-      onAppended(follower, appended);
+    if (message instanceof AppendResponse response) {
+      onAppendResponse(follower, response);
     } else if (message instanceof AppendRejected rejected) {
-      onRejected(follower, rejected);
-    } else if (message instanceof ReadIndexResponse confirmed) {
-      follower.confirmedRound = Math.max(follower.confirmedRound, confirmed.round());
-      countConfirmations();
-    } else if (message instanceof StaleTerm outdated && outdated.term() > term) {
-      onOutdated(follower, outdated);
+      onAppendRejected(follower, rejected);
+    } else if (message instanceof ReadIndexResponse response) {
+      follower.readIndexRound = Math.max(follower.readIndexRound, response.round());
+      countReadIndexResponses();
+    } else if (message instanceof StaleTerm stale && stale.term() > term) {
+      onStaleTerm(follower, stale);
     }
   }
 
-  private void onAppended(Progress follower, AppendResponse appended) {
-    Raft.check(appended.verified() <= log.lastIndex(), "a follower verifies only what was sent");
-    follower.durable = Math.max(follower.durable, appended.durable());
+  private void onAppendResponse(Progress follower, AppendResponse response) {
+    Raft.check(response.verified() <= log.lastIndex(), "a follower verifies only what was sent");
+    follower.durable = Math.max(follower.durable, response.durable());
     if (!follower.isStreaming()) {
-      follower.startStreaming(appended.verified());
+      follower.startStreaming(response.verified());
       host.replicateTo(follower);
-      askForConfirmation(follower);
+      sendReadIndex(follower);
     }
     advanceCommit();
   }
 
-  private void onRejected(Progress follower, AppendRejected rejected) {
+  private void onAppendRejected(Progress follower, AppendRejected rejected) {
     if (follower.isStreaming() || rejected.prevIndex() == follower.next - 1) {
       follower.next = raft.lastIndexWithTermAtMost(rejected.hintTerm(), rejected.hintIndex()) + 1;
       probe(follower);
@@ -162,12 +162,12 @@ final class Leader implements Role {
    * reason to stop serving: this leader carries on with the others, and re-elects itself once the
    * ceilings allow. The wait lets a real election, if that is what this is, finish first.
    */
-  private void onOutdated(Progress follower, StaleTerm outdated) {
-    if (outdated.hasLeader()) {
+  private void onStaleTerm(Progress follower, StaleTerm stale) {
+    if (stale.hasLeader()) {
       raft.stepDown();
     } else {
       follower.stopStreaming(host.nanos());
-      renewAtNanos = Math.min(renewAtNanos, host.nanos() + Election.PATIENCE_NANOS);
+      reelectAtNanos = Math.min(reelectAtNanos, host.nanos() + Election.PATIENCE_NANOS);
     }
   }
 
@@ -182,8 +182,8 @@ final class Leader implements Role {
    */
   private void advanceCommit() {
     long durableOnMajority = durableOnMajority();
-    if (durableOnMajority >= openingIndex && durableOnMajority > log.commitIndex()) {
-      boolean first = log.commitIndex() < openingIndex;
+    if (durableOnMajority >= termStartIndex && durableOnMajority > log.commitIndex()) {
+      boolean first = log.commitIndex() < termStartIndex;
       raft.commit(durableOnMajority);
       if (first) {
         // The previous leader may be holding answers for entries that have just committed.
@@ -229,19 +229,22 @@ final class Leader implements Role {
     }
   }
 
-  void askForConfirmation() {
-    followers.forEach(this::askForConfirmation);
-    countConfirmations();
+  void sendReadIndex() {
+    followers.forEach(this::sendReadIndex);
+    countReadIndexResponses();
   }
 
-  private void askForConfirmation(Progress follower) {
-    if (follower.voter && follower.isStreaming() && follower.confirmedRound < raft.confirmRound()) {
-      host.send(follower.member, new ReadIndex(term, raft.confirmRound()));
+  private void sendReadIndex(Progress follower) {
+    if (follower.voter
+        && follower.isStreaming()
+        && follower.readIndexRound < raft.readIndexRound()) {
+      host.send(follower.member, new ReadIndex(term, raft.readIndexRound()));
     }
   }
 
-  private void countConfirmations() {
-    host.confirmed(reachedByMajority(raft.confirmRound(), follower -> follower.confirmedRound));
+  private void countReadIndexResponses() {
+    host.readIndexConfirmed(
+        reachedByMajority(raft.readIndexRound(), follower -> follower.readIndexRound));
   }
 
   void transferTo(Progress follower) {
@@ -254,7 +257,7 @@ final class Leader implements Role {
   }
 
   long stuckNanos() {
-    return log.commitIndex() == log.lastIndex() ? 0 : host.nanos() - movedAtNanos;
+    return log.commitIndex() == log.lastIndex() ? 0 : host.nanos() - progressAtNanos;
   }
 
   boolean isStalled() {
@@ -282,22 +285,22 @@ final class Leader implements Role {
       transfer = null;
       host.changed();
     }
-    if (nowNanos >= renewAtNanos
+    if (nowNanos >= reelectAtNanos
         && transfer == null
         && raft.election.canCampaign()
         && host.admitElection()) {
       raft.election.campaign();
-    } else if (nowNanos >= surveyAtNanos) {
-      survey(nowNanos);
+    } else if (nowNanos >= nextCheckAtNanos) {
+      checkFollowers(nowNanos);
     }
   }
 
   @Override
   public boolean isQuiet() {
     long last = log.lastIndex();
-    return commitAtSurvey == last
+    return commitAtLastCheck == last
         && transfer == null
-        && renewAtNanos == NEVER
+        && reelectAtNanos == NEVER
         && followers.stream().allMatch(follower -> needsNothing(follower, last));
   }
 
@@ -307,21 +310,21 @@ final class Leader implements Role {
   }
 
   /** Does what need not be prompt. Once a group is level and idle, this sends nothing. */
-  private void survey(long nowNanos) {
+  private void checkFollowers(long nowNanos) {
     for (Progress follower : followers) {
-      follower.measureAgainst(commitAtSurvey);
+      follower.measureAgainst(commitAtLastCheck);
       if (follower.isProbeOverdue(nowNanos)) {
         probeFromEnd(follower);
       } else {
         announceCommit(follower);
       }
     }
-    if (durableOnMajority() > durableAtSurvey) {
-      durableAtSurvey = durableOnMajority();
-      movedAtNanos = nowNanos;
+    if (durableOnMajority() > durableAtLastCheck) {
+      durableAtLastCheck = durableOnMajority();
+      progressAtNanos = nowNanos;
     }
-    commitAtSurvey = log.commitIndex();
-    surveyAtNanos = nowNanos + SURVEY_NANOS;
+    commitAtLastCheck = log.commitIndex();
+    nextCheckAtNanos = nowNanos + CHECK_INTERVAL_NANOS;
     checkQuorum();
   }
 
@@ -358,7 +361,7 @@ final class Leader implements Role {
     for (Progress follower : followers) {
       follower.voter = membership.voters().contains(follower.member);
     }
-    askForConfirmation(); // A different majority may be needed now, or be there already.
+    sendReadIndex(); // A different majority may be needed now, or be there already.
   }
 
   /** Null for this replica itself, and for a stranger. */

@@ -16,13 +16,13 @@ import java.util.stream.Stream;
  */
 public record Membership(
     long index, long version, List<Long> voters, List<Long> learners, boolean swapping) {
-  public static final Membership NONE = foundedBy(List.of());
+  public static final Membership NONE = initial(List.of());
 
   /** Stored in the top bit of the number of voters. */
   private static final int SWAPPING = 0x80;
 
-  public static Membership foundedBy(List<Long> founders) {
-    return new Membership(0, 0, founders, List.of(), false);
+  public static Membership initial(List<Long> initialVoters) {
+    return new Membership(0, 0, initialVoters, List.of(), false);
   }
 
   public boolean contains(long member) {

@@ -20,8 +20,8 @@ final class Memberships {
     return committed;
   }
 
-  void founded(Membership founders) {
-    committed = founders;
+  void bootstrap(Membership initial) {
+    committed = initial;
   }
 
   /** After an install, the log replays changes that the snapshot already includes. */

@@ -17,7 +17,7 @@ public final class Progress {
   long durable;
 
   long commitSent;
-  long confirmedRound;
+  long readIndexRound;
   private boolean streaming;
   private boolean caughtUp;
   private long heardAtNanos;

@@ -28,7 +28,7 @@ public final class Raft {
   final Election election = new Election(this);
   private long self;
   private long term;
-  private long confirmRound;
+  private long readIndexRound;
   private boolean committedSinceStart;
   private Role role;
 
@@ -64,9 +64,9 @@ public final class Raft {
   }
 
   /** Names the first voters of a group of which nothing is yet known. */
-  public void found(List<Long> founders) {
+  public void bootstrap(List<Long> initialVoters) {
     if (memberships.committed().voters().isEmpty()) {
-      memberships.founded(Membership.foundedBy(founders));
+      memberships.bootstrap(Membership.initial(initialVoters));
       host.changed();
     }
   }
@@ -99,19 +99,19 @@ public final class Raft {
    */
   public void forceSoleVoter(long version) {
     stepDown();
-    memberships.forced(Membership.foundedBy(List.of(self)).at(log.lastIndex() + 1, version));
+    memberships.forced(Membership.initial(List.of(self)).at(log.lastIndex() + 1, version));
   }
 
   public void receive(long from, Message message) {
     switch (message) {
-      case RequestPreVote ask -> election.answer(from, ask);
+      case RequestPreVote request -> election.answer(from, request);
       case PreVoteResponse vote -> {
         election.sawTerm(vote.voterTerm());
         role.on(from, vote);
       }
-      case StaleTerm outdated -> {
-        election.sawTerm(outdated.term());
-        role.on(from, outdated);
+      case StaleTerm stale -> {
+        election.sawTerm(stale.term());
+        role.on(from, stale);
       }
       case InTerm inTerm -> receiveInTerm(from, inTerm);
     }
@@ -133,8 +133,8 @@ public final class Raft {
       election.succeeded();
       become(new Follower(this, from, 0));
     }
-    if (message instanceof RequestVote ask) {
-      election.answer(from, ask);
+    if (message instanceof RequestVote request) {
+      election.answer(from, request);
     } else {
       role.on(from, message);
     }
@@ -164,7 +164,7 @@ public final class Raft {
   }
 
   /** Steps down and stays out of the next election, which its longer log would let it win again. */
-  public void abdicate() {
+  public void stepDownAndAbstain() {
     election.abstain();
     stepDown();
   }
@@ -228,12 +228,12 @@ public final class Raft {
   /**
    * Asks a majority whether this replica still leads. The host hears when the round is answered.
    */
-  public long confirm() {
-    confirmRound++;
+  public long requestReadIndex() {
+    readIndexRound++;
     if (role instanceof Leader leader) {
-      leader.askForConfirmation();
+      leader.sendReadIndex();
     }
-    return confirmRound;
+    return readIndexRound;
   }
 
   public long self() {
@@ -308,8 +308,8 @@ public final class Raft {
     return role;
   }
 
-  long confirmRound() {
-    return confirmRound;
+  long readIndexRound() {
+    return readIndexRound;
   }
 
   /** Whether the commit index was reached in the present term or an earlier one, for certain. */

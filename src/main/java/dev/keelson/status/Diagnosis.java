@@ -3,7 +3,7 @@ package dev.keelson.status;
 import static dev.keelson.status.Words.count;
 
 import dev.keelson.cluster.metadata.Node;
-import dev.keelson.partition.PartitionEvent;
+import dev.keelson.partition.NodeEvent;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.status.ClusterStatus.Health;
 import dev.keelson.status.ClusterStatus.NodeView;
@@ -170,7 +170,7 @@ final class Diagnosis {
       find(Health.HEALTHY, "it still leads " + count(node.leads(), "partition"));
       return;
     }
-    String handedOff = Event.nameOf(PartitionEvent.Kind.HANDED_OFF);
+    String handedOff = Event.nameOf(NodeEvent.Kind.HANDED_OFF);
     events.stream()
         .filter(event -> event.node() == node.id() && event.kind().equals(handedOff))
         .findFirst()

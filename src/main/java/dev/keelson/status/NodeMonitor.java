@@ -7,9 +7,9 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.NodeEvent.Kind;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.PartitionEvent;
-import dev.keelson.partition.PartitionEvent.Kind;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaStatus;
@@ -253,7 +253,7 @@ public final class NodeMonitor {
    * Adds an event to the timeline. The controller's partition is left out, as it is from all counts
    * of partitions, except for damage and conflicts.
    */
-  private void note(PartitionEvent event) {
+  private void note(NodeEvent event) {
     Kind kind = event.kind();
     boolean damage = kind == Kind.DAMAGE_FOUND || kind == Kind.REPAIRED;
     boolean conflict = kind == Kind.CONFLICT || kind == Kind.DIVERGED;
@@ -316,7 +316,7 @@ public final class NodeMonitor {
         follows,
         leaderless,
         underReplicated,
-        replicaManager.holdups(),
+        replicaManager.waitingPartitions(),
         leadsController,
         lag,
         publishes.traffic(),

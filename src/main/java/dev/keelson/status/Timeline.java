@@ -1,7 +1,7 @@
 package dev.keelson.status;
 
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.PartitionEvent.Kind;
+import dev.keelson.partition.NodeEvent.Kind;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.http.network.Permission;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Route;
-import dev.keelson.partition.PartitionEvent;
+import dev.keelson.partition.NodeEvent;
 import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,7 @@ class OpenApiTest {
   void everyKindOfEventIsListedAndIsWordedByTheConsole() {
     String timeline = http.connect(cluster.node(1)).get("/console/timeline.js").body();
 
-    for (PartitionEvent.Kind kind : PartitionEvent.Kind.values()) {
+    for (NodeEvent.Kind kind : NodeEvent.Kind.values()) {
       String name = kind.name().toLowerCase(Locale.ROOT);
       assertThat(file).containsPattern("[\\[ ]" + name + "[,\\]]");
       assertThat(timeline).contains("\n  " + name + ": [");

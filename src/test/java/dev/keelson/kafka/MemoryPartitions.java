@@ -172,7 +172,7 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
-    public void confirm(Consumer<Boolean> done) {
+    public void readIndex(Consumer<Boolean> done) {
       done.accept(!deposed);
     }
 

@@ -26,7 +26,7 @@ class BadDiskTest {
   void flippedBitsInTheLeadersSegmentsAreRepairedFromItsPeers() {
     SimNode leader = readsBackAfter(Kind.SEGMENT, (disk, file) -> disk.flipBit(file, 100));
 
-    assertThat(leader.events()).anyMatch(event -> event.kind() == PartitionEvent.Kind.REPAIRED);
+    assertThat(leader.events()).anyMatch(event -> event.kind() == NodeEvent.Kind.REPAIRED);
   }
 
   @Test
@@ -38,7 +38,7 @@ class BadDiskTest {
   void damagedIndexesAreRebuiltWithNoHelp() {
     SimNode leader = readsBackAfter(Kind.INDEX, (disk, file) -> disk.flipBit(file, 3));
 
-    assertThat(leader.events()).noneMatch(event -> event.kind() == PartitionEvent.Kind.REPAIRED);
+    assertThat(leader.events()).noneMatch(event -> event.kind() == NodeEvent.Kind.REPAIRED);
   }
 
   @Test
@@ -48,11 +48,11 @@ class BadDiskTest {
 
     follower.rot(disk -> disk.files(Kind.SEGMENT).forEach(file -> disk.flipBit(file, 100)));
     cluster.runFor(seconds(30));
-    long found = count(follower, PartitionEvent.Kind.DAMAGE_FOUND);
+    long found = count(follower, NodeEvent.Kind.DAMAGE_FOUND);
     cluster.runFor(seconds(30));
 
-    assertThat(count(follower, PartitionEvent.Kind.REPAIRED)).isPositive();
-    assertThat(count(follower, PartitionEvent.Kind.DAMAGE_FOUND)).isEqualTo(found);
+    assertThat(count(follower, NodeEvent.Kind.REPAIRED)).isPositive();
+    assertThat(count(follower, NodeEvent.Kind.DAMAGE_FOUND)).isEqualTo(found);
   }
 
   @Test
@@ -117,7 +117,7 @@ class BadDiskTest {
     cluster.runFor(seconds(1));
   }
 
-  private static long count(SimNode node, PartitionEvent.Kind kind) {
+  private static long count(SimNode node, NodeEvent.Kind kind) {
     return node.events().stream().filter(event -> event.kind() == kind).count();
   }
 }

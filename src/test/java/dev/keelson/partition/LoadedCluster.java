@@ -61,7 +61,7 @@ public final class LoadedCluster {
     return Objects.requireNonNull(cluster.leaderOf(name).leadership(partitionId)).epoch() - 1;
   }
 
-  public long events(Predicate<PartitionEvent> which) {
+  public long events(Predicate<NodeEvent> which) {
     return cluster.nodes().stream().flatMap(node -> node.events().stream()).filter(which).count();
   }
 

@@ -110,14 +110,14 @@ public class PeerFuzzTest extends PortFuzzing {
         .peers()
         .rpc()
         .receive(
-            Service.FORGET,
+            Service.EVICT_PRODUCERS,
             ByteBuffer::getInt,
             (_, _) -> {
               throw bug;
             });
 
     assertThatThrownBy(
-            () -> deliver(rig, node, frame(false, Service.FORGET, ByteBuffer.allocate(4))))
+            () -> deliver(rig, node, frame(false, Service.EVICT_PRODUCERS, ByteBuffer.allocate(4))))
         .isSameAs(bug);
   }
 
@@ -238,10 +238,14 @@ public class PeerFuzzTest extends PortFuzzing {
     Raft raft = requireNonNull(to.core.raftOf(partitionId));
     int sender = (int) requireNonNull(from.core.raftOf(partitionId)).self();
     long term = raft.term();
-    var ledger = new PartitionState();
-    ledger.appended(new Entry(1, term, Entry.Kind.DATA, 1, 1, Payload.of(1, PeerRig.batch())));
-    ledger.commit(1);
-    var state = ledger.encode(ByteBuffer.allocate(8 + ledger.encodedBytes()).putLong(1)).flip();
+    var partitionState = new PartitionState();
+    partitionState.appended(
+        new Entry(1, term, Entry.Kind.DATA, 1, 1, Payload.of(1, PeerRig.batch())));
+    partitionState.commit(1);
+    var state =
+        partitionState
+            .encode(ByteBuffer.allocate(8 + partitionState.encodedBytes()).putLong(1))
+            .flip();
     var members = raft.membership().withLearner(9L << 32).at(2, 1);
     var change = members.encode(ByteBuffer.allocate(members.encodedBytes())).flip();
     var entry = new Entry(2, term, Entry.Kind.MEMBERSHIP, 0, 0, change);
@@ -260,8 +264,8 @@ public class PeerFuzzTest extends PortFuzzing {
     }
     frames.add(
         frame(true, Service.REPAIR, ByteBuffer.allocate(16).putLong(partitionId).putLong(1)));
-    frames.add(frame(true, Service.RECEIPT, ByteBuffer.allocate(0)));
-    frames.add(frame(false, Service.FORGET, ByteBuffer.allocate(4)));
+    frames.add(frame(true, Service.CATCH_UP_ACK, ByteBuffer.allocate(0)));
+    frames.add(frame(false, Service.EVICT_PRODUCERS, ByteBuffer.allocate(4)));
     for (long group :
         requireNonNull(to.core.cluster().metadata().topic(Groups.TOPIC)).partitionIds()) {
       // A batch that claims to be longer than it is. Loading it once made a coordinator spin.

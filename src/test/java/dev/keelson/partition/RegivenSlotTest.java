@@ -36,8 +36,8 @@ class RegivenSlotTest {
     submit(new Command.DeleteTopics(others.map(Topic::id).toList()));
     cluster.publish(name, "first");
     cluster.runFor(seconds(5));
-    List<SimNode> founders = cluster.replicasOf(name);
-    SimNode suspect = founders.get(random.nextInt(3));
+    List<SimNode> initialReplicas = cluster.replicasOf(name);
+    SimNode suspect = initialReplicas.get(random.nextInt(3));
     suspect.host().isolate();
     cluster.runFor(seconds(2));
     var backup = suspect.disk().backup();
@@ -46,7 +46,7 @@ class RegivenSlotTest {
     cluster.await("the move away", () -> isSettled() && !holds(suspect));
     SimNode informedPeer =
         cluster.replicasOf(name).stream()
-            .filter(n -> !founders.contains(n))
+            .filter(n -> !initialReplicas.contains(n))
             .findAny()
             .orElseThrow();
     List<SimNode> rest =

@@ -315,7 +315,7 @@ class RestartWaitTest extends OnePartition {
   }
 
   @Test
-  void replicaThatIsBeingRefilledDoesNotWaitForAFounderThatWasRemoved() {
+  void replicaThatIsBeingRefilledDoesNotWaitForAnInitialVoterThatWasRemoved() {
     cluster = Simulation.ofNodes(5).withStreams("s", 15);
     cluster.submit(new Command.DrainNode(5));
     cluster.runFor(seconds(40));

@@ -153,7 +153,7 @@ class RollbackWithAbsentPeerTest extends OnePartition {
     LeaderHandle leadership = Objects.requireNonNull(leader.leadership(partitionId()));
     var confirmations = new ArrayList<Boolean>();
 
-    leader.<Boolean>request((_, reply) -> leadership.confirm(reply), false, confirmations::add);
+    leader.<Boolean>request((_, reply) -> leadership.readIndex(reply), false, confirmations::add);
     cluster.runFor(seconds(5));
 
     assertThat(leadership.endOffset()).as("it knows nothing of the parcel").isZero();

@@ -96,12 +96,12 @@ class LateMessageTest {
 
   @Test
   void installUndoesAChangeThatNeverCommitted() {
-    Membership founders = first.raft.membership();
-    first.raft.changeMembership(founders.without(3), 1);
+    Membership initial = first.raft.membership();
+    first.raft.changeMembership(initial.without(3), 1);
 
-    first.hears(2, new InstallSnapshot(2, 5, 2, 5, founders, EMPTY));
+    first.hears(2, new InstallSnapshot(2, 5, 2, 5, initial, EMPTY));
 
-    assertThat(first.raft.membership()).isEqualTo(founders);
+    assertThat(first.raft.membership()).isEqualTo(initial);
   }
 
   @Test

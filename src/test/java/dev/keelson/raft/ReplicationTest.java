@@ -100,7 +100,7 @@ class ReplicationTest {
     first.raft.changeMembership(first.raft.membership().without(3), 1);
     group.deliver();
 
-    long round = first.raft.confirm();
+    long round = first.raft.requestReadIndex();
     first.raft.changeMembership(first.raft.membership().without(2), 1);
 
     assertThat(first.confirmedRound).isEqualTo(round);

@@ -48,7 +48,7 @@ class SafetyRulesTest {
   @Test
   void swapTakesAMajorityOfTheOldVotersAndOfTheNew() {
     for (int size = 1; size <= 5; size++) {
-      var before = Membership.foundedBy(LongStream.range(0, size).boxed().toList());
+      var before = Membership.initial(LongStream.range(0, size).boxed().toList());
       Membership swap = before.withLearner(size).withSwap(0, size);
       for (int subset = 0; subset < 2 << size; subset++) {
         int bits = subset;

@@ -23,7 +23,7 @@ final class TestGroup {
 
   TestGroup() {
     while (members.size() < 3) {
-      add(Membership.foundedBy(List.of(1L, 2L, 3L)));
+      add(Membership.initial(List.of(1L, 2L, 3L)));
     }
   }
 

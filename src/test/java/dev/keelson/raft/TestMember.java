@@ -205,7 +205,7 @@ final class TestMember implements Host, Log, StateMachine {
   public void committed(long index) {}
 
   @Override
-  public void confirmed(long round) {
+  public void readIndexConfirmed(long round) {
     confirmedRound = Math.max(confirmedRound, round);
   }
 

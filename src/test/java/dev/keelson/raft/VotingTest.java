@@ -95,7 +95,7 @@ class VotingTest {
 
   @Test
   void leaderThatAbdicatesStaysOutOfTheNextElection() {
-    first.raft.abdicate();
+    first.raft.stepDownAndAbstain();
 
     group.runMillis(500);
 

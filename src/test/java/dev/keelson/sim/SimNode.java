@@ -6,7 +6,7 @@ import static dev.keelson.sim.checks.Invariant.NO_UNEXPECTED_FAILURE;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.core.Core;
 import dev.keelson.partition.LeaderHandle;
-import dev.keelson.partition.PartitionEvent;
+import dev.keelson.partition.NodeEvent;
 import dev.keelson.sim.checks.DurabilityChecker;
 import dev.keelson.sim.checks.Invariant;
 import dev.keelson.sim.checks.WatchedLog;
@@ -42,7 +42,7 @@ public final class SimNode {
   private final SimDisk disk;
   private final SimNetwork.Host host;
   private final PendingRequests requests = new PendingRequests(this);
-  private final List<PartitionEvent> events = new ArrayList<>();
+  private final List<NodeEvent> events = new ArrayList<>();
   private boolean mayDiverge;
   private @Nullable Running process;
   private @Nullable SimLoop lastLoop;
@@ -101,7 +101,7 @@ public final class SimNode {
   }
 
   /** Every event from every process that has run here. */
-  public List<PartitionEvent> events() {
+  public List<NodeEvent> events() {
     return events;
   }
 
@@ -340,10 +340,10 @@ public final class SimNode {
     log.history.answers.leadershipBegan(this, leadership, log.last().term);
   }
 
-  private void happened(PartitionEvent event) {
+  private void happened(NodeEvent event) {
     trace(event::toString);
     events.add(event);
-    if (event.kind() == PartitionEvent.Kind.DIVERGED && !mayDiverge) {
+    if (event.kind() == NodeEvent.Kind.DIVERGED && !mayDiverge) {
       throw Invariant.NO_DIVERGENCE_IS_REPORTED.broken(this + " reports " + event);
     }
     if (event.kind().name().startsWith("HANDED")) {

@@ -126,7 +126,7 @@ public final class Controller {
     } else if (!answers.isEmpty()) {
       // Even an answer that changes nothing needs confirmed leadership. A deposed controller must
       // not say "no such topic" of a topic that its successor has created.
-      leadership.confirm(leads -> answer(answers, leads, delta));
+      leadership.readIndex(leads -> answer(answers, leads, delta));
     } else {
       busy = false;
     }

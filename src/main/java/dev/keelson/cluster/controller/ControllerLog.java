@@ -10,11 +10,11 @@ import dev.keelson.loop.Loop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -121,7 +121,7 @@ public final class ControllerLog {
     var message = new SimpleRecord(loop.wallMillis(), null, update.duplicate());
     bytesSinceSnapshot += update.remaining();
     leadership.append(
-        MemoryRecords.withRecords(Compression.NONE, message).buffer(),
+        RecordBatches.build(message),
         outcome -> {
           boolean saved = outcome instanceof Outcome.Saved(long offset) && offset == nextOffset;
           if (saved) {

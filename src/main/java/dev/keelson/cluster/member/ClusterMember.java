@@ -100,13 +100,14 @@ public final class ClusterMember implements Cluster {
     peers
         .bootstrapRpc()
         .respond(RegistrationForwarder::decode, (_, node, reply) -> forwarder.handle(node, reply));
-    replicaManager.consult(new PartitionDirectory(loop, this, gossip, client, registration));
+    replicaManager.setDirectory(new PartitionDirectory(loop, this, gossip, client, registration));
     // This listener must be added after the reconciler's, which stops the replicas that a recovery
     // has replaced.
     cache.onChange(
         _ -> peers.recoveryFence().onMetadata(cache.version(), metadata().lastRecoveryVersion()));
-    var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.salvage());
-    recoveries = new RecoveryCoordinator(peers, this, replicaManager.salvage(), controllerRecovery);
+    var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.recovery());
+    recoveries =
+        new RecoveryCoordinator(peers, this, replicaManager.recovery(), controllerRecovery);
     partitions.onLeadership(this::leadershipBegan);
     peers
         .rpc()

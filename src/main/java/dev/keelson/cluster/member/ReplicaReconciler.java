@@ -72,7 +72,7 @@ final class ReplicaReconciler {
             LOG.warn(
                 "A recovery of the controller has undone changes that this node had acted on."
                     + " It keeps its data, and rejoins every partition as a learner.");
-            replicaManager.salvage().renewIncarnation();
+            replicaManager.recovery().renewIncarnation();
           }
           changed.partitionIds().forEach(this::refresh);
           wantedVersion = cache.version();
@@ -111,7 +111,7 @@ final class ReplicaReconciler {
   private void refresh(long partitionId) {
     Placement placement = cache.metadata().placement(partitionId);
     if (placement != null) {
-      replicaManager.salvage().fence(partitionId, placement.recovery().version());
+      replicaManager.recovery().fence(partitionId, placement.recovery().version());
     }
     WantedReplica replica = wantedReplicaOf(partitionId);
     WantedReplica before = wanted.get(partitionId);
@@ -161,7 +161,7 @@ final class ReplicaReconciler {
             placement.version(),
             placement.slots(),
             placement.leaving(),
-            placement.founders(),
+            placement.initialVoters(),
             topic == null ? -1 : topic.settings().retentionMillis(),
             topic == null ? -1 : topic.settings().retentionBytes(),
             placement.recovery());

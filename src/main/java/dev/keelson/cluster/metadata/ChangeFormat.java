@@ -69,7 +69,7 @@ public final class ChangeFormat {
     out.number(placement.partitionId()).number(placement.version());
     writeSlots(out, placement.slots());
     writeSlots(out, placement.leaving());
-    out.list(placement.founders(), out::bits);
+    out.list(placement.initialVoters(), out::bits);
     if (recovered) {
       write(out, placement.recovery());
     }

@@ -14,7 +14,7 @@ public record Placement(
     long version,
     List<ReplicaSlot> slots,
     List<ReplicaSlot> leaving,
-    List<Long> founders,
+    List<Long> initialVoters,
     RecoveryPoint recovery) {
 
   /** For a partition that has never been recovered. */
@@ -23,8 +23,8 @@ public record Placement(
       long version,
       List<ReplicaSlot> slots,
       List<ReplicaSlot> leaving,
-      List<Long> founders) {
-    this(partitionId, version, slots, leaving, founders, RecoveryPoint.NONE);
+      List<Long> initialVoters) {
+    this(partitionId, version, slots, leaving, initialVoters, RecoveryPoint.NONE);
   }
 
   /** The slots' nodes, the preferred leader first. */
@@ -81,14 +81,14 @@ public record Placement(
     }
     var unwanted = allSlots().stream().filter(slot -> !wanted.contains(slot)).toList();
     return new Placement(
-        partitionId, newVersion, List.copyOf(wanted), unwanted, founders, recovery);
+        partitionId, newVersion, List.copyOf(wanted), unwanted, initialVoters, recovery);
   }
 
   public Placement settled() {
-    return new Placement(partitionId, version, slots, List.of(), founders, recovery);
+    return new Placement(partitionId, version, slots, List.of(), initialVoters, recovery);
   }
 
   public Placement withVersion(long newVersion) {
-    return new Placement(partitionId, newVersion, slots, leaving, founders, recovery);
+    return new Placement(partitionId, newVersion, slots, leaving, initialVoters, recovery);
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
  * @param expectedSlots the partition's slots when the plan was made. Every recovery changes them,
  *     so an order cannot be carried out twice, or after another operator's order.
  * @param nodes that get the new slots
- * @param founders the member ids of the first voters, with generation 0 as a placeholder: the
+ * @param initialVoters the member ids of the first voters, with generation 0 as a placeholder: the
  *     survivor alone or, for the controller, all of {@code nodes} that answered
  * @param point where the recovered log starts. {@link #placementAt} fills in its versions.
  */
@@ -18,7 +18,7 @@ public record RecoveryOrder(
     long partitionId,
     List<ReplicaSlot> expectedSlots,
     List<Integer> nodes,
-    List<Long> founders,
+    List<Long> initialVoters,
     RecoveryPoint point) {
 
   /**
@@ -31,18 +31,17 @@ public record RecoveryOrder(
         version,
         nodes.stream().map(node -> new ReplicaSlot(node, version)).toList(),
         List.of(),
-        founders.stream()
+        initialVoters.stream()
             .map(
-                founder ->
-                    new ReplicaSlot(ReplicaSlot.nodeOf(founder), version)
-                        .member(founder.intValue()))
+                voter ->
+                    new ReplicaSlot(ReplicaSlot.nodeOf(voter), version).member(voter.intValue()))
             .toList(),
         point.at(version, previousVersion));
   }
 
   public void write(Encoder out) {
     ChangeFormat.writeSlots(out.number(partitionId), expectedSlots);
-    out.list(nodes, node -> out.number(node)).list(founders, out::bits);
+    out.list(nodes, node -> out.number(node)).list(initialVoters, out::bits);
     ChangeFormat.write(out, point);
   }
 

@@ -6,12 +6,12 @@ import dev.keelson.loop.ServiceClock;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
@@ -151,20 +151,19 @@ public final class GroupStateLog {
     }
     writing = !records.isEmpty();
     if (writing) {
-      var batch = MemoryRecords.withRecords(Compression.NONE, records.toArray(SimpleRecord[]::new));
-      append(batch, records.size());
+      append(RecordBatches.build(records.toArray(SimpleRecord[]::new)), records.size());
     }
   }
 
-  private void append(MemoryRecords batch, int changes) {
+  private void append(ByteBuffer batch, int changes) {
     if (leadership.isOver()) {
       return;
     }
     leadership.append(
-        batch.buffer(),
+        batch.duplicate(),
         outcome -> {
           if (outcome instanceof Outcome.Saved) {
-            loggedBytes += batch.sizeInBytes();
+            loggedBytes += batch.remaining();
             saved(changes);
           } else {
             loop.schedule(RETRY_NANOS, () -> append(batch, changes));

@@ -177,7 +177,7 @@ public final class Routing {
       case Elsewhere _ -> refuse.accept(Errors.NOT_LEADER_OR_FOLLOWER);
       case Unsettled(Errors error) -> retry.accept(error);
       case Here(LeaderHandle leadership) ->
-          leadership.confirm(
+          leadership.readIndex(
               leads -> {
                 if (leads && !leadership.isOver()) {
                   answer.accept(leadership);

@@ -32,10 +32,10 @@ public final class ColdReadThrottle {
   private static final long BURST_BYTES = 4L * CHUNK_BYTES;
   private static final long QUIET_AFTER_NANOS = Nanos.millis(200);
 
-  private record Replay(Source source, int maxBytes, Consumer<Read> done) {}
+  private record QueuedRead(Source source, int maxBytes, Consumer<Read> done) {}
 
   private final Loop loop;
-  private final ArrayDeque<Replay> waiting = new ArrayDeque<>();
+  private final ArrayDeque<QueuedRead> waiting = new ArrayDeque<>();
   private int reads;
   private long allowanceBytes = BURST_BYTES;
   private long refilledAtNanos;
@@ -56,7 +56,7 @@ public final class ColdReadThrottle {
       loop.schedule(BEFORE_REFUSAL_NANOS, () -> done.accept(new Read.Gone()));
       return;
     }
-    waiting.addLast(new Replay(source, maxBytes, done));
+    waiting.addLast(new QueuedRead(source, maxBytes, done));
     start();
   }
 
@@ -66,15 +66,15 @@ public final class ColdReadThrottle {
     refilledAtNanos = loop.nanos();
     boolean busy = loop.nanos() < busyUntilNanos;
     while (!waiting.isEmpty() && reads < MAX_READS && (allowanceBytes > 0 || !busy)) {
-      Replay replay = waiting.removeFirst();
-      int bytes = busy ? Math.min(replay.maxBytes, CHUNK_BYTES) : replay.maxBytes;
+      QueuedRead queued = waiting.removeFirst();
+      int bytes = busy ? Math.min(queued.maxBytes, CHUNK_BYTES) : queued.maxBytes;
       allowanceBytes -= busy ? bytes : 0;
       reads++;
-      replay.source.read(
+      queued.source.read(
           bytes,
           read -> {
             reads--;
-            replay.done.accept(read);
+            queued.done.accept(read);
             start();
           });
     }

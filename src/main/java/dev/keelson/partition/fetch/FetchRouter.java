@@ -54,7 +54,8 @@ public final class FetchRouter {
             Service.READ,
             in -> new Request(in.getLong(), in.getLong(), in.getInt(), in.getLong()),
             (from, request, reply) ->
-                here(request, result -> reply.accept(encode(withinAllowance(from, result)))));
+                fetchLocally(
+                    request, result -> reply.accept(encode(withinAllowance(from, result)))));
   }
 
   /**
@@ -77,13 +78,13 @@ public final class FetchRouter {
   }
 
   /** {@code isCutOff} if this node has no hope of opening a link. */
-  public void atLeader(Request request, boolean isCutOff, Consumer<ReadResult> done) {
+  public void fetch(Request request, boolean isCutOff, Consumer<ReadResult> done) {
     Replica replica = replicas.apply(request.partitionId);
     int leader = replica == null ? -1 : replica.leaderNode();
     leader = leader >= 0 ? leader : directory.leaderOf(request.partitionId);
     boolean outOfReach = isCutOff && !links.isUp(leader);
     if (leader < 0 || leader == links.self() || outOfReach) {
-      here(request, done);
+      fetchLocally(request, done);
       return;
     }
     var out = ByteBuffer.allocate(28).putLong(request.partitionId).putLong(request.offset);
@@ -100,12 +101,12 @@ public final class FetchRouter {
             result -> done.accept(result == null ? new Unavailable() : result));
   }
 
-  private void here(Request request, Consumer<ReadResult> done) {
+  private void fetchLocally(Request request, Consumer<ReadResult> done) {
     LeaderHandle leadership = leaderships.apply(request.partitionId);
     if (leadership == null) {
       done.accept(new Unavailable());
     } else if (request.offset == leadership.endOffset() && request.waitNanos > 0) {
-      new Poll(leadership, request, done).start();
+      new LongPoll(leadership, request, done).start();
     } else {
       leadership.read(request.offset, request.maxBytes, done);
     }
@@ -114,13 +115,13 @@ public final class FetchRouter {
   /**
    * Reads when the partition grows, the leadership ends or the wait is over, whichever is first.
    */
-  private final class Poll implements Runnable {
+  private final class LongPoll implements Runnable {
     private final LeaderHandle leadership;
     private final Request request;
     private final Consumer<ReadResult> done;
     private Loop.@Nullable Timer timer;
 
-    Poll(LeaderHandle leadership, Request request, Consumer<ReadResult> done) {
+    LongPoll(LeaderHandle leadership, Request request, Consumer<ReadResult> done) {
       this.leadership = leadership;
       this.request = request;
       this.done = done;

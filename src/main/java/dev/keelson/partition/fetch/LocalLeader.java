@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 
 /** A replica's {@link LeaderHandle}: reads, and writes that must not outlive it. */
 public final class LocalLeader implements LeaderHandle {
-  private record Confirmation(long round, Consumer<Boolean> done) {}
+  private record PendingReadIndex(long round, Consumer<Boolean> done) {}
 
   private final Loop loop;
   private final LeaderAppender appender;
@@ -32,7 +32,7 @@ public final class LocalLeader implements LeaderHandle {
   private final Replica replica;
   private final int epoch;
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
-  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(0);
+  private final ArrayDeque<PendingReadIndex> pendingReadIndexes = new ArrayDeque<>(0);
   private final DiskReads diskReads;
   private long confirmedRound;
   private long watchedOffset;
@@ -96,7 +96,7 @@ public final class LocalLeader implements LeaderHandle {
     } else if (offset < startOffset()) {
       done.accept(new ReadResult.OutOfRange(startOffset(), endOffset()));
     } else if (offset > endOffset()) {
-      confirm(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, done));
+      readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, done));
     } else if (offset == endOffset()) {
       done.accept(batches(List.of()));
     } else {
@@ -175,16 +175,19 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   @Override
-  public void confirm(Consumer<Boolean> done) {
+  public void readIndex(Consumer<Boolean> done) {
     if (over) {
       done.accept(false);
     } else {
-      loop.runOrFail(() -> confirmations.addLast(new Confirmation(replica.raft().confirm(), done)));
+      loop.runOrFail(
+          () ->
+              pendingReadIndexes.addLast(
+                  new PendingReadIndex(replica.raft().requestReadIndex(), done)));
     }
   }
 
   /** Returns whether the round is a new one. */
-  public boolean noteConfirmed(long round) {
+  public boolean onReadIndexConfirmed(long round) {
     boolean advanced = round > confirmedRound && continues();
     if (advanced) {
       confirmedRound = round;
@@ -221,8 +224,8 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   public void notifyWaiting() {
-    while (!confirmations.isEmpty() && confirmations.getFirst().round <= confirmedRound) {
-      confirmations.removeFirst().done.accept(true);
+    while (!pendingReadIndexes.isEmpty() && pendingReadIndexes.getFirst().round <= confirmedRound) {
+      pendingReadIndexes.removeFirst().done.accept(true);
     }
     if (endOffset() > watchedOffset) {
       watchedOffset = endOffset();
@@ -233,8 +236,8 @@ public final class LocalLeader implements LeaderHandle {
   public void end() {
     over = true;
     appender.refuseWithin(epoch);
-    while (!confirmations.isEmpty()) {
-      confirmations.removeFirst().done.accept(false);
+    while (!pendingReadIndexes.isEmpty()) {
+      pendingReadIndexes.removeFirst().done.accept(false);
     }
     diskReads.giveUpAll();
     watchers.forEach(Runnable::run);

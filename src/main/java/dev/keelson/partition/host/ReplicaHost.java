@@ -5,8 +5,8 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Slices;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.PartitionEvent;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.ReplicaManager;
@@ -59,7 +59,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final ProducerEviction eviction;
   private final Shard shard;
   private final List<Replica> all = new ArrayList<>();
-  private final List<Consumer<PartitionEvent>> eventListeners = new ArrayList<>();
+  private final List<Consumer<NodeEvent>> eventListeners = new ArrayList<>();
   private final List<Consumer<LeaderHandle>> leadershipListeners = new ArrayList<>();
   private boolean cutOff;
 
@@ -143,7 +143,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     return all.getLast();
   }
 
-  private void emit(PartitionEvent event) {
+  private void emit(NodeEvent event) {
     eventListeners.forEach(listener -> listener.accept(event));
   }
 
@@ -184,7 +184,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   public void read(
       long partitionId, long offset, int maxBytes, long waitNanos, Consumer<ReadResult> done) {
     var request = new FetchRouter.Request(partitionId, offset, maxBytes, waitNanos);
-    loop.runOrFail(() -> fetchRouter.atLeader(request, cutOff, done));
+    loop.runOrFail(() -> fetchRouter.fetch(request, cutOff, done));
   }
 
   @Override
@@ -203,7 +203,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
-  public void consult(Directory newDirectory) {
+  public void setDirectory(Directory newDirectory) {
     directory.set(newDirectory);
   }
 
@@ -243,7 +243,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
-  public ReplicaRecovery salvage() {
+  public ReplicaRecovery recovery() {
     return new LocalReplicaRecovery(links, all, this::replica);
   }
 
@@ -296,7 +296,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
-  public WaitingPartitions holdups() {
+  public WaitingPartitions waitingPartitions() {
     return ReplicaReports.waiting(all, links);
   }
 
@@ -316,7 +316,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
-  public void onEvent(Consumer<PartitionEvent> listener) {
+  public void onEvent(Consumer<NodeEvent> listener) {
     eventListeners.add(listener);
   }
 

@@ -3,7 +3,7 @@ package dev.keelson.partition.host;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.LeaderHandle;
-import dev.keelson.partition.PartitionEvent;
+import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.fetch.ColdReadThrottle;
 import dev.keelson.partition.fetch.LocalLeader;
@@ -57,7 +57,7 @@ final class Shard {
       CommitConflicts conflicts,
       LeaderBalancer balancer,
       WantedLinks wantedLinks,
-      Consumer<PartitionEvent> events,
+      Consumer<NodeEvent> events,
       Consumer<LeaderHandle> onLeadership) {}
 
   private static final int TICKS_PER_RECONFIGURATION = 8;
@@ -351,14 +351,14 @@ final class Shard {
       if (leadership != null && !leadership.continues()) {
         endLeadership();
         if (!raft.membership().isMajority(m -> m == raft.self() || replica.isReachable(m))) {
-          emit(PartitionEvent.Kind.LOST_QUORUM);
+          emit(NodeEvent.Kind.LOST_QUORUM);
           appender.giveUpAfter(0);
         }
       }
       if (leadership == null && raft.isEstablished()) {
         leadership = new LocalLeader(node.loop, replica, appender, produce, node.coldReads);
         if (!handedLeadership) {
-          emit(PartitionEvent.Kind.ELECTED);
+          emit(NodeEvent.Kind.ELECTED);
         }
         node.onLeadership.accept(leadership);
       }
@@ -366,8 +366,8 @@ final class Shard {
       appender.drain();
     }
 
-    private void emit(PartitionEvent.Kind kind) {
-      node.events.accept(new PartitionEvent(kind, replica.partitionId(), -1));
+    private void emit(NodeEvent.Kind kind) {
+      node.events.accept(new NodeEvent(kind, replica.partitionId(), -1));
     }
 
     private void endLeadership() {
@@ -392,7 +392,7 @@ final class Shard {
 
     @Override
     public void onReadIndex(long round) {
-      if (leadership != null && leadership.noteConfirmed(round)) {
+      if (leadership != null && leadership.onReadIndexConfirmed(round)) {
         notifySoon();
       }
     }
@@ -429,7 +429,7 @@ final class Shard {
 
     @Override
     public void onConflict(int leaderNode, long index, boolean proven) {
-      node.conflicts.found(replica, leaderNode, index, proven);
+      node.conflicts.onConflict(replica, leaderNode, index, proven);
     }
 
     @Override

@@ -9,8 +9,8 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.partition.PartitionEvent;
-import dev.keelson.partition.PartitionEvent.Kind;
+import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.NodeEvent.Kind;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
@@ -52,7 +52,7 @@ public final class LeaderBalancer {
   private final Loop loop;
   private final Links links;
   private final Directory directory;
-  private final Consumer<PartitionEvent> events;
+  private final Consumer<NodeEvent> events;
   private final Map<Integer, Long> linkedAtNanos = new HashMap<>();
   private final Map<Integer, Integer> handedTo = new HashMap<>();
   private final Map<Integer, HandBackThrottle> handBacks = new HashMap<>();
@@ -66,8 +66,7 @@ public final class LeaderBalancer {
 
   private long couldLeadAtNanos;
 
-  public LeaderBalancer(
-      Loop loop, Links links, Directory directory, Consumer<PartitionEvent> events) {
+  public LeaderBalancer(Loop loop, Links links, Directory directory, Consumer<NodeEvent> events) {
     this.loop = loop;
     this.links = links;
     this.directory = directory;
@@ -110,9 +109,9 @@ public final class LeaderBalancer {
     }
     var movable = new ArrayList<Replica>(0);
     for (Replica replica : led) {
-      if (isInTheWay(replica) || yieldsToOthersOutOfReach(replica)) {
-        events.accept(new PartitionEvent(Kind.LOST_QUORUM, replica.partitionId(), -1));
-        replica.raft().abdicate();
+      if (blocksHealthyMajority(replica) || yieldsToOthersOutOfReach(replica)) {
+        events.accept(new NodeEvent(Kind.LOST_QUORUM, replica.partitionId(), -1));
+        replica.raft().stepDownAndAbstain();
       } else if (loop.nanos() >= handOffAfterNanos.getOrDefault(replica.partitionId(), 0L)
           && (!own.canLead() || belongsElsewhere(replica))) {
         movable.add(replica);
@@ -125,7 +124,7 @@ public final class LeaderBalancer {
             : Math.ceilDiv((long) led.size() * ticksPerRound, ticksLeftToHandOff());
     allowance = Math.min(allowance, MAX_ELECTIONS_AT_ONCE);
     for (int i = 0; i < movable.size() && allowance > 0; i++) {
-      allowance -= giveWay(movable.get(i), own) ? 1 : 0;
+      allowance -= tryTransfer(movable.get(i), own) ? 1 : 0;
     }
   }
 
@@ -153,7 +152,7 @@ public final class LeaderBalancer {
    * only its heartbeats keep from electing. One of them may need entries that are on a frozen disk
    * here, or a term above this node's ceiling, or may be out of this node's reach alone.
    */
-  private boolean isInTheWay(Replica replica) {
+  private boolean blocksHealthyMajority(Replica replica) {
     long stuckNanos = replica.raft().stuckNanos();
     return stuckNanos > (links.health().fitness() == Fitness.SLOW ? STUCK_NANOS / 2 : STUCK_NANOS)
         && (stuckNanos > STUCK_WHILE_BUSY_NANOS || !seemsOnlyBusy(replica))
@@ -198,7 +197,7 @@ public final class LeaderBalancer {
     return disk == null || isWell(disk);
   }
 
-  private boolean giveWay(Replica replica, Fitness own) {
+  private boolean tryTransfer(Replica replica, Fitness own) {
     if (!own.canLead()) {
       Kind why = own == Fitness.LEAVING ? Kind.HANDED_OVER : Kind.HANDED_OFF;
       return handOff(replica, bestSuccessor(replica, own), why, RETRY_HAND_OFF_NANOS);
@@ -220,7 +219,7 @@ public final class LeaderBalancer {
     }
     handOffAfterNanos.put(replica.partitionId(), loop.nanos() + retryNanos);
     handedTo.merge(nodeOf(to.member()), 1, Integer::sum);
-    events.accept(new PartitionEvent(why, replica.partitionId(), nodeOf(to.member())));
+    events.accept(new NodeEvent(why, replica.partitionId(), nodeOf(to.member())));
     replica.raft().transferTo(to);
     return true;
   }
@@ -244,15 +243,15 @@ public final class LeaderBalancer {
 
   /** The fittest follower that is level; among equals, the one that has been given the fewest. */
   private @Nullable Progress bestSuccessor(Replica replica, Fitness own) {
-    List<Integer> seated = preferenceOrder(replica);
+    List<Integer> assigned = preferenceOrder(replica);
     return replica.raft().followers().stream()
         .filter(replica.raft()::canTransferTo)
         .filter(f -> isFitterThan(own, f))
-        .filter(f -> !own.canLead() || seated.contains(nodeOf(f.member())))
+        .filter(f -> !own.canLead() || assigned.contains(nodeOf(f.member())))
         .min(
             Comparator.comparing(this::fitnessOf)
-                .thenComparing(f -> !seated.contains(nodeOf(f.member())))
-                .thenComparing(f -> seated.indexOf(nodeOf(f.member())) != 0)
+                .thenComparing(f -> !assigned.contains(nodeOf(f.member())))
+                .thenComparing(f -> assigned.indexOf(nodeOf(f.member())) != 0)
                 .thenComparing(f -> handedTo.getOrDefault(nodeOf(f.member()), 0)))
         .orElse(null);
   }

@@ -58,7 +58,7 @@ public final class LeaderAppender {
   private final List<Parked> parked = new ArrayList<>(0);
   private long ledAtNanos;
   private long leaderKnownAtNanos;
-  private boolean confirmingGaps;
+  private boolean awaitingReadIndex;
   private boolean outOfSpace;
 
   public LeaderAppender(Loop loop, Store store, int self, Replica replica, Listener listener) {
@@ -126,7 +126,7 @@ public final class LeaderAppender {
           new Outcome.Saved(offset));
     } else {
       long key = Payload.producerKey(publish.payload());
-      if (!judge(publish, false)) {
+      if (!appendOrAnswer(publish, false)) {
         park(key, publish);
       } else if (!parked.isEmpty()) {
         unpark(key);
@@ -138,7 +138,7 @@ public final class LeaderAppender {
    * Deals with a batch, unless it is out of sequence. Only a leader that a majority has just
    * confirmed may say that, as an old one would not know of the batches in between.
    */
-  private boolean judge(PendingProduce publish, boolean confirmed) {
+  private boolean appendOrAnswer(PendingProduce publish, boolean confirmed) {
     long last = replica.log().lastIndex();
     switch (replica.state().checkSequence(publish.payload())) {
       case SequenceCheck.Next _ -> append(publish);
@@ -210,7 +210,7 @@ public final class LeaderAppender {
     if (!replica.raft().isAccepting() || !parked.remove(batch)) {
       return false;
     }
-    if (batch.publish.isAnswered() || judge(batch.publish, confirmed)) {
+    if (batch.publish.isAnswered() || appendOrAnswer(batch.publish, confirmed)) {
       return true;
     }
     parked.add(batch);
@@ -220,10 +220,10 @@ public final class LeaderAppender {
   private void reportGaps(LeaderHandle leadership, long nowNanos) {
     List<Parked> overdue = parked.stream().filter(batch -> nowNanos >= batch.untilNanos).toList();
     if (!overdue.isEmpty()) {
-      confirmingGaps = true;
-      leadership.confirm(
+      awaitingReadIndex = true;
+      leadership.readIndex(
           confirmed -> {
-            confirmingGaps = false;
+            awaitingReadIndex = false;
             overdue.forEach(batch -> retry(batch, confirmed));
           });
     }
@@ -288,7 +288,7 @@ public final class LeaderAppender {
     } else if (nowNanos - leaderKnownAtNanos > ProduceRouter.PATIENCE_FOR_LEADER_NANOS) {
       sendAllBack(-1);
     }
-    if (!parked.isEmpty() && !confirmingGaps && leadership != null) {
+    if (!parked.isEmpty() && !awaitingReadIndex && leadership != null) {
       reportGaps(leadership, nowNanos);
     }
     if (!inbox.isEmpty()) {

@@ -41,7 +41,7 @@ public final class ProducerEviction {
     this.links = links;
     this.replicas = replicas;
     this.maxProducers = maxProducers;
-    links.rpc().receive(Service.FORGET, ByteBuffer::getInt, this::relieve);
+    links.rpc().receive(Service.EVICT_PRODUCERS, ByteBuffer::getInt, this::proposeEviction);
   }
 
   public long remembered() {
@@ -80,9 +80,11 @@ public final class ProducerEviction {
           most,
           kept);
     }
-    relieve(links.self(), kept);
+    proposeEviction(links.self(), kept);
     for (int peer : links.up()) {
-      links.rpc().send(peer, Service.FORGET, ByteBuffer.allocate(Integer.BYTES).putInt(0, kept));
+      links
+          .rpc()
+          .send(peer, Service.EVICT_PRODUCERS, ByteBuffer.allocate(Integer.BYTES).putInt(0, kept));
     }
     return true;
   }
@@ -99,7 +101,7 @@ public final class ProducerEviction {
   }
 
   /** Cuts down the partitions that this node leads and that have a replica on {@code node}. */
-  private void relieve(int node, int kept) {
+  private void proposeEviction(int node, int kept) {
     for (Replica replica : replicas) {
       if (replica.state().producerCount() > kept
           && replica.raft().isAccepting()

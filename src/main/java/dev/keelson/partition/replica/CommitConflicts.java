@@ -2,7 +2,7 @@ package dev.keelson.partition.replica;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.PartitionEvent;
+import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.ReplicaManager;
 import java.util.List;
 import java.util.Map;
@@ -37,18 +37,18 @@ public final class CommitConflicts {
   }
 
   private final Loop loop;
-  private final Consumer<PartitionEvent> events;
+  private final Consumer<NodeEvent> events;
   private final Map<Long, Conflict> byPartition = new TreeMap<>();
   private long nextWarningNanos;
   private long nextErrorNanos;
 
-  public CommitConflicts(Loop loop, Consumer<PartitionEvent> events) {
+  public CommitConflicts(Loop loop, Consumer<NodeEvent> events) {
     this.loop = loop;
     this.events = events;
   }
 
   /** The replica has ignored a message from the node {@code leader}. */
-  public void found(Replica replica, int leader, long index, boolean proven) {
+  public void onConflict(Replica replica, int leader, long index, boolean proven) {
     Conflict known = byPartition.get(replica.partitionId());
     long sinceNanos =
         known == null || loop.nanos() - known.lastNanos > LONGEST_GAP_NANOS
@@ -60,12 +60,10 @@ public final class CommitConflicts {
     byPartition.put(replica.partitionId(), conflict);
     log(conflict);
     if (known == null || known.leader != leader) {
-      events.accept(
-          new PartitionEvent(PartitionEvent.Kind.CONFLICT, replica.partitionId(), leader));
+      events.accept(new NodeEvent(NodeEvent.Kind.CONFLICT, replica.partitionId(), leader));
     }
     if (diverged && !wasDiverged) {
-      events.accept(
-          new PartitionEvent(PartitionEvent.Kind.DIVERGED, replica.partitionId(), leader));
+      events.accept(new NodeEvent(NodeEvent.Kind.DIVERGED, replica.partitionId(), leader));
     }
   }
 

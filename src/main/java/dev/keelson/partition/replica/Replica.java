@@ -53,7 +53,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     /** The entries after {@code index} are gone from this log, or no longer count. */
     void onEntriesLost(long afterIndex);
 
-    /** See {@link Host#confirmed}. */
+    /** See {@link Host#readIndexConfirmed}. */
     void onReadIndex(long round);
 
     /** Committed entries from {@code index} on have failed their checksum. */
@@ -185,9 +185,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     RecoveryPoint recovery = next.recovery();
     raft.campaignAbove(recovery.term());
     if (recovery.lastIndex() == 0) {
-      raft.found(next.founders()); // After a recovery, only if the survivor had nothing.
+      raft.bootstrap(next.initialVoters()); // After a recovery, only if the survivor had nothing.
     }
-    if (next.founders().equals(List.of(raft.self()))
+    if (next.initialVoters().equals(List.of(raft.self()))
         && !raft.isVoter()
         && raft.membership().version() < recovery.version()
         && recovery.isHeldBy(log)) {
@@ -210,7 +210,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** Moves a log from before a recovery to its new slot, if it agrees with the survivor's log. */
   public void keepThroughRecovery(Assignment next, long generation) {
     long newName = new ReplicaSlot(links.self(), generation).member(links.incarnation());
-    long kept = next.recovery().keptIndex(log, stateIndex(), next.founders().contains(newName));
+    long kept =
+        next.recovery().keptIndex(log, stateIndex(), next.initialVoters().contains(newName));
     if (kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);
       raft.discardAfter(kept); // First, so that no crash leaves those entries under the new name.
@@ -266,8 +267,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     // a link, so it might never end.
     if (assignment.recovery().version() > 0
         && (namedInThisRun || links.restartWait().isOverIfAlone())
-        && raft.membership().voters().equals(assignment.founders())
-        && hasHeard(assignment.founders().stream().mapToInt(ReplicaSlot::nodeOf))) {
+        && raft.membership().voters().equals(assignment.initialVoters())
+        && hasHeard(assignment.initialVoters().stream().mapToInt(ReplicaSlot::nodeOf))) {
       return true;
     }
     // A slot that was given to this very process has no past that a peer could know of.
@@ -443,7 +444,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   }
 
   @Override
-  public void confirmed(long round) {
+  public void readIndexConfirmed(long round) {
     listener.onReadIndex(round);
   }
 

@@ -19,7 +19,7 @@ import java.util.function.IntConsumer;
  */
 public final class CatchUpAcks {
   /** Several times the gap between two chunks at the slowest pace. */
-  private static final long FEEDING_NANOS = Nanos.millis(300);
+  private static final long ACTIVE_LEADER_NANOS = Nanos.millis(300);
 
   private static final long TIMEOUT_NANOS = Nanos.seconds(10);
 
@@ -30,24 +30,27 @@ public final class CatchUpAcks {
   public CatchUpAcks(Loop loop, PeerRpc rpc) {
     this.loop = loop;
     this.rpc = rpc;
-    rpc.respond(Service.RECEIPT, Function.identity(), (from, _, reply) -> give(from, reply));
+    rpc.respond(
+        Service.CATCH_UP_ACK, Function.identity(), (from, _, reply) -> acknowledge(from, reply));
   }
 
   /** {@code done} gets the number of leaders, at least 1, and is called if the link fails too. */
   void ask(int follower, IntConsumer done) {
     rpc.call(
         follower,
-        Service.RECEIPT,
+        Service.CATCH_UP_ACK,
         ByteBuffer.allocate(0),
         TIMEOUT_NANOS,
         ByteBuffer::getInt,
         leaders -> done.accept(leaders == null ? 1 : Math.max(1, leaders)));
   }
 
-  private void give(int leader, Consumer<ByteBuffer> reply) {
+  private void acknowledge(int leader, Consumer<ByteBuffer> reply) {
     long nowNanos = loop.nanos();
     askedAtNanosByNode.put(leader, nowNanos);
-    askedAtNanosByNode.values().removeIf(askedAtNanos -> nowNanos - askedAtNanos > FEEDING_NANOS);
+    askedAtNanosByNode
+        .values()
+        .removeIf(askedAtNanos -> nowNanos - askedAtNanos > ACTIVE_LEADER_NANOS);
     reply.accept(ByteBuffer.allocate(Integer.BYTES).putInt(0, askedAtNanosByNode.size()));
   }
 }

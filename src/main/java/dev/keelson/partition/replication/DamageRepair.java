@@ -3,7 +3,7 @@ package dev.keelson.partition.replication;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment.ReplicaSlot;
-import dev.keelson.partition.PartitionEvent;
+import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.Links;
@@ -36,19 +36,19 @@ public final class DamageRepair {
   private record Request(long partitionId, long index) {}
 
   /** Where a peer's log starts, and some of its committed entries. */
-  private record Loan(Base base, List<Entry> entries) {}
+  private record PeerCopy(Base base, List<Entry> entries) {}
 
   private final Loop loop;
   private final Links links;
   private final LongFunction<@Nullable Replica> replicas;
-  private final Consumer<PartitionEvent> events;
+  private final Consumer<NodeEvent> events;
   private final Set<Long> underWay = new HashSet<>();
 
   public DamageRepair(
       Loop loop,
       Links links,
       LongFunction<@Nullable Replica> replicas,
-      Consumer<PartitionEvent> events) {
+      Consumer<NodeEvent> events) {
     this.loop = loop;
     this.links = links;
     this.replicas = replicas;
@@ -58,7 +58,7 @@ public final class DamageRepair {
         .respond(
             Service.REPAIR,
             in -> new Request(in.getLong(), in.getLong()),
-            (_, request, reply) -> lend(request.partitionId, request.index, reply));
+            (_, request, reply) -> serve(request.partitionId, request.index, reply));
   }
 
   public int count() {
@@ -71,8 +71,7 @@ public final class DamageRepair {
           "partition {} is damaged on this disk at entry {}; asking peers",
           replica.partitionId(),
           index);
-      events.accept(
-          new PartitionEvent(PartitionEvent.Kind.DAMAGE_FOUND, replica.partitionId(), -1));
+      events.accept(new NodeEvent(NodeEvent.Kind.DAMAGE_FOUND, replica.partitionId(), -1));
       List<Integer> peers =
           replica.raft().membership().members().stream()
               .map(ReplicaSlot::nodeOf)
@@ -108,9 +107,9 @@ public final class DamageRepair {
   }
 
   /** Returns whether the first of the peers has been of use. */
-  private boolean take(Replica replica, long damaged, List<Integer> peers, Loan loan) {
-    Base base = loan.base;
-    List<Entry> entries = loan.entries;
+  private boolean take(Replica replica, long damaged, List<Integer> peers, PeerCopy copy) {
+    Base base = copy.base;
+    List<Entry> entries = copy.entries;
     if (base.index() >= damaged) {
       long needed = replica.log().startAt(base, entries);
       if (needed == 0) {
@@ -130,8 +129,8 @@ public final class DamageRepair {
               entries,
               () -> {
                 events.accept(
-                    new PartitionEvent(
-                        PartitionEvent.Kind.REPAIRED, replica.partitionId(), peers.getFirst()));
+                    new NodeEvent(
+                        NodeEvent.Kind.REPAIRED, replica.partitionId(), peers.getFirst()));
                 checkFrom(replica, entries.getLast().index() + 1);
               });
     }
@@ -151,7 +150,7 @@ public final class DamageRepair {
   }
 
   /** Lends what it has from {@code wanted} on, which may begin later than that, or be nothing. */
-  private void lend(long partitionId, long wanted, Consumer<ByteBuffer> reply) {
+  private void serve(long partitionId, long wanted, Consumer<ByteBuffer> reply) {
     Replica replica = replicas.apply(partitionId);
     if (replica == null || replica.isFenced()) {
       reply.accept(ByteBuffer.allocate(0));
@@ -183,14 +182,14 @@ public final class DamageRepair {
   }
 
   /** Empty if the peer has no replica. The entries are copies, since they are written later. */
-  private static Optional<Loan> decode(ByteBuffer in) {
+  private static Optional<PeerCopy> decode(ByteBuffer in) {
     if (!in.hasRemaining()) {
       return Optional.empty();
     }
     var base = new Base(RaftCodec.natural(in), RaftCodec.natural(in), RaftCodec.natural(in));
     long first = RaftCodec.natural(in);
     var copy = ByteBuffer.allocate(in.remaining()).put(in).flip();
-    return Optional.of(new Loan(base, RaftCodec.entries(first, copy)));
+    return Optional.of(new PeerCopy(base, RaftCodec.entries(first, copy)));
   }
 
   private static ByteBuffer encode(Base base, long first, List<Entry> entries) {

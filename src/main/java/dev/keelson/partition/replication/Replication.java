@@ -3,7 +3,7 @@ package dev.keelson.partition.replication;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.partition.PartitionEvent;
+import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.Links;
 import dev.keelson.raft.Progress;
@@ -52,12 +52,12 @@ public final class Replication {
   private final Store store;
   private final Links links;
   private final CatchUpAcks acks;
-  private final Consumer<PartitionEvent> events;
+  private final Consumer<NodeEvent> events;
   private final Int2ObjectHashMap<Replicator> byNode = new Int2ObjectHashMap<>();
   private final List<Replicator> replicators = new ArrayList<>();
 
   public Replication(
-      Loop loop, Store store, Links links, CatchUpAcks acks, Consumer<PartitionEvent> events) {
+      Loop loop, Store store, Links links, CatchUpAcks acks, Consumer<NodeEvent> events) {
     this.loop = loop;
     this.store = store;
     this.links = links;

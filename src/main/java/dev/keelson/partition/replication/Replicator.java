@@ -2,7 +2,7 @@ package dev.keelson.partition.replication;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.PartitionEvent;
+import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
@@ -71,7 +71,7 @@ final class Replicator {
   private final Store store;
   private final Links links;
   private final CatchUpAcks acks;
-  private final Consumer<PartitionEvent> events;
+  private final Consumer<NodeEvent> events;
   private final int peer;
   private final CatchUpThrottle throttle;
   private final CatchUpWindow window = new CatchUpWindow();
@@ -82,12 +82,7 @@ final class Replicator {
   private boolean peerIsFull;
 
   Replicator(
-      Loop loop,
-      Store store,
-      Links links,
-      CatchUpAcks acks,
-      Consumer<PartitionEvent> events,
-      int peer) {
+      Loop loop, Store store, Links links, CatchUpAcks acks, Consumer<NodeEvent> events, int peer) {
     this.loop = loop;
     this.store = store;
     this.links = links;
@@ -191,8 +186,7 @@ final class Replicator {
       if (cursor.fromDisk) {
         cursor.fromDisk = false;
         events.accept(
-            new PartitionEvent(
-                PartitionEvent.Kind.CATCH_UP_ENDED, cursor.replica.partitionId(), peer));
+            new NodeEvent(NodeEvent.Kind.CATCH_UP_ENDED, cursor.replica.partitionId(), peer));
       }
     } else if (cursor.isBehind()) {
       cursor.queue = Queue.CATCH_UP;
@@ -232,8 +226,7 @@ final class Replicator {
     if (!cursor.fromDisk) {
       cursor.fromDisk = true;
       events.accept(
-          new PartitionEvent(
-              PartitionEvent.Kind.CATCH_UP_BEGAN, cursor.replica.partitionId(), peer));
+          new NodeEvent(NodeEvent.Kind.CATCH_UP_BEGAN, cursor.replica.partitionId(), peer));
     }
     long index = cursor.follower.nextIndex();
     reads++;

@@ -42,7 +42,7 @@ public final class PartitionState {
     long index();
   }
 
-  private record Opened(long index, Epoch epoch) implements Summary {}
+  private record EpochStarted(long index, Epoch epoch) implements Summary {}
 
   private record Trimmed(long index, long offset) implements Summary {}
 
@@ -129,7 +129,7 @@ public final class PartitionState {
       ByteBuffer payload = entry.payload();
       switch (entry.kind()) {
         case DATA -> add(summarize(entry));
-        case LEADER -> add(new Opened(entry.index(), Epoch.decode(payload.duplicate())));
+        case LEADER -> add(new EpochStarted(entry.index(), Epoch.decode(payload.duplicate())));
         case COMMAND -> add(summarize(entry.index(), Command.decode(payload)));
         case MEMBERSHIP -> {}
       }
@@ -162,7 +162,7 @@ public final class PartitionState {
         logEndOffset += batch.records;
         uncommittedBytes += batch.bytes;
       }
-      case Opened opened -> logEpoch = opened.epoch;
+      case EpochStarted opened -> logEpoch = opened.epoch;
       case Forgot forgot -> forgettingIndex = forgot.index;
       case Trimmed _ -> {}
     }
@@ -194,7 +194,7 @@ public final class PartitionState {
     while (!uncommitted.isEmpty() && uncommitted.getFirst().index() <= index) {
       switch (uncommitted.removeFirst()) {
         case Published batch -> apply(batch);
-        case Opened opened -> epochs.add(opened.epoch);
+        case EpochStarted opened -> epochs.add(opened.epoch);
         case Forgot forgot -> producers.keepNewest(forgot.kept);
         case Trimmed trim -> startOffset = Math.clamp(trim.offset, startOffset, endOffset);
       }

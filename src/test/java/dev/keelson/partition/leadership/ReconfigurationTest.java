@@ -80,9 +80,9 @@ class ReconfigurationTest extends OnePartition {
   }
 
   private void reassign(long version, List<ReplicaSlot> slots, List<ReplicaSlot> leaving) {
-    List<Long> founders = Assignments.of(cluster, "scans").founders();
+    List<Long> initialVoters = Assignments.of(cluster, "scans").initialVoters();
     Assignments.giveTo(
-        leader, new Assignment(partitionId(), version, slots, leaving, founders, -1, -1));
+        leader, new Assignment(partitionId(), version, slots, leaving, initialVoters, -1, -1));
     cluster.runFor(seconds(1));
   }
 

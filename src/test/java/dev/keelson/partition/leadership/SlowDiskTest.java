@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.partition.LoadedCluster;
+import dev.keelson.partition.NodeEvent.Kind;
 import dev.keelson.partition.Outcome;
-import dev.keelson.partition.PartitionEvent.Kind;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;

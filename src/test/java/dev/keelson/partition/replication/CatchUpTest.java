@@ -65,7 +65,7 @@ class CatchUpTest {
                       .rpc()
                       .call(
                           3,
-                          Service.RECEIPT,
+                          Service.CATCH_UP_ACK,
                           ByteBuffer.allocate(0),
                           seconds(10),
                           ByteBuffer::getInt,

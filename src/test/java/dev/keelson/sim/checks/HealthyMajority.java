@@ -88,7 +88,7 @@ record HealthyMajority(Simulation simulation, Placement placement, List<SimNode>
     PartitionHistory history = simulation.history.of(placement.partitionId());
     WatchedLog log = node.log(placement.partitionId());
     var electorates = new ArrayList<>(history.votersInPlay());
-    electorates.add(log == null ? placement.founders() : history.votersAt(log.last()));
+    electorates.add(log == null ? placement.initialVoters() : history.votersAt(log.last()));
     Stream<ReplicaSlot> assigned =
         Stream.of(placement, node.metadata().placement(placement.partitionId()))
             .filter(Objects::nonNull)

@@ -51,7 +51,7 @@ public final class PartitionHistory {
   /** For each member whose last start found less than it had fsynced. */
   private final Map<Long, Rollback> rollbacks = new HashMap<>();
 
-  private List<Long> founders = List.of();
+  private List<Long> initialVoters = List.of();
   private long recoveryVersion;
   private long highestCommittedIndex;
 
@@ -107,10 +107,10 @@ public final class PartitionHistory {
     if (entry.membership != null) {
       return entry.membership.voters();
     }
-    if (founders.isEmpty()) {
-      founders = history.foundersOf(partitionId);
+    if (initialVoters.isEmpty()) {
+      initialVoters = history.initialVotersOf(partitionId);
     }
-    return founders;
+    return initialVoters;
   }
 
   /** The sets of voters that must each give a majority: during a swap, the old and the new. */
@@ -192,7 +192,7 @@ public final class PartitionHistory {
       return;
     }
     opening.recoveryVersion = version;
-    opening.membership = Membership.foundedBy(placement.founders());
+    opening.membership = Membership.initial(placement.initialVoters());
     while (version > recoveryVersion && !opening.includes(lastCommitted())) {
       answers.givenUp(committed.removeLast());
     }

@@ -56,11 +56,11 @@ public final class RunHistory {
   }
 
   /** Empty if no running node knows of the partition. */
-  List<Long> foundersOf(long partitionId) {
+  List<Long> initialVotersOf(long partitionId) {
     for (SimNode node : nodes) {
       Placement placement = node.isRunning() ? node.metadata().placement(partitionId) : null;
       if (placement != null) {
-        return placement.founders();
+        return placement.initialVoters();
       }
     }
     return List.of();

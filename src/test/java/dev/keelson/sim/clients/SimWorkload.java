@@ -166,7 +166,7 @@ public final class SimWorkload {
     }
     long endAtCall = simulation.history.of(partitionId).answers.endOffset();
     node.<Boolean>request(
-        (_, reply) -> leadership.confirm(reply),
+        (_, reply) -> leadership.readIndex(reply),
         false,
         confirmed -> {
           if (confirmed && leadership.endOffset() < endAtCall) {

@@ -306,7 +306,7 @@ public final class Rollbacks {
       PartitionHistory history = simulation.history.of(placement.partitionId());
       var all = new ArrayList<>(history.votersInPlay());
       WatchedLog log = node.log(placement.partitionId());
-      all.add(placement.founders());
+      all.add(placement.initialVoters());
       if (log != null) {
         all.add(history.votersAt(log.durable()));
       }

@@ -5,7 +5,7 @@ package dev.keelson.partition;
  *
  * @param node the other node concerned, or -1
  */
-public record PartitionEvent(Kind kind, long partitionId, int node) {
+public record NodeEvent(Kind kind, long partitionId, int node) {
   /** Every kind of event in the status. In lower case, each name is part of the HTTP API. */
   public enum Kind {
     /** This node won an election, because the partition was new or had lost its leader. */
