@@ -4,16 +4,28 @@
   <groupId>dev.keelson</groupId>
   <artifactId>keelson</artifactId>
   <version>0.1.0</version>
+  <packaging>pom</packaging>
   <name>Keelson</name>
   <description>A durable message streaming service in which a slow disk is a non-event.</description>
+
+  <!-- Each may use those before it. -->
+  <modules>
+    <module>core</module>
+    <module>server</module>
+    <module>tools</module>
+  </modules>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
     <netty.version>4.2.21.Final</netty.version>
+    <picocli.version>4.7.7</picocli.version>
     <!-- bin/keelson builds in a folder of its own, so that it never disturbs a test run. -->
-    <build.folder>${project.basedir}/target</build.folder>
+    <build.folder>${maven.multiModuleProjectDirectory}/target</build.folder>
+    <!-- A test that is named with -Dtest or -Dit.test is in only one of the modules. -->
+    <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
+    <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
     <!-- Test JVMs that run at once. bin/check raises these with the number of cores. -->
     <unit.forks>1</unit.forks>
     <process.forks>1</process.forks>
@@ -24,52 +36,35 @@
     </test.jvm.options>
   </properties>
 
+  <!-- What every module has. Each lists the rest in its own pom.xml. -->
   <dependencies>
-    <dependency><groupId>io.netty</groupId><artifactId>netty-handler</artifactId><version>${netty.version}</version></dependency>
-    <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId><version>${netty.version}</version></dependency>
-    <dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><version>${netty.version}</version><classifier>linux-x86_64</classifier></dependency>
-    <dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><version>${netty.version}</version><classifier>linux-aarch_64</classifier><scope>runtime</scope></dependency>
-    <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka-clients</artifactId><version>${kafka.version}</version></dependency>
-    <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId><version>2.4.1</version></dependency>
-    <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
-    <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId><version>2.2.2</version></dependency>
-    <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId><version>2.21.7</version></dependency>
-    <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-exposition-textformats</artifactId><version>1.10.0</version></dependency>
-    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId><version>2.0.20</version></dependency>
-    <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version></dependency>
-    <dependency><groupId>org.jspecify</groupId><artifactId>jspecify</artifactId><version>1.0.1</version></dependency>
-
+    <dependency><groupId>org.jspecify</groupId><artifactId>jspecify</artifactId><version>1.0.1</version><scope>provided</scope></dependency>
     <dependency><groupId>org.junit.jupiter</groupId><artifactId>junit-jupiter</artifactId><version>6.1.3</version><scope>test</scope></dependency>
     <dependency><groupId>org.assertj</groupId><artifactId>assertj-core</artifactId><version>3.27.7</version><scope>test</scope></dependency>
-    <!-- Without its 200 MB of Node.js binaries: the test runs it on the one that is installed. -->
-    <dependency>
-      <groupId>com.microsoft.playwright</groupId><artifactId>playwright</artifactId><version>1.64.0</version><scope>test</scope>
-      <exclusions><exclusion><groupId>com.microsoft.playwright</groupId><artifactId>driver-bundle</artifactId></exclusion></exclusions>
-    </dependency>
-    <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
-    <dependency>
-      <groupId>org.apache.kafka</groupId><artifactId>kafka-tools</artifactId><version>${kafka.version}</version><scope>test</scope>
-      <exclusions><exclusion><groupId>org.apache.kafka</groupId><artifactId>connect-runtime</artifactId></exclusion></exclusions>
-    </dependency>
   </dependencies>
 
   <build>
-    <directory>${build.folder}</directory>
-    <finalName>keelson</finalName>
-    <resources>
-      <resource><directory>src/main/resources</directory></resource>
-      <resource><directory>src/main/filtered</directory><filtering>true</filtering></resource>
-    </resources>
+    <directory>${build.folder}/${project.artifactId}</directory>
+    <finalName>${project.artifactId}</finalName>
     <plugins>
       <plugin><artifactId>maven-resources-plugin</artifactId><version>3.3.1</version></plugin>
       <plugin><artifactId>maven-compiler-plugin</artifactId><version>3.14.1</version></plugin>
-      <plugin><artifactId>maven-jar-plugin</artifactId><version>3.4.2</version></plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.4.2</version>
+        <configuration><skipIfEmpty>true</skipIfEmpty></configuration>
+        <!-- The tests of a module use the simulator and the fixtures of the modules before it. -->
+        <executions>
+          <execution><goals><goal>test-jar</goal></goals></execution>
+        </executions>
+      </plugin>
       <plugin><artifactId>maven-dependency-plugin</artifactId><version>3.8.1</version></plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
           <forkCount>${unit.forks}</forkCount>
         </configuration>
       </plugin>
@@ -78,6 +73,7 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
           <forkCount>${process.forks}</forkCount>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
         </configuration>

@@ -1,0 +1,247 @@
+package dev.keelson.partition.fetch;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.LeaderHandle.EpochEnd;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Partitions;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.produce.LeaderAppender;
+import dev.keelson.partition.produce.ProduceService;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog.Priority;
+import dev.keelson.store.StoredLog.Read;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** A replica's {@link LeaderHandle}: reads, and writes that must not outlive it. */
+public final class LocalLeader implements LeaderHandle {
+  private record PendingReadIndex(long round, Consumer<Boolean> done) {}
+
+  private final Loop loop;
+  private final LeaderAppender appender;
+  private final ProduceService produce;
+  private final ColdReadThrottle coldReads;
+  private final Replica replica;
+  private final int epoch;
+  private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+  private final ArrayDeque<PendingReadIndex> pendingReadIndexes = new ArrayDeque<>(0);
+  private final DiskReads diskReads;
+  private long confirmedRound;
+  private long watchedOffset;
+  private boolean over;
+
+  public LocalLeader(
+      Loop loop,
+      Replica replica,
+      LeaderAppender appender,
+      ProduceService produce,
+      ColdReadThrottle coldReads) {
+    this.loop = loop;
+    this.replica = replica;
+    this.appender = appender;
+    this.produce = produce;
+    this.coldReads = coldReads;
+    this.diskReads = new DiskReads(loop);
+    this.epoch = replica.state().logEpoch().number();
+    watchedOffset = replica.state().endOffset();
+  }
+
+  /** A leader that re-elects itself, with no other in between, has had one unbroken leadership. */
+  public boolean continues() {
+    return (replica.raft().isLeader() || replica.raft().isCandidate())
+        && replica.state().logEpoch().number() == epoch;
+  }
+
+  @Override
+  public long partitionId() {
+    return replica.partitionId();
+  }
+
+  @Override
+  public int epoch() {
+    return epoch;
+  }
+
+  @Override
+  public boolean isOver() {
+    return over;
+  }
+
+  @Override
+  public long startOffset() {
+    return replica.startOffset();
+  }
+
+  @Override
+  public long endOffset() {
+    return replica.state().endOffset();
+  }
+
+  @Override
+  public void read(long offset, int maxBytes, Consumer<ReadResult> done) {
+    loop.runOrFail(() -> readFrom(offset, maxBytes, done));
+  }
+
+  private void readFrom(long offset, int maxBytes, Consumer<ReadResult> done) {
+    if (over) {
+      done.accept(new ReadResult.Unavailable());
+    } else if (offset < startOffset()) {
+      done.accept(new ReadResult.OutOfRange(startOffset(), endOffset()));
+    } else if (offset > endOffset()) {
+      readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, done));
+    } else if (offset == endOffset()) {
+      done.accept(batches(List.of()));
+    } else {
+      long index = replica.log().cachedIndexOf(offset);
+      if (index >= 0) {
+        done.accept(batches(replica.cached(index, replica.log().commitIndex(), maxBytes)));
+      } else {
+        fromDisk(
+            maxBytes,
+            (bytes, then) -> replica.log().readFromOffset(offset, bytes, Priority.BACKGROUND, then),
+            done);
+      }
+    }
+  }
+
+  /**
+   * The reader may have had the offset from a newer leader, and must not be told that it is wrong.
+   */
+  private void readBeyondEnd(
+      boolean confirmed, long offset, int maxBytes, Consumer<ReadResult> done) {
+    if (!confirmed) {
+      done.accept(new ReadResult.Unavailable());
+    } else if (offset > endOffset()) {
+      done.accept(new ReadResult.OutOfRange(startOffset(), endOffset()));
+    } else {
+      read(offset, maxBytes, done);
+    }
+  }
+
+  @Override
+  public void findByTime(long timeMillis, Consumer<ReadResult> done) {
+    if (over) {
+      done.accept(new ReadResult.Unavailable());
+    } else {
+      loop.runOrFail(
+          () ->
+              fromDisk(
+                  0, (_, then) -> replica.log().findByTime(timeMillis, startOffset(), then), done));
+    }
+  }
+
+  private void fromDisk(int maxBytes, ColdReadThrottle.Source source, Consumer<ReadResult> done) {
+    // By the time that its turn comes, the leadership may be over and the log deleted.
+    ColdReadThrottle.Source whileLeading =
+        (bytes, then) -> {
+          if (over) {
+            loop.schedule(0, () -> then.accept(new Read.Gone()));
+          } else {
+            source.read(bytes, then);
+          }
+        };
+    diskReads.begin(
+        then -> coldReads.read(maxBytes, whileLeading, then), read -> done.accept(resultOf(read)));
+  }
+
+  private ReadResult resultOf(Read read) {
+    return switch (read) {
+      case Read.Entries found -> batches(found.entries());
+      case Read.Gone _, Read.Damaged _ -> new ReadResult.Unavailable();
+    };
+  }
+
+  private ReadResult batches(List<Entry> entries) {
+    var batches = new ArrayList<ByteBuffer>(entries.size());
+    for (Entry entry : entries) {
+      if (entry.kind() == Entry.Kind.DATA) {
+        batches.add(Payload.batch(entry.payload()));
+      }
+    }
+    return new ReadResult.Batches(batches, startOffset(), endOffset());
+  }
+
+  @Override
+  public EpochEnd endOfEpoch(int asked) {
+    return replica.state().epochs().endOf(asked, endOffset());
+  }
+
+  @Override
+  public void readIndex(Consumer<Boolean> done) {
+    if (over) {
+      done.accept(false);
+    } else {
+      loop.runOrFail(
+          () ->
+              pendingReadIndexes.addLast(
+                  new PendingReadIndex(replica.raft().requestReadIndex(), done)));
+    }
+  }
+
+  /** Returns whether the round is a new one. */
+  public boolean onReadIndexConfirmed(long round) {
+    boolean advanced = round > confirmedRound && continues();
+    if (advanced) {
+      confirmedRound = round;
+    }
+    return advanced;
+  }
+
+  @Override
+  public void append(ByteBuffer batch, Consumer<Outcome> done) {
+    write(Entry.Kind.DATA, Payload.of(Partitions.NO_PRODUCER, batch), done);
+  }
+
+  @Override
+  public void trimBefore(long offset, Consumer<Outcome> done) {
+    loop.runOrFail(
+        () -> write(Entry.Kind.COMMAND, new PartitionCommand.Trim(offset).encode(), done));
+  }
+
+  private void write(Entry.Kind kind, ByteBuffer payload, Consumer<Outcome> done) {
+    if (over) {
+      done.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));
+      return;
+    }
+    produce.appendInEpoch(appender, epoch, kind, payload, done);
+  }
+
+  @Override
+  public void watch(Runnable watcher) {
+    watchers.add(watcher);
+  }
+
+  @Override
+  public void unwatch(Runnable watcher) {
+    watchers.remove(watcher);
+  }
+
+  public void notifyWaiting() {
+    while (!pendingReadIndexes.isEmpty() && pendingReadIndexes.getFirst().round <= confirmedRound) {
+      pendingReadIndexes.removeFirst().done.accept(true);
+    }
+    if (endOffset() > watchedOffset) {
+      watchedOffset = endOffset();
+      watchers.forEach(Runnable::run);
+    }
+  }
+
+  public void end() {
+    over = true;
+    appender.refuseWithin(epoch);
+    while (!pendingReadIndexes.isEmpty()) {
+      pendingReadIndexes.removeFirst().done.accept(false);
+    }
+    diskReads.giveUpAll();
+    watchers.forEach(Runnable::run);
+    watchers.clear();
+  }
+}

@@ -1,0 +1,316 @@
+package dev.keelson.partition.produce;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.Outcome.Reason;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.PartitionState.SequenceCheck;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.raft.Entry;
+import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's end of a publish: checks its sequence number, appends it, and answers when it has
+ * committed. The answer may come after this node has handed off, as long as the entry survives.
+ */
+public final class LeaderAppender {
+  public static final long TAKE_WHILE_STUCK_NANOS = Nanos.seconds(5);
+
+  private static final long PARK_NANOS = Nanos.millis(200);
+  private static final long WAIT_FOR_SUCCESSOR_NANOS = Nanos.millis(300);
+  private static final int MAX_PARKED = 1024;
+
+  /** What an appender needs from whoever hosts its replica. */
+  public interface Listener {
+    /** The appender now has something to do on its ticks. */
+    void onActivity();
+
+    /** It has an answer ready, and must be given {@link #onCommit} before the cycle ends. */
+    void notifySoon();
+
+    void onAppending(int payloadBytes);
+
+    /** Publishes that wait in the {@link ProduceRouter} may be able to move. */
+    void onMayTakeMore();
+  }
+
+  /** An outcome that is true once the entry now at {@code index} has committed. */
+  private record Waiting(long index, PendingProduce publish, Outcome outcome) {}
+
+  /** A batch that has overtaken its predecessor, as can happen when a client changes nodes. */
+  private record Parked(long key, PendingProduce publish, long untilNanos) {}
+
+  private final Loop loop;
+  private final Store store;
+  private final int self;
+  private final Replica replica;
+  private final Listener listener;
+  private final ArrayDeque<PendingProduce> inbox = new ArrayDeque<>(0);
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
+  private final List<Parked> parked = new ArrayList<>(0);
+  private long ledAtNanos;
+  private long leaderKnownAtNanos;
+  private boolean awaitingReadIndex;
+  private boolean outOfSpace;
+
+  public LeaderAppender(Loop loop, Store store, int self, Replica replica, Listener listener) {
+    this.loop = loop;
+    this.store = store;
+    this.self = self;
+    this.replica = replica;
+    this.listener = listener;
+    leaderKnownAtNanos = loop.nanos();
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  /**
+   * No one partition may fill the store with entries that it cannot commit. Nor may many together,
+   * as they would if each publish that timed out made room for another.
+   */
+  boolean canTake() {
+    return replica.raft().isAccepting()
+        && !replica.awaitsVoters()
+        && replica.raft().stuckNanos() < TAKE_WHILE_STUCK_NANOS
+        && store.roomBytes() > 0
+        && replica.state().uncommittedBytes() < store.capacityBytes() / 8;
+  }
+
+  /** Takes a publish that cannot wait in this node's {@link ProduceRouter}, as soon as possible. */
+  void offer(PendingProduce publish) {
+    listener.onActivity();
+    inbox.addLast(publish);
+    drainInbox();
+  }
+
+  /** Something has changed that may let publishes move. */
+  public void drain() {
+    drainInbox();
+    listener.onMayTakeMore();
+  }
+
+  private void drainInbox() {
+    int leader = replica.leaderNode();
+    if (leader >= 0 && leader != self) {
+      sendAllBack(leader);
+    }
+    while (!inbox.isEmpty() && canTake()) {
+      take(inbox.removeFirst());
+    }
+  }
+
+  /** Only while {@link #canTake()}. */
+  void take(PendingProduce publish) {
+    if (publish.isAnswered()) {
+      return;
+    }
+    if (publish.epoch != PendingProduce.ANY_EPOCH
+        && publish.epoch != replica.state().logEpoch().number()) {
+      publish.refuse(Reason.NO_LEADER);
+    } else if (publish.kind == Entry.Kind.COMMAND) {
+      long offset =
+          PartitionCommand.decode(publish.payload()) instanceof PartitionCommand.Trim trim
+              ? trim.offset()
+              : -1;
+      await(
+          replica.raft().propose(Entry.Kind.COMMAND, 0, 0, publish.payload()),
+          publish,
+          new Outcome.Saved(offset));
+    } else {
+      long key = Payload.producerKey(publish.payload());
+      if (!appendOrAnswer(publish, false)) {
+        park(key, publish);
+      } else if (!parked.isEmpty()) {
+        unpark(key);
+      }
+    }
+  }
+
+  /**
+   * Deals with a batch, unless it is out of sequence. Only a leader that a majority has just
+   * confirmed may say that, as an old one would not know of the batches in between.
+   */
+  private boolean appendOrAnswer(PendingProduce publish, boolean confirmed) {
+    long last = replica.log().lastIndex();
+    switch (replica.state().checkSequence(publish.payload())) {
+      case SequenceCheck.Next _ -> append(publish);
+      case SequenceCheck.Repeat repeat when repeat.saved() ->
+          publish.answer(new Outcome.Duplicate(repeat.offset()));
+      case SequenceCheck.Repeat repeat ->
+          await(last, publish, new Outcome.Duplicate(repeat.offset()));
+      case SequenceCheck.Fenced _ -> publish.refuse(Reason.FENCED);
+      case SequenceCheck.Early(int expected) when confirmed ->
+          await(last, publish, new Outcome.OutOfSequence(expected));
+      case SequenceCheck.Overlap(int expected) ->
+          await(last, publish, new Outcome.OutOfSequence(expected));
+      case SequenceCheck.Early _ -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void append(PendingProduce publish) {
+    if (outOfSpace) {
+      publish.refuse(Reason.DISK_FULL);
+      return;
+    }
+    ByteBuffer payload = publish.payload();
+    long offset = replica.log().endOffset();
+    if (offset != replica.state().logEndOffset()) {
+      throw new AssertionError("broken invariant: the log and the state agree on offsets");
+    }
+    listener.onAppending(payload.remaining());
+    Payload.stamp(payload, offset, replica.state().logEpoch().number());
+    long index =
+        replica
+            .raft()
+            .propose(
+                Entry.Kind.DATA, Payload.records(payload), Payload.timeMillis(payload), payload);
+    await(index, publish, new Outcome.Saved(offset));
+  }
+
+  private void await(long index, PendingProduce publish, Outcome outcome) {
+    listener.onActivity();
+    publish.releasePayload();
+    waiting.addLast(new Waiting(index, publish, outcome));
+    ledAtNanos = loop.nanos();
+    if (index <= replica.log().commitIndex()) {
+      listener.notifySoon();
+    }
+  }
+
+  private void park(long key, PendingProduce publish) {
+    if (parked.size() < MAX_PARKED) {
+      listener.onActivity();
+      parked.add(new Parked(key, publish, loop.nanos() + PARK_NANOS));
+    } else {
+      publish.refuse(Reason.OVERLOADED);
+    }
+  }
+
+  private void unpark(long key) {
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (Parked batch : parked.stream().filter(other -> other.key == key).toList()) {
+        moved |= retry(batch, false);
+      }
+    }
+  }
+
+  private boolean retry(Parked batch, boolean confirmed) {
+    if (!replica.raft().isAccepting() || !parked.remove(batch)) {
+      return false;
+    }
+    if (batch.publish.isAnswered() || appendOrAnswer(batch.publish, confirmed)) {
+      return true;
+    }
+    parked.add(batch);
+    return false;
+  }
+
+  private void reportGaps(LeaderHandle leadership, long nowNanos) {
+    List<Parked> overdue = parked.stream().filter(batch -> nowNanos >= batch.untilNanos).toList();
+    if (!overdue.isEmpty()) {
+      awaitingReadIndex = true;
+      leadership.readIndex(
+          confirmed -> {
+            awaitingReadIndex = false;
+            overdue.forEach(batch -> retry(batch, confirmed));
+          });
+    }
+  }
+
+  public boolean isWaiting() {
+    return !waiting.isEmpty();
+  }
+
+  public void onCommit() {
+    while (!waiting.isEmpty() && waiting.getFirst().index <= replica.log().commitIndex()) {
+      Waiting first = waiting.removeFirst();
+      first.publish.answer(first.outcome);
+    }
+    drain();
+  }
+
+  /** Even an entry that was truncated here may yet commit from another replica's copy. */
+  public void giveUpAfter(long index) {
+    var lost = new ArrayList<PendingProduce>();
+    while (!waiting.isEmpty() && waiting.getLast().index > index) {
+      lost.addFirst(waiting.removeLast().publish);
+    }
+    if (!lost.isEmpty()) {
+      loop.atCycleEnd(() -> lost.forEach(publish -> publish.answer(new Outcome.Unknown())));
+    }
+  }
+
+  /** Refuses what may be appended only in a leadership that has now ended. */
+  public void refuseWithin(int epoch) {
+    List.copyOf(inbox).stream()
+        .filter(publish -> publish.epoch == epoch)
+        .forEach(publish -> publish.refuse(Reason.NO_LEADER));
+  }
+
+  public void setOutOfSpace(boolean value) {
+    outOfSpace = value;
+  }
+
+  public boolean isQuiet() {
+    return waiting.isEmpty() && parked.isEmpty() && inbox.isEmpty() && !outOfSpace;
+  }
+
+  /** A replica sleeps only while it has a leader. */
+  public void onWake() {
+    leaderKnownAtNanos = loop.nanos();
+  }
+
+  /** {@code leadership} is null unless the replica is serving as the leader. */
+  public void tick(@Nullable LeaderHandle leadership) {
+    long nowNanos = loop.nanos();
+    // A successor that holds the entries will say when they commit, however slow the disks.
+    if (replica.raft().isLeader()
+        || (isWaiting() && replica.raft().sharesWithLeader(waiting.getLast().index))) {
+      ledAtNanos = nowNanos;
+    } else if (nowNanos - ledAtNanos > WAIT_FOR_SUCCESSOR_NANOS && isWaiting()) {
+      giveUpAfter(0);
+    }
+    outOfSpace &= replica.raft().isLeader();
+    if (replica.leaderNode() >= 0) {
+      leaderKnownAtNanos = nowNanos;
+    } else if (nowNanos - leaderKnownAtNanos > ProduceRouter.PATIENCE_FOR_LEADER_NANOS) {
+      sendAllBack(-1);
+    }
+    if (!parked.isEmpty() && !awaitingReadIndex && leadership != null) {
+      reportGaps(leadership, nowNanos);
+    }
+    if (!inbox.isEmpty()) {
+      inbox.removeIf(PendingProduce::isAnswered);
+      drainInbox();
+    }
+  }
+
+  public void close() {
+    giveUpAfter(0);
+    sendAllBack(-1);
+  }
+
+  private void sendAllBack(int leader) {
+    if (!parked.isEmpty() || !inbox.isEmpty()) {
+      var all = new ArrayList<>(parked.stream().map(Parked::publish).toList());
+      all.addAll(inbox);
+      parked.clear();
+      inbox.clear();
+      all.forEach(publish -> publish.redirect(leader));
+    }
+  }
+}

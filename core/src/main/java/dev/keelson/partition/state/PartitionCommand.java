@@ -1,0 +1,35 @@
+package dev.keelson.partition.state;
+
+import java.nio.ByteBuffer;
+
+/** A change to a partition's state that adds no messages: the payload of a command entry. */
+public sealed interface PartitionCommand {
+  int ENCODED_BYTES = 1 + Long.BYTES;
+
+  /** Moves the partition's start offset forward. */
+  record Trim(long offset) implements PartitionCommand {}
+
+  /** Forgets all of the partition's producers but the {@code kept} most recent. */
+  record ForgetProducers(int kept) implements PartitionCommand {}
+
+  default ByteBuffer encode() {
+    var out = ByteBuffer.allocate(ENCODED_BYTES);
+    return switch (this) {
+      case Trim(long offset) -> out.put((byte) 0).putLong(offset).flip();
+      case ForgetProducers(int kept) -> out.put((byte) 1).putLong(kept).flip();
+    };
+  }
+
+  /** Leaves the payload's position where it is. */
+  static PartitionCommand decode(ByteBuffer payload) {
+    if (payload.remaining() != ENCODED_BYTES) {
+      throw new IllegalArgumentException("a command has the wrong length");
+    }
+    long argument = payload.getLong(payload.position() + 1);
+    return switch (payload.get(payload.position())) {
+      case 0 -> new Trim(argument);
+      case 1 -> new ForgetProducers(Math.clamp(argument, 0, Integer.MAX_VALUE));
+      default -> throw new IllegalArgumentException("a command is of an unknown kind");
+    };
+  }
+}

@@ -1,0 +1,124 @@
+package dev.keelson.partition.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.partition.Headers;
+import dev.keelson.partition.state.PartitionState.SequenceCheck;
+import dev.keelson.raft.Entry;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Cases that take too many messages or producers for a simulation, or that no simulated client
+ * sends.
+ */
+class PartitionStateTest {
+
+  private static final int BILLION = 1_000_000_000;
+
+  private final PartitionState state = new PartitionState();
+  private long lastIndex;
+
+  @Test
+  void sequenceNumbersWrapAndRetriesFromEitherSideAreKnown() {
+    save(batch(1, 0, 0, BILLION));
+    save(batch(1, 0, BILLION, BILLION));
+    save(batch(1, 0, 2 * BILLION, Integer.MAX_VALUE - 2 * BILLION));
+    save(batch(1, 0, Integer.MAX_VALUE, 3));
+    append(batch(1, 0, 2, 1));
+    long wrap = 1L << 31;
+
+    assertThat(state.checkSequence(batch(1, 0, 3, 1))).isEqualTo(SequenceCheck.NEXT);
+    assertThat(state.checkSequence(batch(1, 0, 2, 1)))
+        .isEqualTo(new SequenceCheck.Repeat(wrap + 2, false));
+    assertThat(state.checkSequence(batch(1, 0, 9, 1))).isEqualTo(new SequenceCheck.Early(3));
+    state.commit(lastIndex);
+    assertThat(state.checkSequence(batch(1, 0, Integer.MAX_VALUE, 3)))
+        .isEqualTo(new SequenceCheck.Repeat(wrap - 1, true));
+  }
+
+  @Test
+  void newEpochFencesTheOldEvenIfThatHadJustWrappedToZero() {
+    save(batch(1, 0, 0, Integer.MAX_VALUE));
+    save(batch(1, 0, Integer.MAX_VALUE, 1));
+    save(batch(1, 1, 0, 1));
+
+    assertThat(state.checkSequence(batch(1, 0, 1, 1))).isEqualTo(new SequenceCheck.Fenced());
+  }
+
+  @Test
+  void sequenceNumberFarBeyondAProducersFewIsNoDuplicate() {
+    save(batch(1, 0, 0, 5));
+
+    assertThat(state.checkSequence(batch(1, 0, Integer.MAX_VALUE, 1)))
+        .isEqualTo(new SequenceCheck.Early(5));
+  }
+
+  @Test
+  void retryThatIsCutDifferentlyIsSavedOnlyWhenAllOfItIs() {
+    save(batch(1, 0, 0, 2));
+    append(batch(1, 0, 2, 2));
+
+    assertThat(state.checkSequence(batch(1, 0, 1, 2)))
+        .isEqualTo(new SequenceCheck.Repeat(1, false));
+    assertThat(state.checkSequence(batch(1, 0, 3, 2))).isEqualTo(new SequenceCheck.Overlap(4));
+  }
+
+  @Test
+  void producerThatWroteLongestAgoIsForgottenFirst() {
+    save(batch(1, 0, 0, 1));
+    for (int other = 2; other <= ProducerStates.REMEMBERED * 11 / 10; other++) {
+      save(batch(other, 0, 0, 1));
+      if (other == ProducerStates.REMEMBERED) {
+        save(batch(1, 0, 1, 1));
+      }
+    }
+
+    assertThat(state.checkSequence(batch(1, 0, 0, 1))).isEqualTo(new SequenceCheck.Repeat(0, true));
+    assertThat(state.checkSequence(batch(2, 0, 1, 1))).isEqualTo(new SequenceCheck.Early(0));
+    assertThat(state.producerCount()).isGreaterThanOrEqualTo(ProducerStates.REMEMBERED);
+  }
+
+  @Test
+  void trimNeverMovesTheStartBackNorBeyondTheEnd() {
+    save(batch(1, 0, 0, 10));
+
+    assertThat(startAfterTrimBefore(6)).isEqualTo(6);
+    assertThat(startAfterTrimBefore(3)).isEqualTo(6);
+    assertThat(startAfterTrimBefore(99)).isEqualTo(10);
+  }
+
+  @Test
+  void truncatedEntriesLeaveNothingBehind() {
+    append(batch(1, 0, 0, 1));
+    append(Entry.Kind.COMMAND, 0, new PartitionCommand.ForgetProducers(0).encode());
+
+    state.truncateAfter(0);
+
+    assertThat(state.isForgetting()).isFalse();
+    assertThat(state.uncommittedBytes()).isZero();
+  }
+
+  private long startAfterTrimBefore(long offset) {
+    append(Entry.Kind.COMMAND, 0, new PartitionCommand.Trim(offset).encode());
+    state.commit(lastIndex);
+    return state.startOffset();
+  }
+
+  private void save(ByteBuffer payload) {
+    append(payload);
+    state.commit(lastIndex);
+  }
+
+  private void append(ByteBuffer payload) {
+    append(Entry.Kind.DATA, Payload.records(payload), payload);
+  }
+
+  private void append(Entry.Kind kind, int records, ByteBuffer payload) {
+    state.appended(new Entry(++lastIndex, 1, kind, records, 0, payload));
+  }
+
+  private static ByteBuffer batch(long producer, int epoch, int sequence, int records) {
+    return Payload.of(producer, Headers.batch(producer, epoch, sequence, records));
+  }
+}

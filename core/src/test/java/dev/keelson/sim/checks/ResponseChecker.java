@@ -1,0 +1,325 @@
+package dev.keelson.sim.checks;
+
+import static dev.keelson.sim.checks.Invariant.DUPLICATE_MEANS_STORED;
+import static dev.keelson.sim.checks.Invariant.EPOCHS_NEVER_FALL;
+import static dev.keelson.sim.checks.Invariant.GAP_FREE_PREFIX;
+import static dev.keelson.sim.checks.Invariant.NOTHING_VANISHES;
+import static dev.keelson.sim.checks.Invariant.NO_DUPLICATE;
+import static dev.keelson.sim.checks.Invariant.PRODUCER_ORDER;
+import static dev.keelson.sim.checks.Invariant.REFUSED_MEANS_NOT_STORED;
+import static dev.keelson.sim.checks.Invariant.SAVED_MEANS_COMMITTED;
+import static dev.keelson.sim.checks.Invariant.SEQUENCE_ADVICE_IS_TRUE;
+
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Outcome;
+import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.raft.Entry;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.clients.Publish;
+import dev.keelson.sim.clients.Publish.Sequence;
+import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.sim.network.SimNetwork;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what clients are told about one partition against what is committed at that instant. */
+public final class ResponseChecker {
+  private final PartitionHistory partition;
+  private final Map<Sequence, Publish> stored = new HashMap<>();
+
+  /** The sequence number that each producer must store next. */
+  private final Map<Long, Sequence> next = new HashMap<>();
+
+  private final Map<Long, Publish> lastSavedVia = new HashMap<>();
+  private final Map<Integer, Long> newestSavedSentNanos = new HashMap<>();
+  private final Map<Integer, Long> newestLargeSavedSentNanos = new HashMap<>();
+  private final Map<Long, Integer> highestEpochSent = new HashMap<>();
+  private final Map<Integer, Integer> leaderByEpoch = new HashMap<>();
+  private final TreeMap<Long, Integer> epochByTerm = new TreeMap<>();
+  private long trimmedBelow;
+  private long longestLogBytes;
+  private long retentionBytes = Long.MAX_VALUE;
+
+  ResponseChecker(PartitionHistory partition) {
+    this.partition = partition;
+  }
+
+  public long endOffset() {
+    return partition.lastCommitted().endOffset;
+  }
+
+  /** A leader has written a new entry. */
+  void written(WrittenEntry written, ByteBuffer payload) {
+    longestLogBytes = Math.max(longestLogBytes, written.endBytes);
+    if (written.kind == Entry.Kind.COMMAND
+        && PartitionCommand.decode(payload) instanceof PartitionCommand.Trim trim) {
+      trimmedBelow = Math.max(trimmedBelow, trim.offset());
+    }
+  }
+
+  /** From now on, retention may drop all but the newest {@code bytes}. */
+  void mayKeepOnly(long bytes) {
+    retentionBytes = Math.min(retentionBytes, bytes);
+  }
+
+  public void sent(Publish publish) {
+    if (publish.sequence != null) {
+      highestEpochSent.merge(publish.sequence.producer(), publish.sequence.epoch(), Math::max);
+      publish.savedBefore = savedInEpoch(publish.sequence);
+    }
+  }
+
+  void committed(WrittenEntry entry) {
+    Publish publish = entry.publish;
+    if (publish == null) {
+      return;
+    }
+    Sequence sequence = publish.sequence;
+    if (publish.storedAt >= 0 || (sequence != null && stored.containsKey(sequence))) {
+      throw NO_DUPLICATE.broken("%s of %s was stored before".formatted(entry, partition));
+    }
+    if (isRefusal(publish.outcome()) || !publish.partition.equals(partition)) {
+      throw REFUSED_MEANS_NOT_STORED.broken(
+          "%s of %s was answered with %s".formatted(entry, partition, publish.outcome()));
+    }
+    publish.storedAt = entry.firstOffset();
+    requireNoGapBefore(publish);
+    if (sequence != null) {
+      Sequence expected = next.get(sequence.producer());
+      if (sequence.first() != savedInEpoch(sequence)
+          || (expected != null && sequence.epoch() < expected.epoch())) {
+        throw PRODUCER_ORDER.broken(
+            "%s of %s comes where %s should".formatted(entry, partition, expected));
+      }
+      stored.put(sequence, publish);
+      next.put(
+          sequence.producer(),
+          new Sequence(sequence.producer(), sequence.epoch(), sequence.first() + publish.records));
+    }
+  }
+
+  /** A recovery has taken back the last committed entry. */
+  void givenUp(WrittenEntry entry) {
+    lastSavedVia.clear();
+    Publish publish = entry.publish;
+    if (publish != null) {
+      publish.storedAt = -1;
+      if (publish.sequence != null) {
+        stored.remove(publish.sequence);
+        next.put(publish.sequence.producer(), publish.sequence);
+      }
+    }
+  }
+
+  private void requireNoGapBefore(Publish publish) {
+    Publish earlier = publish.appendedAfter;
+    while (earlier != null && isRefusal(earlier.outcome())) {
+      earlier = earlier.appendedAfter;
+    }
+    if (earlier != null && earlier.storedAt < 0) {
+      throw Invariant.LEADERSHIP_LEAVES_NO_GAP.broken(
+          "%s is in %s, but not %s, which got %s"
+              .formatted(publish, partition, earlier, earlier.outcome()));
+    }
+  }
+
+  private void requireCallOrder(Publish saved) {
+    Publish other = lastSavedVia.put(saved.via, saved);
+    if (other != null && (other.id < saved.id) != (other.storedAt < saved.storedAt)) {
+      throw Invariant.CALLS_KEEP_THEIR_ORDER.broken(
+          "%s has %s at %d and %s at %d"
+              .formatted(partition, other, other.storedAt, saved, saved.storedAt));
+    }
+  }
+
+  /**
+   * Whether the node has said that a batch which was sent since then is saved.
+   *
+   * @param large whether to count only batches that do not fit in one packet
+   */
+  boolean hasSavedThrough(SimNode node, long sinceNanos, boolean large) {
+    var newest = large ? newestLargeSavedSentNanos : newestSavedSentNanos;
+    return newest.getOrDefault(node.id(), -1L) >= sinceNanos;
+  }
+
+  public void check(SimNode node, Publish publish, Outcome outcome) {
+    if (publish.sequence == null && publish.via > 0 && publish.storedAt >= 0 && publish.isSaved()) {
+      requireCallOrder(publish);
+    }
+    Sequence sequence = publish.sequence;
+    Publish original = sequence == null ? publish : stored.get(sequence);
+    long storedAt = original == null ? -1 : original.storedAt;
+    if (original != null && publish.isSaved()) {
+      newestSavedSentNanos.merge(node.id(), original.sentNanos(), Math::max);
+      if (original.sizeBytes > SimNetwork.MTU_BYTES) {
+        newestLargeSavedSentNanos.merge(node.id(), original.sentNanos(), Math::max);
+      }
+    }
+    Invariant broken =
+        switch (outcome) {
+          case Outcome.Saved(long offset) ->
+              storedAt >= 0 && offset == storedAt ? null : SAVED_MEANS_COMMITTED;
+          case Outcome.Duplicate(long offset, _) ->
+              sequence != null && storedAt >= 0 && (offset == storedAt || offset == -1)
+                  ? null
+                  : DUPLICATE_MEANS_STORED;
+          case Outcome.OutOfSequence(int expected) ->
+              sequence != null && isTrueAdvice(publish, sequence, expected)
+                  ? null
+                  : SEQUENCE_ADVICE_IS_TRUE;
+          case Outcome.Refused(Outcome.Reason reason) ->
+              reason != Outcome.Reason.FENCED || (sequence != null && isSuperseded(sequence))
+                  ? null
+                  : SEQUENCE_ADVICE_IS_TRUE;
+          case Outcome.Unknown _ -> null;
+        };
+    if (isRefusal(outcome) && publish.storedAt >= 0) {
+      broken = REFUSED_MEANS_NOT_STORED;
+    }
+    if (broken != null) {
+      throw broken.broken(
+          "%s to %s was answered with %s; it is stored at %d, and its producer is at %s"
+              .formatted(
+                  publish,
+                  partition,
+                  outcome,
+                  storedAt,
+                  sequence == null ? null : next.get(sequence.producer())));
+    }
+  }
+
+  /**
+   * The sequence number that a refusal says is expected must have been the right one at some
+   * instant between the request and its answer.
+   */
+  private boolean isTrueAdvice(Publish publish, Sequence sequence, int expected) {
+    return expected < sequence.first()
+        && expected >= publish.savedBefore
+        && (expected <= savedInEpoch(sequence) || isSuperseded(sequence));
+  }
+
+  private boolean isSuperseded(Sequence sequence) {
+    return highestEpochSent.getOrDefault(sequence.producer(), 0) > sequence.epoch();
+  }
+
+  private int savedInEpoch(Sequence sequence) {
+    Sequence expected = next.get(sequence.producer());
+    return expected != null && expected.epoch() == sequence.epoch() ? expected.first() : 0;
+  }
+
+  private static boolean isRefusal(@Nullable Outcome outcome) {
+    return outcome instanceof Outcome.Refused || outcome instanceof Outcome.OutOfSequence;
+  }
+
+  /** {@code endAtCall} is where the partition ended when the read was asked for. */
+  public void checkRead(long offset, long endAtCall, ReadResult result) {
+    switch (result) {
+      case ReadResult.Batches(var batches, long startOffset, long endOffset) -> {
+        checkRange(startOffset, endOffset);
+        long nextOffset = offset;
+        for (ByteBuffer batch : batches) {
+          nextOffset = checkBatch(nextOffset, batch);
+        }
+      }
+      case ReadResult.OutOfRange(long startOffset, long endOffset) -> {
+        checkRange(startOffset, endOffset);
+        if (offset >= startOffset && offset <= endAtCall) {
+          throw NOTHING_VANISHES.broken(
+              "offset %d of %s, which ends at %d, got %s"
+                  .formatted(offset, partition, endAtCall, result));
+        }
+      }
+      case ReadResult.Unavailable _ -> {}
+    }
+  }
+
+  /** A search by time must skip no batch that is late enough and still kept. */
+  public void checkSearch(long timeMillis, long endAtCall, ReadResult result) {
+    if (result instanceof ReadResult.Batches(var batches, long startOffset, _)) {
+      long found = batches.isEmpty() ? endAtCall : SimBatches.offsetOf(batches.getFirst());
+      checkRead(found, endAtCall, result);
+      for (long offset = startOffset;
+          offset < found;
+          offset = partition.holding(offset).endOffset) {
+        if (partition.holding(offset).timeMillis >= timeMillis) {
+          throw NOTHING_VANISHES.broken(
+              "a search of %s by time finds %d, and skips %d".formatted(partition, found, offset));
+        }
+      }
+    }
+  }
+
+  private long checkBatch(long offset, ByteBuffer batch) {
+    WrittenEntry entry = partition.holding(offset);
+    if (offset >= endOffset()
+        || SimBatches.offsetOf(batch) != entry.firstOffset()
+        || (entry.publish != null && entry.publish.checksum != SimBatches.checksum(batch))) {
+      throw GAP_FREE_PREFIX.broken(
+          "offset %d of %s is in %s, but the batch read differs, and says that it is at %d"
+              .formatted(offset, partition, entry, SimBatches.offsetOf(batch)));
+    }
+    checkEpoch(entry.term, SimBatches.epochOf(batch));
+    return entry.endOffset;
+  }
+
+  private void checkRange(long startOffset, long endOffset) {
+    if (endOffset > endOffset() || startOffset > endOffset) {
+      throw GAP_FREE_PREFIX.broken(
+          "%s ends at %d, but was said to span %d to %d"
+              .formatted(partition, endOffset(), startOffset, endOffset));
+    }
+    // As in Kafka, what is not yet committed counts towards a limit on size.
+    if (startOffset > trimmedBelow
+        && longestLogBytes - partition.holding(startOffset - 1).endBytes < retentionBytes) {
+      throw NOTHING_VANISHES.broken("%s was said to start at %d".formatted(partition, startOffset));
+    }
+  }
+
+  /** A leadership begins inside the commit of its leader's first entry. */
+  public void leadershipBegan(SimNode node, LeaderHandle leadership, long term) {
+    Integer leader = leaderByEpoch.putIfAbsent(leadership.epoch(), node.id());
+    if (leader != null && leader != node.id()) {
+      throw EPOCHS_NEVER_FALL.broken(
+          "n%d and %s both led epoch %d of %s"
+              .formatted(leader, node, leadership.epoch(), partition));
+    }
+    checkEpoch(term, leadership.epoch());
+  }
+
+  /** A consumer that has read up to some offset must be told exactly where that epoch ended. */
+  public void checkEndOfEpoch(LeaderHandle leadership, long offset) {
+    Integer epoch =
+        offset < leadership.endOffset() ? epochByTerm.get(partition.holding(offset).term) : null;
+    if (epoch == null) {
+      return;
+    }
+    LeaderHandle.EpochEnd end = leadership.endOfEpoch(epoch);
+    long endOffset = end.endOffset();
+    int last = epochByTerm.getOrDefault(partition.holding(endOffset - 1).term, epoch);
+    int following =
+        endOffset < leadership.endOffset()
+            ? epochByTerm.getOrDefault(partition.holding(endOffset).term, Integer.MAX_VALUE)
+            : Integer.MAX_VALUE;
+    if (end.epoch() != epoch || endOffset <= offset || last != epoch || following <= epoch) {
+      throw EPOCHS_NEVER_FALL.broken(
+          "offset %d of %s is in epoch %d, whose end is given as %s"
+              .formatted(offset, partition, epoch, end));
+    }
+  }
+
+  private void checkEpoch(long term, int epoch) {
+    var before = epochByTerm.floorEntry(term);
+    var after = epochByTerm.ceilingEntry(term);
+    if ((before != null && before.getValue() > epoch)
+        || (after != null && after.getValue() < epoch)) {
+      throw EPOCHS_NEVER_FALL.broken(
+          "term %d of %s has epoch %d, between %s and %s"
+              .formatted(term, partition, epoch, before, after));
+    }
+    epochByTerm.put(term, epoch);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.keelson.bench.load;
+
+import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.ClientSettings;
+import dev.keelson.security.client.ClientAccess;
+import dev.keelson.security.client.ScramClient;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections that carry length-prefixed frames, on the best transport that there is. */
+final class Sockets {
+  private static final int MAX_FRAME_BYTES = 128 << 20;
+  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
+  private final List<InetSocketAddress> sources;
+  private final @Nullable SslContext tls;
+  private final @Nullable ScramClient scram;
+
+  Sockets(ClientSettings clients) throws SSLException {
+    sources = clients.sourceAddresses().stream().map(a -> new InetSocketAddress(a, 0)).toList();
+    ClientAccess access = clients.access();
+    tls = access == null ? null : tls(access.authorityFile());
+    scram = access == null ? null : new ScramClient(access);
+  }
+
+  private static SslContext tls(@Nullable Path authorityFile) throws SSLException {
+    var builder = SslContextBuilder.forClient();
+    return (authorityFile == null ? builder : builder.trustManager(authorityFile.toFile())).build();
+  }
+
+  /** Null if connections do not sign in. */
+  @Nullable ScramClient scram() {
+    return scram;
+  }
+
+  static EventLoopGroup eventLoops(int threads) {
+    return new MultiThreadIoEventLoopGroup(
+        threads,
+        new DefaultThreadFactory("bench", true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  static Class<? extends ServerChannel> serverChannel() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** The handler is given each frame without its length. */
+  ChannelFuture connect(EventLoop loop, Broker broker, ChannelHandler handler) {
+    var bootstrap =
+        new Bootstrap()
+            .group(loop)
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (tls != null) {
+                      channel
+                          .pipeline()
+                          .addLast(tls.newHandler(channel.alloc(), broker.host(), broker.port()));
+                    }
+                    channel
+                        .pipeline()
+                        .addLast(new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, 4, 0, 4))
+                        .addLast(handler);
+                  }
+                });
+    if (!sources.isEmpty()) {
+      bootstrap.localAddress(sources.get(ThreadLocalRandom.current().nextInt(sources.size())));
+    }
+    return bootstrap.connect(broker.host(), broker.port());
+  }
+}

@@ -1,0 +1,90 @@
+package dev.keelson.cli;
+
+import dev.keelson.command.CommandFailure;
+import dev.keelson.security.StoredAccounts;
+import dev.keelson.security.setup.Keyring;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "secure",
+    description = {
+      "Make the certificates and the first administrator for a cluster.",
+      "Run it again, with the same folder, to add a node or renew a certificate."
+    })
+final class SecureCommand implements Callable<Integer> {
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      description = "Where they go (default: ${DEFAULT-VALUE}).")
+  Path folder = Path.of("keelson-secrets");
+
+  @Option(
+      names = "--admin",
+      paramLabel = "NAME",
+      description = "The administrator (default: ${DEFAULT-VALUE}).")
+  String administrator = "admin";
+
+  @Parameters(
+      paramLabel = "HOST",
+      arity = "1..*",
+      description =
+          "Each node's name or address, as clients know it. Join one node's names with commas.")
+  List<String> nodes = List.of();
+
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  @Override
+  public Integer call() throws IOException, GeneralSecurityException {
+    if (!StoredAccounts.isUserName(administrator)) {
+      throw new CommandFailure(StoredAccounts.USER_NAME_RULE);
+    }
+    List<List<String>> hostsByNode = nodes.stream().map(SecureCommand::hosts).toList();
+    PrintWriter out = spec.commandLine().getOut();
+    var keyring = new Keyring(folder);
+    if (!keyring.exists()) {
+      keyring.create(administrator);
+      out.printf("Made a certificate authority, and the user %s.%n%n", administrator);
+    }
+    out.println("Copy each folder to its node, and start that with --security FOLDER:");
+    for (List<String> hosts : hostsByNode) {
+      out.println("  " + keyring.issueNode(hosts));
+    }
+    out.printf(
+        """
+
+        Give every client:      %s
+        Act as administrator:   export KEELSON_CONFIG=%s
+          with Kafka's tools:   --command-config %s
+          in the console:       the password is in %s
+        Then add a user:        keelson user add scanner --write 'scans-*'
+
+        Keep the rest private: whoever has ca.key can make a node.
+        """,
+        keyring.authorityFile(),
+        keyring.commandSettings(),
+        keyring.kafkaSettings(),
+        keyring.passwordFile());
+    return 0;
+  }
+
+  private static List<String> hosts(String node) {
+    List<String> hosts = List.of(node.split(",", -1));
+    for (String host : hosts) {
+      if (!host.matches("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]*|[0-9A-Fa-f]*(:[0-9A-Fa-f]*){2,7}")) {
+        throw new CommandFailure(
+            "'" + host + "' is not a host. Give a name or address, and no port.");
+      }
+    }
+    return hosts;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.keelson.security.setup;
+
+import dev.keelson.security.NodeTrust;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/** A cluster's own certificate authority. */
+public record Authority(X509Certificate certificate, PrivateKey key) {
+  /** A certificate and its key. */
+  public record Issued(X509Certificate certificate, PrivateKey key) {}
+
+  private static final Duration OWN_LIFE = Duration.ofDays(20 * 365);
+
+  /** The longest that Apple's systems accept. */
+  private static final Duration ISSUED_LIFE = Duration.ofDays(824);
+
+  private static final Duration CLOCK_SKEW = Duration.ofHours(12);
+
+  public static Authority create() throws GeneralSecurityException, IOException {
+    KeyPair keys = newKeys();
+    var name = new X500Principal("CN=Keelson cluster " + serialNumber().toString(36));
+    var draft =
+        draft(name, name, keys, OWN_LIFE)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
+  }
+
+  /** {@code names} are hosts, IP addresses and, for a node, {@link NodeTrust#MARK}. */
+  public Issued issue(List<String> names) throws GeneralSecurityException, IOException {
+    KeyPair keys = newKeys();
+    var subject = new X500Principal("CN=Keelson node");
+    var purposes =
+        Stream.of(KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth)
+            .toArray(KeyPurposeId[]::new);
+    var aliases = names.stream().map(Authority::alias).toArray(GeneralName[]::new);
+    var signer =
+        new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey());
+    var draft =
+        draft(certificate.getSubjectX500Principal(), subject, keys, ISSUED_LIFE)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+            .addExtension(Extension.authorityKeyIdentifier, false, signer)
+            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(aliases));
+    return new Issued(sign(draft, key), keys.getPrivate());
+  }
+
+  private static GeneralName alias(String name) {
+    if (name.equals(NodeTrust.MARK)) {
+      return new GeneralName(GeneralName.uniformResourceIdentifier, name);
+    }
+    return new GeneralName(
+        IPAddress.isValid(name) ? GeneralName.iPAddress : GeneralName.dNSName, name);
+  }
+
+  private static X509v3CertificateBuilder draft(
+      X500Principal issuer, X500Principal subject, KeyPair keys, Duration life)
+      throws GeneralSecurityException, IOException {
+    Instant from = Instant.now().minus(CLOCK_SKEW);
+    return new JcaX509v3CertificateBuilder(
+            issuer,
+            serialNumber(),
+            Date.from(from),
+            Date.from(from.plus(life)),
+            subject,
+            keys.getPublic())
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+  }
+
+  private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
+      throws GeneralSecurityException {
+    try {
+      var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(key);
+      return new JcaX509CertificateConverter().getCertificate(draft.build(signer));
+    } catch (OperatorCreationException e) {
+      throw new GeneralSecurityException(e);
+    }
+  }
+
+  /** P-256 signs many times faster than RSA, and every client knows it. */
+  private static KeyPair newKeys() throws GeneralSecurityException {
+    var generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator.generateKeyPair();
+  }
+
+  private static BigInteger serialNumber() {
+    return new BigInteger(96, new SecureRandom());
+  }
+}

@@ -1,0 +1,230 @@
+package dev.keelson;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** Holds the code to the layout in docs/architecture.md. */
+class ArchitectureTest {
+  private static final String ROOT = "dev.keelson.";
+
+  private static final String TOOLS =
+      """
+      cli cli.bench cli.common
+      demo
+      bench bench.load bench.audit bench.job bench.plot bench.result
+      local
+      http.client
+      security.setup
+      security.client
+      """;
+
+  private static final String SERVER =
+      """
+      command
+      node node.net node.memory
+      kafka kafka.admin kafka.fetch kafka.groups kafka.produce kafka.routing kafka.security
+        kafka.network kafka.budget
+      http http.routes http.network
+      metrics
+      status
+      security
+      boot
+      """;
+
+  private static final String CORE =
+      """
+      core
+      group group.state
+      cluster.member cluster.recovery cluster.controller cluster.gossip cluster.placement
+        cluster cluster.metadata
+      record
+      partition.host partition.fetch partition.leadership partition.produce
+        partition.replication partition.replica partition.state partition
+      peer.node peer.identity peer.transport peer peer.health
+      store.engine store.checkpoint store.log store.wal store.segment store.disk store
+      raft
+      loop
+      logging
+      os
+      """;
+
+  /**
+   * Every package, from the top down. A package may use only those that are named after it, so no
+   * cycle between packages is possible.
+   */
+  private static final List<String> LAYERS = List.of((TOOLS + SERVER + CORE).split("\\s+"));
+
+  private static final int MAX_CLASSES_IN_A_CYCLE = 6;
+  private static final int MAX_CLASSES_IN_A_PACKAGE = 20;
+
+  /** What the simulator runs: all of the core module but the log's writer and the calls to C. */
+  private static final String[] SIMULATED =
+      packages("core", "group", "cluster", "record", "partition", "peer", "store", "raft", "loop");
+
+  /** The store's real files and threads, which the simulator replaces. */
+  private static final String REAL_DISK =
+      "dev\\.keelson\\.store\\.disk\\.(FileDisk|FileIdentity|PacedWriteback|DiskThreads|FaultyDisk).*";
+
+  /**
+   * Wraps work for an executor that it is given in a {@code FutureTask}, to be able to cancel it.
+   */
+  private static final String BATCH_VALIDATOR = "dev\\.keelson\\.record\\.BatchValidator.*";
+
+  private static final String THREADS_AND_IO =
+      "java\\.lang\\.Thread(\\$.*)?|java\\.util\\.(Timer|Random)|java\\.security\\.SecureRandom"
+          + "|java\\.util\\.concurrent\\.(?!TimeUnit$|Executor$|CopyOnWrite|ConcurrentLinkedQueue$).*"
+          + "|java\\.net\\..*|java\\.nio\\.channels\\..*|java\\.nio\\.file\\.Files"
+          + "|java\\.io\\.(File(In|Out)putStream|File|RandomAccessFile)|io\\.netty\\.channel\\..*";
+
+  private static final String CLOCKS_AND_DICE =
+      "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode)\\(.*"
+          + "|java\\.time\\.\\w+\\.(now|system\\w*)\\(.*"
+          + "|java\\.lang\\.Math\\.random\\(\\)|java\\.util\\.UUID\\.randomUUID\\(\\)";
+
+  private static final JavaClasses CODE =
+      new ClassFileImporter()
+          .withImportOption(
+              place -> !place.contains("/test-classes/") && !place.contains("-tests.jar"))
+          .importPackages("dev.keelson");
+
+  /** For each top-level class, the others that it or its nested classes use. */
+  private static final Map<JavaClass, Set<JavaClass>> USES = usesByTopLevelClass();
+
+  @Test
+  void importsPointDown() {
+    var upward = new TreeSet<String>();
+    USES.forEach(
+        (user, used) ->
+            used.stream()
+                .filter(type -> layer(type) < layer(user))
+                .forEach(type -> upward.add(user.getName() + " uses " + type.getName())));
+
+    assertThat(upward).isEmpty();
+  }
+
+  @Test
+  void theLayersNameEveryPackageOnce() {
+    var packages = USES.keySet().stream().map(ArchitectureTest::packageOf).distinct().toList();
+
+    assertThat(LAYERS).containsExactlyInAnyOrderElementsOf(packages);
+  }
+
+  /** Raft's roles are exempt: each hands over to the others, as in the paper's figure 4. */
+  @Test
+  void cyclesOfClassesAreSmall() {
+    Map<JavaClass, Set<JavaClass>> reach =
+        USES.keySet().stream().collect(toMap(type -> type, ArchitectureTest::reachableFrom));
+    var largeCycles =
+        USES.keySet().stream()
+            .filter(type -> !packageOf(type).equals("raft"))
+            .map(
+                type ->
+                    reach.get(type).stream()
+                        .filter(other -> reach.get(other).contains(type))
+                        .map(JavaClass::getSimpleName)
+                        .sorted()
+                        .toList())
+            .filter(cycle -> cycle.size() > MAX_CLASSES_IN_A_CYCLE)
+            .distinct();
+
+    assertThat(largeCycles).isEmpty();
+  }
+
+  @Test
+  void aPackageCanBeTakenInAtAGlance() {
+    var sizes = USES.keySet().stream().collect(groupingBy(ArchitectureTest::packageOf, counting()));
+
+    assertThat(sizes.entrySet()).noneMatch(size -> size.getValue() > MAX_CLASSES_IN_A_PACKAGE);
+  }
+
+  @Test
+  void noTwoTopLevelClassesShareAName() {
+    assertThat(USES.keySet().stream().map(JavaClass::getSimpleName)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void raftUsesNoLibraryAndNoOtherLayer() {
+    classes()
+        .that()
+        .resideInAPackage("dev.keelson.raft..")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(
+            "dev.keelson.raft..", "java.lang..", "java.util..", "java.nio", "org.jspecify..")
+        .check(CODE);
+  }
+
+  @Test
+  void simulatedCodeHasNoThreadClockSocketOrFileOfItsOwn() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(SIMULATED)
+        .and()
+        .haveNameNotMatching(REAL_DISK + "|" + BATCH_VALIDATOR)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(THREADS_AND_IO)
+        .orShould()
+        .accessTargetWhere(
+            describe(
+                "it reads a clock or draws at random",
+                access -> access.getTarget().getFullName().matches(CLOCKS_AND_DICE)))
+        .check(CODE);
+  }
+
+  private static Map<JavaClass, Set<JavaClass>> usesByTopLevelClass() {
+    var uses = new HashMap<JavaClass, Set<JavaClass>>();
+    for (JavaClass type : CODE) {
+      if (!type.getSimpleName().equals("package-info")) {
+        Set<JavaClass> used = uses.computeIfAbsent(topLevel(type), _ -> new HashSet<>());
+        type.getDirectDependenciesFromSelf().stream()
+            .map(use -> topLevel(use.getTargetClass().getBaseComponentType()))
+            .filter(target -> target.getPackageName().startsWith(ROOT))
+            .forEach(used::add);
+      }
+    }
+    return uses;
+  }
+
+  private static Set<JavaClass> reachableFrom(JavaClass start) {
+    var reached = new HashSet<>(Set.of(start));
+    var unvisited = new ArrayDeque<>(reached);
+    while (!unvisited.isEmpty()) {
+      USES.get(unvisited.remove()).stream().filter(reached::add).forEach(unvisited::add);
+    }
+    return reached;
+  }
+
+  private static JavaClass topLevel(JavaClass type) {
+    return type.getEnclosingClass().map(ArchitectureTest::topLevel).orElse(type);
+  }
+
+  private static String packageOf(JavaClass type) {
+    return type.getPackageName().substring(ROOT.length());
+  }
+
+  private static int layer(JavaClass type) {
+    return LAYERS.indexOf(packageOf(type));
+  }
+
+  private static String[] packages(String... names) {
+    return List.of(names).stream().map(name -> ROOT + name + "..").toArray(String[]::new);
+  }
+}

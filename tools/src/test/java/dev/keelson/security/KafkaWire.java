@@ -1,0 +1,86 @@
+package dev.keelson.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.peer.Address;
+import dev.keelson.security.client.ClientAccess;
+import dev.keelson.security.client.ScramClient;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** A TLS connection on which a test can send any Kafka request at any stage of signing in. */
+final class KafkaWire implements AutoCloseable {
+  static final int HANG_MILLIS = 60_000;
+
+  private final Socket socket;
+  private final ClientAccess access;
+
+  KafkaWire(Address node, ClientAccess access) throws IOException {
+    this.access = access;
+    socket = access.sslContext().getSocketFactory().createSocket(node.host(), node.port());
+    socket.setSoTimeout(HANG_MILLIS);
+    socket.setTcpNoDelay(true);
+  }
+
+  static KafkaWire signedIn(Address node, ClientAccess access) throws IOException {
+    var wire = new KafkaWire(node, access);
+    assertThat(wire.signIn().errorCode()).as("%s signs in", access).isZero();
+    return wire;
+  }
+
+  /** Goes as far as the server's challenge. */
+  byte[] challenge(byte[] firstMessage) throws IOException {
+    call(new SaslHandshakeRequestData().setMechanism(ClientAccess.MECHANISM), 1);
+    return prove(firstMessage).authBytes();
+  }
+
+  SaslAuthenticateResponseData signIn() throws IOException {
+    var scram = new ScramClient(access);
+    byte[] first = scram.firstMessage();
+    return prove(scram.finalMessage(first, challenge(first)));
+  }
+
+  SaslAuthenticateResponseData prove(byte[] message) throws IOException {
+    return (SaslAuthenticateResponseData)
+        call(new SaslAuthenticateRequestData().setAuthBytes(message), 2);
+  }
+
+  ApiMessage call(ApiMessage request) throws IOException {
+    return call(request, request.lowestSupportedVersion());
+  }
+
+  /** Throws if the node closes the connection instead of answering. */
+  ApiMessage call(ApiMessage request, int version) throws IOException {
+    ApiKeys api = ApiKeys.forId(request.apiKey());
+    var header =
+        new RequestHeaderData().setRequestApiKey(api.id).setRequestApiVersion((short) version);
+    ByteBuffer body =
+        RequestUtils.serialize(
+            header, api.requestHeaderVersion((short) version), request, (short) version);
+    var frame = ByteBuffer.allocate(Integer.BYTES + body.remaining());
+    socket.getOutputStream().write(frame.putInt(body.remaining()).put(body).array());
+
+    var in = new DataInputStream(socket.getInputStream());
+    var answer = new ByteBufferAccessor(ByteBuffer.wrap(in.readNBytes(in.readInt())));
+    new ResponseHeaderData().read(answer, api.responseHeaderVersion((short) version));
+    ApiMessage response = api.messageType.newResponse();
+    response.read(answer, (short) version);
+    return response;
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}
