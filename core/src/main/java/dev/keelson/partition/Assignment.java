@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Where the controller wants a partition's replicas. The partition's own leader gets it there, one
- * safe change of membership at a time.
+ * Where the controller wants a partition's replicas. The partition's own leader changes the Raft
+ * membership to match, one safe step at a time.
  *
  * @param version the metadata version at which {@code slots} last changed
  * @param slots the replicas wanted; the first is the preferred leader
@@ -13,7 +13,8 @@ import java.util.stream.Stream;
  * @param initialVoters the partition's first voters; see {@link ReplicaSlot#member}
  * @param retentionMillis how long messages are kept, or -1 for no limit
  * @param retentionBytes how much is kept, or -1 for no limit
- * @param recovery after one, {@code initialVoters} are the first voters since then
+ * @param recovery the last recovery from a lost majority. After a recovery, {@code initialVoters}
+ *     are the voters with which the partition started again.
  */
 public record Assignment(
     long partitionId,
@@ -49,7 +50,7 @@ public record Assignment(
     return Stream.concat(slots.stream(), leaving.stream());
   }
 
-  /** Whether the member is what some slot, wanted or leaving, is called at that incarnation. */
+  /** Whether a slot, wanted or leaving, has this member id when its node is at that incarnation. */
   public boolean holds(long member, int incarnation) {
     return isAmong(slots, member, incarnation) || isAmong(leaving, member, incarnation);
   }
@@ -70,8 +71,9 @@ public record Assignment(
    */
   public record ReplicaSlot(int node, long generation) {
     /**
-     * The name by which Raft knows the replica. A node that loses its disk, or gives up a slot and
-     * is later given another, has forgotten its promises, and so must be a different member.
+     * The replica's member id in Raft. A node that loses its disk, or gives up a slot and is later
+     * given another, has forgotten its votes and its acknowledgments, and so must be a different
+     * member.
      */
     public long member(int incarnation) {
       return (long) node << 32 | Integer.toUnsignedLong(incarnation + (int) generation);

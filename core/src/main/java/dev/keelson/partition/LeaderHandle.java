@@ -4,9 +4,9 @@ import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
 /**
- * One unbroken spell as a partition's leader. It begins once the leader has committed an entry of
- * its own, so it knows of every message saved before. A callback may run inside the call that
- * passed it.
+ * Reads from and appends to a partition for as long as this node leads it without a break. The
+ * handle is given out once the leader has committed an entry of its own term, so it knows of every
+ * message saved before. A callback may run inside the call that passed it.
  */
 public interface LeaderHandle {
   /** The end of a leader epoch, as Kafka's OffsetForLeaderEpoch defines it. */
@@ -14,7 +14,7 @@ public interface LeaderHandle {
 
   long partitionId();
 
-  /** Counts changes of leader, from 1. */
+  /** Kafka's leader epoch: it counts changes of leader, from 1. */
   int epoch();
 
   boolean isOver();
@@ -39,8 +39,8 @@ public interface LeaderHandle {
   EpochEnd endOfEpoch(int epoch);
 
   /**
-   * Asks a majority whether this node still leads. If so, nothing that was saved before the call
-   * lies beyond {@link #endOffset()}.
+   * Raft's ReadIndex (thesis 6.4): asks a majority whether this node still leads. If so, nothing
+   * that was saved before the call lies beyond {@link #endOffset()}.
    */
   void readIndex(Consumer<Boolean> done);
 

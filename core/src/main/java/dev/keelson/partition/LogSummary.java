@@ -4,9 +4,10 @@ import dev.keelson.raft.Membership;
 import java.util.Comparator;
 
 /**
- * What one replica could bring to a recovery.
+ * Describes one replica's log, so that a recovery from a lost majority can choose the best
+ * survivor.
  *
- * @param member its name in Raft now. It need not be in {@code membership}.
+ * @param member its present member id in Raft. It need not be in {@code membership}.
  * @param complete false while its state is ahead of its log, which is still being filled
  * @param endOffset the end of its log, committed or not
  * @param savedOffset how far it knows the partition to have been committed

@@ -18,19 +18,24 @@ public record NodeEvent(Kind kind, long partitionId, int node) {
     HANDED_OVER,
     /** This node stopped leading because it could not reach a majority. */
     LOST_QUORUM,
-    /** The follower on {@code node} is being fed from disk. */
+    /** The follower on {@code node} is catching up from this node's disk. */
     CATCH_UP_BEGAN,
     CATCH_UP_ENDED,
-    /** The leader on {@code node} differs on a committed entry. It may be a deposed leader. */
+    /**
+     * The leader on {@code node} differs from this replica on a committed entry. That leader may
+     * only have been deposed.
+     */
     CONFLICT,
-    /** That leader is not just a deposed one: the replicas disagree on what is committed. */
+    /**
+     * A conflict is not explained by a deposed leader: the replicas disagree on what is committed.
+     */
     DIVERGED,
     /** Entries here failed their checksum. */
     DAMAGE_FOUND,
     /** Damaged entries were replaced with copies from {@code node}. */
     REPAIRED,
 
-    // The kinds below concern the whole node. The node's monitor notes them by itself.
+    // The kinds below concern the whole node. The node's monitor records them, and no replica does.
 
     /** This node's process started. */
     STARTED,

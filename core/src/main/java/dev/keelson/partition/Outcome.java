@@ -9,8 +9,8 @@ public sealed interface Outcome {
    * Saved earlier, all of it.
    *
    * @param offset -1 if that was too many batches ago to recall
-   * @param perhapsOfItself this node had to send the batch on twice, so this very call may be what
-   *     stored it
+   * @param perhapsOfItself this node had to forward the batch twice, so the earlier copy may have
+   *     come from this same call
    */
   record Duplicate(long offset, boolean perhapsOfItself) implements Outcome {
     public Duplicate(long offset) {

@@ -5,7 +5,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the front doors can do with partitions. A callback may run inside the call that passed it.
+ * What the Kafka and HTTP listeners can do with partitions. A callback may run inside the call that
+ * passed it.
  */
 public interface Partitions {
   /** The producer key of a batch that is not checked for duplicates. */
@@ -14,7 +15,10 @@ public interface Partitions {
   /** No batch may be longer, whatever a partition's settings say. */
   int MAX_BATCH_BYTES = 8 << 20;
 
-  /** Nor may its records unpack to more: the doors check that, and rely on it when they read. */
+  /**
+   * The limit on a batch's records once they are decompressed. The listeners check it, and rely on
+   * it when they read.
+   */
   int MAX_UNPACKED_BYTES = 64 << 20;
 
   /**
@@ -28,18 +32,21 @@ public interface Partitions {
    */
   void publish(long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done);
 
-  /** This node's leadership as the partition's leader, or null if it is not now serving as that. */
+  /** The handle of the partition's leader if this node is serving as that, or else null. */
   @Nullable LeaderHandle leadership(long partitionId);
 
   /** Reads at the leader, wherever it is. At the partition's end, waits a while for a message. */
   void read(long partitionId, long offset, int maxBytes, long waitNanos, Consumer<ReadResult> done);
 
-  /** True while unanswered publishes fill their share of memory. Doors then stop reading. */
+  /**
+   * True while unanswered publishes fill their share of memory. The listeners then stop reading
+   * from clients.
+   */
   boolean isCongested();
 
   /** True while this node can reach none of its peers, so that clients should go elsewhere. */
   boolean isCutOff();
 
-  /** Tells of each leadership on this node as it begins. */
+  /** Calls the listener each time this node begins to lead a partition. */
   void onLeadership(Consumer<LeaderHandle> listener);
 }

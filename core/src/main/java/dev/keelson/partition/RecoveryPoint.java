@@ -3,17 +3,19 @@ package dev.keelson.partition;
 import dev.keelson.store.StoredLog;
 
 /**
- * Where a partition went on from, when an operator last recovered it without its majority.
+ * The point from which a partition continued, when an operator last recovered it without its
+ * majority.
  *
- * <p>A recovery gives every slot a new generation, and so every replica a new name in Raft.
- * Messages carry both names, so no replica from before the recovery can talk to one from after it.
- * Each node decides for itself, by {@link #keptIndex}, whether its old log may take the new name.
+ * <p>A recovery gives every slot a new generation, and so every replica a new member id in Raft.
+ * Messages carry the sender's id and the receiver's, so no replica from before the recovery can
+ * talk to one from after it. Each node decides for itself, by {@link #keptIndex}, whether its old
+ * log may be kept under the new id.
  *
  * @param version the metadata version of the recovery. Logs of lower generations are from before.
- * @param previousVersion that of the recovery before. Logs of lower generations missed that one
- *     too, so what they call committed may not be in the survivor's log.
- * @param commitIndex of the survivor's log when the plan was made, and so too {@code lastIndex} and
- *     {@code lastTerm}
+ * @param previousVersion the version of the previous recovery. Logs of lower generations missed
+ *     that recovery too, so what they call committed may not be in the survivor's log.
+ * @param commitIndex the survivor's commit index when the recovery was planned. {@code lastIndex}
+ *     and {@code lastTerm} describe the end of its log at that time.
  * @param term elections are held above this term
  * @param epoch the lowest leader epoch from now on
  * @param minVoters how many voters the partition needs before it takes messages
@@ -40,7 +42,8 @@ public record RecoveryPoint(
 
   /**
    * How much of a log from before the recovery is certain to be in the survivor's too. Applied
-   * entries cannot be taken back, so it is {@link #NOTHING} unless all of those are.
+   * entries cannot be taken back, so the result is {@link #NOTHING} unless the survivor certainly
+   * has all that this replica has applied.
    *
    * @param stateIndex the last entry that the replica has applied
    */
@@ -57,8 +60,8 @@ public record RecoveryPoint(
   }
 
   /**
-   * Whether a log still has all that the survivor had when the plan was made. A survivor that has
-   * lost some since must not lead, because the other replicas may have kept what it lost.
+   * Whether a log still has all that the survivor had when the recovery was planned. A survivor
+   * that has lost some since must not lead, because the other replicas may have kept what it lost.
    */
   public boolean isHeldBy(StoredLog log) {
     return log.baseIndex() <= lastIndex

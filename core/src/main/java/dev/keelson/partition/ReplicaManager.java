@@ -29,12 +29,15 @@ public interface ReplicaManager {
     /** Whether the controller is known to have made a version after this process started. */
     boolean isAfterStart(long version);
 
-    /** Whether all that a peer knew when this process started has been assigned. */
+    /**
+     * Whether this node has applied all the metadata that the peer had when this process started.
+     */
     boolean hasCaughtUpWith(int node);
 
     /**
-     * Said by a partition's leader, about once a second while its assignment has leaving slots,
-     * when the voters are committed to be exactly the slots of {@code version}.
+     * Reports that a reassignment is complete: the committed voters are exactly the slots of {@code
+     * version}. The partition's leader repeats this about once a second for as long as its
+     * assignment has leaving slots.
      */
     void settled(long partitionId, long version);
   }
@@ -44,11 +47,13 @@ public interface ReplicaManager {
    */
   record Divergence(long partitionId, int leader) {}
 
+  /** Connects the cluster layer, which is built after the replicas. */
   void setDirectory(Directory directory);
 
   /**
-   * Creates or updates a replica. This node is among the slots or the leaving. It does nothing
-   * while the partition's replica is that of another slot: call again once that has been deleted.
+   * Creates or updates a replica. This node must have one of the assignment's slots, wanted or
+   * leaving. The call does nothing while this node still has a replica from an earlier slot: call
+   * again once that replica has been deleted.
    */
   void assign(Assignment assignment);
 
@@ -74,7 +79,7 @@ public interface ReplicaManager {
   /** As {@link #replicas()}, but on a crowded node it takes several cycles, and holds up none. */
   void describeReplicas(Consumer<List<ReplicaStatus>> done);
 
-  /** How many of them are known to be damaged on this disk, and are not yet repaired. */
+  /** How many replicas are known to be damaged on this disk, and are not yet repaired. */
   int damagedReplicas();
 
   List<Divergence> divergences();

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 public interface ReplicaRecovery {
   List<LogSummary> logs();
 
-  /** The highest that this node has heard of, in any partition. */
+  /** The highest term that this node has heard of, in any partition. */
   long highestTerm();
 
   /**
@@ -21,6 +21,9 @@ public interface ReplicaRecovery {
   /** Stops the partition's replica at once, if it is from before the recovery at that version. */
   void fence(long partitionId, long recoveryVersion);
 
-  /** Makes this node a stranger to every partition, because it has forgotten some promise. */
+  /**
+   * Draws a new incarnation, which makes this node a new member of every partition. For a node that
+   * may have forgotten a vote or an acknowledgment.
+   */
   void renewIncarnation();
 }

@@ -8,7 +8,9 @@ import dev.keelson.raft.Message.RequestVote;
 import dev.keelson.raft.Message.VoteGranted;
 import java.util.function.LongPredicate;
 
-/** A replica's part in elections: whom it votes for, and when it stands. None of it uses a disk. */
+/**
+ * A replica's part in elections: whom it votes for, and when it campaigns. None of it uses a disk.
+ */
 final class Election {
   /** How long an election that is under way is left to finish. */
   static final long PATIENCE_NANOS = 150_000_000;
@@ -36,7 +38,10 @@ final class Election {
     sawTerm(term);
   }
 
-  /** Remembers a term without adopting it, which would turn this replica against its leader. */
+  /**
+   * Remembers a term, so that the next campaign is above it. The term is not adopted, since this
+   * replica would then refuse its present leader.
+   */
   void sawTerm(long term) {
     if (term > highestTermSeen) {
       highestTermSeen = term;
@@ -59,8 +64,9 @@ final class Election {
 
   /**
    * Whether a pre-vote is won. After a restart, which shows as a jump in the term, it must for a
-   * while be won from every voter within reach. A zeroed sector in a log's last write passes for a
-   * tear, so a majority may lack a committed entry that only the longest log still has.
+   * while be won from every voter within reach. A zeroed sector in a log's last write looks like a
+   * torn write and is dropped, so a majority may lack a committed entry that only the longest log
+   * still has.
    */
   boolean hasWonPreVote(LongPredicate granted) {
     if (!raft.membership().isMajority(granted)) {
@@ -93,7 +99,7 @@ final class Election {
         && raft.log.lastIndex() >= raft.stateMachine.stateIndex();
   }
 
-  /** Starts a pre-vote, if there is any point. */
+  /** Starts a pre-vote, if this replica could win. */
   void preVote() {
     preVote(raft.isVoter());
   }
@@ -109,7 +115,7 @@ final class Election {
     }
   }
 
-  /** Starts a real election, if there is any point. */
+  /** Starts a real election, if this replica could win. */
   void campaign() {
     if (canCampaign()) {
       var role = new Candidate(raft, retryAtNanos() + PATIENCE_NANOS);
@@ -150,10 +156,9 @@ final class Election {
     } else if (raft.role() instanceof Leader leader) {
       leader.onLinkChanged(from);
     } else if (free && prefersItself) {
-      // The asker is awake and cannot win, so there is no back-off to sit out and nobody to wait
-      // for.
-      // Even a learner stands: the asker takes it for a voter, and perhaps no other log can win
-      // (thesis 4.2.2).
+      // The sender has no leader and cannot win, so this replica campaigns at once, without its
+      // back-off. Even a learner campaigns: the sender takes it for a voter, and perhaps no other
+      // log can win (thesis 4.2.2).
       preVote(true);
     }
   }
@@ -166,8 +171,9 @@ final class Election {
   }
 
   /**
-   * Two replicas whose pre-votes cross would each give way to the other, so the lower one goes on.
-   * A rival that asks after it has answered shows that this replica has not won, and gets its turn.
+   * Two replicas whose pre-votes cross would each give way to the other, so the one with the lower
+   * id goes on. But a rival that has already answered this replica's pre-vote, and now sends its
+   * own, shows that this replica has not won, and so is granted its pre-vote.
    */
   private boolean winsTieWith(long rival) {
     return raft.role() instanceof PreCandidate asking

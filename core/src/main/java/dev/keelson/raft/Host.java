@@ -20,10 +20,13 @@ public interface Host {
   /** The ceiling must be kept well above this term. */
   void sawTerm(long term);
 
-  /** How long to let better placed replicas campaign first. */
+  /** How long to wait before campaigning, so that more preferred replicas go first. */
   long electionDelayNanos();
 
-  /** Asked just before a campaign that nobody ordered. If refused, the replica asks again later. */
+  /**
+   * Asked just before any campaign that is not a leadership transfer. If refused, the replica asks
+   * again later.
+   */
   default boolean admitElection() {
     return true;
   }

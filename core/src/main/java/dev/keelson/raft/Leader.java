@@ -26,7 +26,10 @@ final class Leader implements Role {
   private final long term;
   private final long termStartIndex;
 
-  /** A learner leads only to give the voters its log, and stands down once that has committed. */
+  /**
+   * A learner leads only to give the voters its log, and steps down once an entry of its own has
+   * committed.
+   */
   private final boolean voter;
 
   private @Nullable Transfer transfer;
@@ -50,7 +53,10 @@ final class Leader implements Role {
     this.progressAtNanos = host.nanos();
   }
 
-  /** Earlier terms' entries commit only behind one of this term, so write one at once. */
+  /**
+   * Entries of earlier terms commit only behind an entry of this term (thesis 3.6.2), so one is
+   * appended at once.
+   */
   void beginTerm() {
     followMembership();
     append(Entry.Kind.LEADER, 0, 0, raft.stateMachine.leaderEntryPayload());
@@ -268,7 +274,8 @@ final class Leader implements Role {
   public void onLinkChanged(long member) {
     Progress follower = progressOf(member);
     if (follower != null) {
-      // It may come back with less than it had, so its word counts again only once it is repeated.
+      // The follower may come back with less than it had, so its acknowledgments of uncommitted
+      // entries count only once it has repeated them.
       follower.durable = Math.min(follower.durable, log.commitIndex());
       follower.heard(host.nanos());
       probeFromEnd(follower);
@@ -309,7 +316,10 @@ final class Leader implements Role {
     return follower.isUpToDateWith(lastIndex) || !host.isReachable(follower.member);
   }
 
-  /** Does what need not be prompt. Once a group is level and idle, this sends nothing. */
+  /**
+   * The leader's periodic work: repeats probes, announces the commit index and checks the quorum.
+   * Once a group is caught up and idle, this sends nothing.
+   */
   private void checkFollowers(long nowNanos) {
     for (Progress follower : followers) {
       follower.measureAgainst(commitAtLastCheck);
@@ -364,7 +374,7 @@ final class Leader implements Role {
     sendReadIndex(); // A different majority may be needed now, or be there already.
   }
 
-  /** Null for this replica itself, and for a stranger. */
+  /** Null for this replica itself, and for a member that is not in the membership. */
   @Nullable Progress progressOf(long member) {
     for (Progress follower : followers) {
       if (follower.member == member) {

@@ -7,12 +7,13 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
- * Who belongs to a group. Learners are sent the log, and count for nothing.
+ * Who belongs to a group. Learners are sent the log, and count toward no majority.
  *
- * @param index the entry that made it so; 0 for the founders
- * @param version the caller's number for the plan that it was following
+ * @param index the index of the entry that carried this membership; 0 for the initial one
+ * @param version the version of the assignment that the leader was following. Raft only stores it.
  * @param swapping whether the last voter is taking the place of the one before it. The two share
- *     one vote, which takes both. That is joint consensus (thesis 4.3) for a single swap.
+ *     one vote, which counts only if both agree. That is joint consensus (thesis 4.3) for a single
+ *     swap.
  */
 public record Membership(
     long index, long version, List<Long> voters, List<Long> learners, boolean swapping) {

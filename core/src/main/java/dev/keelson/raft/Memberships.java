@@ -11,7 +11,7 @@ final class Memberships {
     this.committed = committed;
   }
 
-  /** The newest in the log rules, committed or not (thesis 4.1). */
+  /** The newest membership in the log is in force, committed or not (thesis 4.1). */
   Membership current() {
     return uncommitted.isEmpty() ? committed : uncommitted.getLast();
   }
@@ -24,7 +24,7 @@ final class Memberships {
     committed = initial;
   }
 
-  /** After an install, the log replays changes that the snapshot already includes. */
+  /** After a snapshot is installed, the log replays changes that the snapshot already includes. */
   void appended(Entry entry) {
     if (entry.index() > committed.index()) {
       uncommitted.addLast(Membership.decode(entry.payload().duplicate()));

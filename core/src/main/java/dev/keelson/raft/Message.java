@@ -61,7 +61,7 @@ public sealed interface Message {
 
   record RequestVote(long term, long lastIndex, long lastTerm) implements InTerm {}
 
-  /** A vote granted. A refusal is silence. */
+  /** A vote granted. A refused vote gets no response. */
   record VoteGranted(long term) implements InTerm {}
 
   /**

@@ -13,7 +13,7 @@ public final class Progress {
   boolean voter;
   long next;
 
-  /** The end of what it has fsynced of this leader's log. */
+  /** The match index: how far the follower has fsynced this leader's log. */
   long durable;
 
   long commitSent;
@@ -50,7 +50,7 @@ public final class Progress {
     return streaming;
   }
 
-  /** Whether it has fsynced all that was committed a moment ago. */
+  /** Whether the follower has fsynced all that was committed at the leader's previous check. */
   public boolean isCaughtUp() {
     return streaming && caughtUp;
   }
@@ -64,7 +64,10 @@ public final class Progress {
     caughtUp = durable >= earlierCommitIndex;
   }
 
-  /** The follower's own word replaces what was believed: a crash can shorten its log (rule 7). */
+  /**
+   * Resumes from the index that the follower reports, even if that is lower than before: a crash
+   * can shorten its log (safety rule 7).
+   */
   void startStreaming(long verified) {
     streaming = true;
     next = verified + 1;
@@ -93,7 +96,10 @@ public final class Progress {
     heardAtNanos = nowNanos;
   }
 
-  /** A live node that never answers probes no longer holds this member. */
+  /**
+   * False once probes have gone unanswered for a while, as when the node is up but no longer has
+   * this member's replica.
+   */
   boolean isInTouch(long nowNanos) {
     return streaming || nowNanos - heardAtNanos < OUT_OF_TOUCH_NANOS;
   }

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * messages are lost only when it reports a change of link. So a group with nothing to do is silent.
  */
 public final class Raft {
-  /** No member has this name. */
+  /** No member has this id. */
   public static final long NOBODY = -1;
 
   final Log log;
@@ -36,7 +36,8 @@ public final class Raft {
    * Starts as a follower that has already voted in its term (safety rule 6).
    *
    * @param bootTerm the durable term ceiling with which the node started
-   * @param membership as of the host's state; later entries are then passed to {@link #recovered}
+   * @param membership as of the state machine's snapshot; later entries are then passed to {@link
+   *     #recovered}
    */
   public Raft(
       long self,
@@ -63,7 +64,7 @@ public final class Raft {
     }
   }
 
-  /** Names the first voters of a group of which nothing is yet known. */
+  /** Sets the initial voters, unless a membership is already known. */
   public void bootstrap(List<Long> initialVoters) {
     if (memberships.committed().voters().isEmpty()) {
       memberships.bootstrap(Membership.initial(initialVoters));
@@ -71,14 +72,18 @@ public final class Raft {
     }
   }
 
-  /** The node has lost some of its memory, and goes on as a member that has promised nothing. */
+  /**
+   * Goes on under a new member id, because the node may have forgotten votes or acknowledgments
+   * that it gave under the old one.
+   */
   public void rename(long newSelf) {
     stepDown();
     self = newSelf;
   }
 
   /**
-   * Drops uncommitted entries that the next leader may not have. Only for a replica with no role.
+   * Drops uncommitted entries that the next leader may not have. Only for a replica that has no
+   * leader.
    */
   public void discardAfter(long index) {
     check(leader() == NOBODY, "only a leader's entries replace those of its follower");
@@ -226,7 +231,8 @@ public final class Raft {
   }
 
   /**
-   * Asks a majority whether this replica still leads. The host hears when the round is answered.
+   * Starts a ReadIndex round (thesis 6.4), which asks a majority whether this replica still leads,
+   * and returns its number. The answer comes through {@link Host#readIndexConfirmed}.
    */
   public long requestReadIndex() {
     readIndexRound++;
@@ -312,7 +318,10 @@ public final class Raft {
     return readIndexRound;
   }
 
-  /** Whether the commit index was reached in the present term or an earlier one, for certain. */
+  /**
+   * Whether the commit index has advanced since this replica started. If so, its entry was
+   * certainly committed in the present term or an earlier one.
+   */
   boolean hasCommittedSinceStart() {
     return committedSinceStart;
   }

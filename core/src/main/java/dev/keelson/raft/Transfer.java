@@ -3,8 +3,8 @@ package dev.keelson.raft;
 import dev.keelson.raft.Message.TimeoutNow;
 
 /**
- * A handover of leadership (thesis 3.10). The successor needs the whole log, but only in memory, so
- * a handover finishes even if every disk is frozen.
+ * A leadership transfer (thesis 3.10). The successor needs the whole log, but only in memory, so a
+ * transfer finishes even if every disk is frozen.
  */
 final class Transfer {
   private static final long TIMEOUT_NANOS = 60_000_000;
@@ -20,7 +20,7 @@ final class Transfer {
     this.deadlineNanos = raft.host.nanos() + TIMEOUT_NANOS;
   }
 
-  /** Links keep order, so the order to take over can travel right behind the last entry. */
+  /** Links keep order, so TimeoutNow can travel right behind the last entry. */
   void proceed() {
     if (!ordered && successor.isStreaming() && successor.next > raft.log.lastIndex()) {
       ordered = true;

@@ -173,8 +173,8 @@ final class PeerRig {
           @Override
           public void closed() {}
         };
-    Network stranger = network.host(address(9)).start(new SimLoop(scheduler));
-    frames.forEach(stranger.dial(address(node.core.peers().self()), deaf)::send);
+    Network outsider = network.host(address(9)).start(new SimLoop(scheduler));
+    frames.forEach(outsider.dial(address(node.core.peers().self()), deaf)::send);
   }
 
   void runFor(long nanos) {

@@ -50,7 +50,7 @@ class RestartWaitTest extends OnePartition {
 
   @ParameterizedTest
   @ValueSource(strings = {"", ".wal"})
-  void filesThatArePutBackAroundTheSealCountAsARemount(String suffix) {
+  void filesThatArePutBackAroundTheFingerprintCountAsARemount(String suffix) {
     rollBackBehindTheStaleNodesBack(
         (node, backup) -> {
           int incarnation = node.store().incarnation();
@@ -350,7 +350,7 @@ class RestartWaitTest extends OnePartition {
   }
 
   @Test
-  void norHasAnEmptyDisk() {
+  void emptyDiskHasNobodyToWaitFor() {
     stale.cutPower();
     suspect.wipe();
     suspect.start();

@@ -227,7 +227,7 @@ class RollbackWithAbsentPeerTest extends OnePartition {
   }
 
   @Test
-  void norIsANewcomerThatTheOldDiskNeverKnew() {
+  void newcomerThatTheOldDiskNeverKnewCannotRuleOutARollback() {
     form(Simulation.setup(4));
     SimNode drained = leader;
     stale = cluster.followersOf("scans").getLast();
@@ -284,7 +284,7 @@ class RollbackWithAbsentPeerTest extends OnePartition {
   }
 
   @Test
-  void soIsAVoterThatOnlyTheLogKnowsOf() {
+  void voterThatOnlyTheLogKnowsOfIsStillWaitedFor() {
     form(Simulation.setup(4));
     SimNode drained = suspect;
     SimNode newcomer = outsider();

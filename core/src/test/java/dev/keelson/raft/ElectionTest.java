@@ -73,7 +73,7 @@ class ElectionTest {
   }
 
   @Test
-  void leaderThatLosesItsMemoryLeadsNoLonger() {
+  void leaderThatGetsANewMemberIdLeadsNoLonger() {
     first.raft.rename(9);
 
     assertThat(first.raft.isLeader()).isFalse();
@@ -128,7 +128,7 @@ class ElectionTest {
   }
 
   @Test
-  void leaderServesOnWhileAFollowerRestartsAndRenewsItselfOnceCeilingsAllow() {
+  void leaderServesOnWhileAFollowerRestartsAndReelectsItselfOnceCeilingsAllow() {
     first.ceiling = second.ceiling = third.ceiling = 1_000;
     group.cut(3, 1, 2);
     third.restart(1_000);

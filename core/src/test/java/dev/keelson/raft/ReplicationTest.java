@@ -96,7 +96,7 @@ class ReplicationTest {
   }
 
   @Test
-  void confirmationDoesNotWaitForAVoterThatHasBeenRemoved() {
+  void readIndexDoesNotWaitForAVoterThatHasBeenRemoved() {
     first.raft.changeMembership(first.raft.membership().without(3), 1);
     group.deliver();
 

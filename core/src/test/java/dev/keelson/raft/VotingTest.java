@@ -94,7 +94,7 @@ class VotingTest {
   }
 
   @Test
-  void leaderThatAbdicatesStaysOutOfTheNextElection() {
+  void leaderThatAbstainsStaysOutOfTheNextElection() {
     first.raft.stepDownAndAbstain();
 
     group.runMillis(500);

@@ -7,9 +7,9 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
- * Consumers' reads of what has left memory. The disk is read on another thread, but the loop must
- * still copy and send the bytes. So while there are publishes to serve, these reads are small and
- * take turns, at a rate that stays several times that of the publishes.
+ * Limits consumers' reads of messages that are no longer in memory. The disk is read on another
+ * thread, but the loop must still copy and send the bytes. So while there are publishes to serve,
+ * these reads are small and take turns, at a rate that stays several times that of the publishes.
  *
  * <p>A read brings back a whole batch, however little it asks for, and the disk can be far quicker
  * than the loop. So only {@link #MAX_READS} are on the disk or on their way back at a time.

@@ -7,8 +7,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * One leadership's reads that wait for the disk. A frozen disk never ends one, and its reader must
- * be free to go elsewhere.
+ * The reads through one leader handle that are waiting for the disk. A frozen disk never finishes a
+ * read, so each has a deadline, after which the consumer is free to try another node.
  */
 final class DiskReads {
   private static final long PATIENCE_NANOS = Nanos.seconds(20);
@@ -23,7 +23,10 @@ final class DiskReads {
     this.loop = loop;
   }
 
-  /** While the disk still owes a read that was given up, retries would only pile up behind it. */
+  /**
+   * Starts a read, unless the disk has yet to finish one that timed out: retries would only pile up
+   * behind that read.
+   */
   void begin(Consumer<Consumer<Read>> reading, Consumer<Read> done) {
     if (unfinished > awaited.size()) {
       loop.schedule(BEFORE_RETRY_NANOS, () -> done.accept(new Read.Gone()));

@@ -19,7 +19,10 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Reads for clients that cannot be sent to the leader: long polls, carried there if need be. */
+/**
+ * Serves long polls for clients that cannot be redirected to the leader, as HTTP's cannot. If
+ * another node leads, the request is forwarded to it.
+ */
 public final class FetchRouter {
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
   private static final long LONGEST_WAIT_NANOS = Nanos.seconds(120);
@@ -59,8 +62,9 @@ public final class FetchRouter {
   }
 
   /**
-   * One message can end the waits of a whole fleet's readers, and each reply is a copy of it.
-   * Replies must not pile up in a link either, where they would delay entries and hold memory.
+   * Limits the bytes of replies to forwarded reads. One message can end the long polls of very many
+   * consumers at once, and each reply is a copy of it. Replies must not pile up in a link either,
+   * where they would delay entries and hold memory.
    */
   private ReadResult withinAllowance(int reader, ReadResult result) {
     if (!(result instanceof Batches found) || found.batches().isEmpty()) {
@@ -77,7 +81,10 @@ public final class FetchRouter {
     return result;
   }
 
-  /** {@code isCutOff} if this node has no hope of opening a link. */
+  /**
+   * Reads at the partition's leader. {@code isCutOff} is true if this node cannot expect to open a
+   * new link.
+   */
   public void fetch(Request request, boolean isCutOff, Consumer<ReadResult> done) {
     Replica replica = replicas.apply(request.partitionId);
     int leader = replica == null ? -1 : replica.leaderNode();

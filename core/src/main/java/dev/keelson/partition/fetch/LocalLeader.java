@@ -21,7 +21,10 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
-/** A replica's {@link LeaderHandle}: reads, and writes that must not outlive it. */
+/**
+ * A replica's {@link LeaderHandle}: it serves reads, and appends that are valid only within this
+ * leadership.
+ */
 public final class LocalLeader implements LeaderHandle {
   private record PendingReadIndex(long round, Consumer<Boolean> done) {}
 
@@ -113,7 +116,8 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   /**
-   * The reader may have had the offset from a newer leader, and must not be told that it is wrong.
+   * The consumer may have had the offset from a newer leader, so it is told that the offset is out
+   * of range only after a ReadIndex has confirmed that this node still leads.
    */
   private void readBeyondEnd(
       boolean confirmed, long offset, int maxBytes, Consumer<ReadResult> done) {
@@ -139,7 +143,8 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   private void fromDisk(int maxBytes, ColdReadThrottle.Source source, Consumer<ReadResult> done) {
-    // By the time that its turn comes, the leadership may be over and the log deleted.
+    // By the time that the throttle starts the read, the leadership may be over and the log
+    // deleted.
     ColdReadThrottle.Source whileLeading =
         (bytes, then) -> {
           if (over) {
@@ -186,7 +191,7 @@ public final class LocalLeader implements LeaderHandle {
     }
   }
 
-  /** Returns whether the round is a new one. */
+  /** A majority has answered this ReadIndex round. Returns whether no earlier call had said so. */
   public boolean onReadIndexConfirmed(long round) {
     boolean advanced = round > confirmedRound && continues();
     if (advanced) {
@@ -224,6 +229,9 @@ public final class LocalLeader implements LeaderHandle {
     watchers.remove(watcher);
   }
 
+  /**
+   * Completes the confirmed ReadIndex requests, and runs the watchers if the end offset has grown.
+   */
   public void notifyWaiting() {
     while (!pendingReadIndexes.isEmpty() && pendingReadIndexes.getFirst().round <= confirmedRound) {
       pendingReadIndexes.removeFirst().done.accept(true);

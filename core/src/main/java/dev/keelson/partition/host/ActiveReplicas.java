@@ -106,8 +106,8 @@ final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
   }
 
   /**
-   * A missed wake-up would stop a partition for good. This check makes it a delay, and fails a
-   * simulation.
+   * Checks one sleeping replica each tick. If a bug failed to wake it, its partition would stop for
+   * good; this check turns that into a delay, and logs an error that fails a simulation.
    */
   private void inspect(R sleeper) {
     if (!sleeper.isAwake() && !sleeper.isQuiet()) {

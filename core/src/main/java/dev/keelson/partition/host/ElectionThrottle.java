@@ -9,9 +9,9 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
- * Bounds the elections that this node has under way. A new one begins when an earlier one has had
- * its answer, so the pace is whatever this node and its peers can finish. Without a bound, answers
- * queue for so long that every election has timed out before its own arrives.
+ * Bounds the elections that this node has under way. A new election begins when an earlier one has
+ * had its answer, so the pace is whatever this node and its peers can finish. Without a bound,
+ * answers queue for so long that every election has timed out before its own arrives.
  */
 final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
 
@@ -35,7 +35,10 @@ final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
     return true;
   }
 
-  /** A voter that refuses is keeping up, and may go on refusing for as long as it has a leader. */
+  /**
+   * Frees the candidate's place. A voter that refuses a pre-vote is not overloaded, and may go on
+   * refusing for as long as it has a leader.
+   */
   void onRefused(R candidate) {
     admittedAtNanos.remove(candidate);
   }

@@ -159,8 +159,8 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   /**
-   * After a restart, a peer counts as heard once its metadata is here too: that may name more
-   * replicas to wait for.
+   * After a restart, the restart wait counts a peer as heard only once this node has that peer's
+   * metadata too, because newer metadata may name more replicas to wait for.
    */
   private void hearPeers() {
     if (!links.restartWait().isOver()) {

@@ -21,7 +21,10 @@ import java.util.TreeSet;
 
 /** Describes replicas for the status, the metrics and a recovery. It changes nothing. */
 final class ReplicaReports {
-  /** No disk is slower than its peers when all are slow, but clients are waiting all the same. */
+  /**
+   * A disk with this latency is reported as slow whatever its peers do. When all disks are slow,
+   * none is slower than its peers, but clients are waiting all the same.
+   */
   private static final long SLOW_NANOS = Nanos.millis(250);
 
   private ReplicaReports() {}
@@ -96,7 +99,10 @@ final class ReplicaReports {
     return new WaitingPartitions(slowed, stuck, List.copyOf(slowNodes), needRecovery);
   }
 
-  /** An empty log knows only the founders, who may have been replaced long ago. */
+  /**
+   * Whether a majority of the voters have lost their disks. An empty log cannot tell: it knows only
+   * the initial voters, which may have been replaced long ago.
+   */
   private static boolean needsRecovery(Replica replica) {
     return replica.leaderNode() < 0
         && replica.log().lastIndex() > 0

@@ -74,7 +74,10 @@ final class Shard {
   private final ArrayDeque<Hosted> toNotify = new ArrayDeque<>();
   private final Runnable notifyWaiters = this::notifyWaiters;
 
-  /** Each change to a link gets the next number. These are the latest for each node, and in all. */
+  /**
+   * Each change to a link gets the next number. These fields hold the latest number for each peer,
+   * and the latest of all.
+   */
   private final Long2LongHashMap linkChangeByNode = new Long2LongHashMap(0);
 
   private long latestLinkChange;
@@ -152,10 +155,11 @@ final class Shard {
   }
 
   /**
-   * Telling tens of thousands of replicas at once would stall the loop, and the peer's, for long
-   * enough to bring down another link. So most hear of the change on their next turn, or before
-   * their next message. A leader with uncommitted entries cannot be told later: it must stop
-   * counting on what the peer had acknowledged, before its own disk completes a majority.
+   * Tells the replicas that a link has come up or gone down. Telling tens of thousands at once
+   * would stall this node's loop, and the peer's, for long enough to bring down another link. So
+   * most hear of the change on their next turn, or before their next message. A leader with
+   * uncommitted entries cannot be told later: it must stop counting on what the peer had
+   * acknowledged, before its own disk completes a majority.
    */
   void onLinkChanged(int peer) {
     linkChangeByNode.put(peer, ++latestLinkChange);
@@ -241,7 +245,10 @@ final class Shard {
     private boolean settleDue;
     private boolean notifyDue;
 
-    /** Whether the election under way was ordered by the last leader, and so is no news. */
+    /**
+     * Whether the election under way is a leadership transfer, for which no ELECTED event is
+     * emitted.
+     */
     private boolean handedLeadership;
 
     Hosted(StoredLog log, boolean isNew) {
@@ -283,12 +290,16 @@ final class Shard {
       appender.tick(leadership);
     }
 
-    /** Its turn to campaign has come. Raft asks again, unless it has found a leader meanwhile. */
+    /**
+     * The {@link ElectionThrottle} has room for this replica. On a tick Raft asks to campaign
+     * again, unless it has found a leader meanwhile.
+     */
     void retryElection() {
       catchUpOnLinks();
       replica.raft().tick();
     }
 
+    /** Tells Raft of the links that have changed since this replica was last told. */
     void catchUpOnLinks() {
       long seen = linkChangeSeen;
       linkChangeSeen = latestLinkChange;

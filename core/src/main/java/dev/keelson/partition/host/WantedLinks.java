@@ -8,7 +8,7 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Keeps a link to each node with which this one shares a partition. It counts the replicas that
- * need each, so a change to one replica does not take a walk over them all.
+ * need each link, so a change to one replica does not take a walk over them all.
  */
 final class WantedLinks {
   private final Loop loop;

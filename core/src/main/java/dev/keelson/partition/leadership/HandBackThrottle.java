@@ -3,9 +3,9 @@ package dev.keelson.partition.leadership;
 import dev.keelson.loop.Nanos;
 
 /**
- * Spaces the partitions that go back to one node, widely at first. A node that has just started
- * leads slowly until its JVM has linked and compiled that code, and only the partitions it leads
- * notice.
+ * Spaces the leadership transfers back to one preferred leader, widely at first. A node that has
+ * just started leads slowly until its JVM has linked and compiled that code, so it is given few
+ * partitions until then.
  */
 final class HandBackThrottle {
   private static final long SHORTEST_GAP_NANOS = Nanos.millis(1);

@@ -26,7 +26,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Who should lead: who stands first when a leader is lost, and when a leader gives way. */
+/**
+ * Decides who should lead each partition: which replica campaigns first when the leader is lost,
+ * when a leader transfers leadership (away from an unfit node, or back to the preferred leader),
+ * and when it steps down.
+ */
 public final class LeaderBalancer {
   /** More than the leaders that a node of ordinary size inherits when a peer dies. */
   public static final int MAX_ELECTIONS_AT_ONCE = 256;
@@ -42,10 +46,16 @@ public final class LeaderBalancer {
   private static final long HAND_OFF_WITHIN_NANOS = Nanos.millis(1_500);
   private static final long FEWEST_TICKS_TO_HAND_OFF = 8;
 
-  /** Partitions go back one a tick, and one more for each so many that are waiting to. */
+  /**
+   * Each tick, one partition goes back to its preferred leader, and one more for each this many
+   * that are waiting to go back.
+   */
   private static final int WAITING_PER_HAND_BACK = 200;
 
-  /** The first hand-off runs code for the first time on both nodes, so few should wait for it. */
+  /**
+   * The first hand-off is slow, because both nodes run its code for the first time. So the
+   * partition with the shortest log, which is likely to have the fewest clients, goes first.
+   */
   private static final Comparator<Replica> QUIETEST_FIRST =
       Comparator.comparingLong(replica -> replica.log().lastIndex());
 
@@ -59,8 +69,8 @@ public final class LeaderBalancer {
   private final Map<Long, Long> yieldAgainAtNanos = new HashMap<>();
 
   /**
-   * By partition. A hand-off that has failed is not tried again at once, since each try pauses the
-   * partition.
+   * When each partition may next be handed off. A hand-off that has failed is not tried again at
+   * once, since each try pauses the partition.
    */
   private final Map<Long, Long> handOffAfterNanos = new HashMap<>();
 
@@ -78,7 +88,10 @@ public final class LeaderBalancer {
     handBacks.remove(peer);
   }
 
-  /** Replicas stand in the order of their slots, so that a dead node's votes do not split. */
+  /**
+   * Replicas campaign in the order of their slots, so that the elections after a node's death do
+   * not end in split votes.
+   */
   public long electionDelayNanos(Replica replica) {
     List<Integer> order = preferenceOrder(replica);
     boolean fit = links.health().fitness().canLead();
@@ -139,7 +152,10 @@ public final class LeaderBalancer {
     return assignment == null ? List.of() : assignment.slots();
   }
 
-  /** Commits do not need this disk, so there is no hurry while there is memory to write into. */
+  /**
+   * The ticks over which an unfit node spreads its remaining hand-offs. Commits do not need its
+   * disk, so there is no hurry while it has memory to write into.
+   */
   private long ticksLeftToHandOff() {
     long leftNanos = couldLeadAtNanos + HAND_OFF_WITHIN_NANOS - loop.nanos();
     return Math.max(
@@ -148,9 +164,9 @@ public final class LeaderBalancer {
   }
 
   /**
-   * Whether this leader is getting nowhere, while the other voters may be a healthy majority that
-   * only its heartbeats keep from electing. One of them may need entries that are on a frozen disk
-   * here, or a term above this node's ceiling, or may be out of this node's reach alone.
+   * Whether this leader is making no progress, while the other voters may be a healthy majority
+   * that only its heartbeats keep from electing. One of them may need entries that are on a frozen
+   * disk here, or a term above this node's ceiling, or may be out of this node's reach alone.
    */
   private boolean blocksHealthyMajority(Replica replica) {
     long stuckNanos = replica.raft().stuckNanos();
@@ -160,9 +176,10 @@ public final class LeaderBalancer {
   }
 
   /**
-   * A leader whose only majority takes a full or a slow disk refuses or crawls, and so never looks
-   * stuck. Voters that are up, but out of its reach, may make a better one. They get a chance now
-   * and then, since they may be unable to take it.
+   * Whether to step down in favour of voters that are up, but that this leader cannot reach. A
+   * leader whose only majority includes a full or a slow disk refuses publishes or commits slowly,
+   * and so never looks stuck, while those voters may form a better majority. It steps down only
+   * every few seconds, because they may be unable to elect a leader.
    */
   private boolean yieldsToOthersOutOfReach(Replica replica) {
     Membership membership = replica.raft().membership();
@@ -241,7 +258,10 @@ public final class LeaderBalancer {
     return null;
   }
 
-  /** The fittest follower that is level; among equals, the one that has been given the fewest. */
+  /**
+   * The fittest follower that is caught up. Among equals, the preferred leader, and then the node
+   * that has been handed the fewest partitions.
+   */
   private @Nullable Progress bestSuccessor(Replica replica, Fitness own) {
     List<Integer> assigned = preferenceOrder(replica);
     return replica.raft().followers().stream()

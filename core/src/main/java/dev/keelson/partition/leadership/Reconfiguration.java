@@ -13,12 +13,15 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a partition's membership toward its assignment, a step at a time: a newcomer learns, shares
- * its predecessor's vote once it is level, and then has it alone. With a vote each, the two would
- * raise the majority, and the newcomer's loss could take it away.
+ * Moves a partition's membership toward its assignment, one step at a time. A new replica joins as
+ * a learner. Once it has caught up, it shares the vote of the replica that it replaces (a
+ * <i>swap</i>: see {@link Membership}), and then has that vote alone. With a vote each, the two
+ * would raise the size of a majority, and the loss of the new replica could then leave the
+ * partition without one.
  *
- * <p>A node that has lost its memory is a newcomer to its own slot, so this one procedure also
- * repairs lost and rolled-back disks. There the predecessor goes first: it will never vote again.
+ * <p>A node that has lost data comes back as a new member in its own slot, so this one procedure
+ * also repairs lost and rolled-back disks. In that case the old member is removed first, since it
+ * will never vote again.
  */
 public final class Reconfiguration {
   private final Raft raft;
@@ -36,7 +39,7 @@ public final class Reconfiguration {
   /** Takes the next step, if there is one. Returns whether a move has been completed. */
   public static boolean advance(Replica replica, Links links) {
     Assignment assignment = replica.assignment();
-    // A leader whose metadata is behind must not undo what its predecessor did.
+    // A leader whose metadata is behind must not undo the changes that an earlier leader made.
     return assignment != null
         && replica.raft().canChangeMembership()
         && assignment.version() >= replica.raft().membership().version()
@@ -132,8 +135,9 @@ public final class Reconfiguration {
   }
 
   /**
-   * The newcomer may be gone already, unseen, and the shared vote with it. So the others should be
-   * a majority, unless the partition has too few replicas for that.
+   * Whether the voter's vote may be shared with a learner. The learner may already have died
+   * unnoticed, and the shared vote would be lost with it. So the other voters should be a majority
+   * by themselves, unless the partition has too few replicas for that.
    */
   private boolean canBeSpared(long voter) {
     return now.isMajority(
@@ -141,7 +145,10 @@ public final class Reconfiguration {
         || now.voters().stream().allMatch(any -> raft.isSelfOrFollower(any, Progress::isStreaming));
   }
 
-  /** Either end only makes a majority easier to find. */
+  /**
+   * Completes the swap, or calls it off. Both are safe at any time, since each only makes a
+   * majority easier to find.
+   */
   private @Nullable Membership endSwap() {
     long successor = now.successor();
     boolean leads = now.predecessor() == raft.self();
@@ -153,7 +160,10 @@ public final class Reconfiguration {
     return leads ? null : now.without(now.predecessor());
   }
 
-  /** A member on a node that cannot be asked for its incarnation has the benefit of the doubt. */
+  /**
+   * Whether the assignment wants this member. If the incarnation of the member's node is unknown,
+   * the member is assumed to be the present one.
+   */
   private boolean hasSlot(long member) {
     for (ReplicaSlot slot : assignment.slots()) {
       if (slot.node() == nodeOf(member)) {

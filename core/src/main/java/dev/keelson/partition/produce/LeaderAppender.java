@@ -33,7 +33,9 @@ public final class LeaderAppender {
     /** The appender now has something to do on its ticks. */
     void onActivity();
 
-    /** It has an answer ready, and must be given {@link #onCommit} before the cycle ends. */
+    /**
+     * The appender has an answer ready, and must be given {@link #onCommit} before the cycle ends.
+     */
     void notifySoon();
 
     void onAppending(int payloadBytes);
@@ -42,7 +44,7 @@ public final class LeaderAppender {
     void onMayTakeMore();
   }
 
-  /** An outcome that is true once the entry now at {@code index} has committed. */
+  /** An answer that may be given once the entry now at {@code index} has committed. */
   private record Waiting(long index, PendingProduce publish, Outcome outcome) {}
 
   /** A batch that has overtaken its predecessor, as can happen when a client changes nodes. */
@@ -75,8 +77,9 @@ public final class LeaderAppender {
   }
 
   /**
-   * No one partition may fill the store with entries that it cannot commit. Nor may many together,
-   * as they would if each publish that timed out made room for another.
+   * Whether an entry may be appended now. One partition must not fill the store with entries that
+   * it cannot commit. Nor may many partitions together, as they would if each publish that timed
+   * out made room for another, so a leader that is stuck takes no more.
    */
   boolean canTake() {
     return replica.raft().isAccepting()
@@ -86,7 +89,10 @@ public final class LeaderAppender {
         && replica.state().uncommittedBytes() < store.capacityBytes() / 8;
   }
 
-  /** Takes a publish that cannot wait in this node's {@link ProduceRouter}, as soon as possible. */
+  /**
+   * Queues a publish that does not wait in this node's {@link ProduceRouter}, because it was
+   * forwarded or is tied to one epoch. It is appended as soon as possible.
+   */
   void offer(PendingProduce publish) {
     listener.onActivity();
     inbox.addLast(publish);
@@ -137,8 +143,10 @@ public final class LeaderAppender {
   }
 
   /**
-   * Deals with a batch, unless it is out of sequence. Only a leader that a majority has just
-   * confirmed may say that, as an old one would not know of the batches in between.
+   * Appends or answers a batch, according to its sequence number. Returns false if earlier batches
+   * are missing and the batch must wait for them. A gap is reported to the client only once a
+   * ReadIndex has {@code confirmed} this leader, since a deposed leader would not know of the
+   * batches in between.
    */
   private boolean appendOrAnswer(PendingProduce publish, boolean confirmed) {
     long last = replica.log().lastIndex();
@@ -219,6 +227,10 @@ public final class LeaderAppender {
     return false;
   }
 
+  /**
+   * Confirms the leadership, and then reports a gap for each batch that has waited too long for its
+   * predecessor.
+   */
   private void reportGaps(LeaderHandle leadership, long nowNanos) {
     List<Parked> overdue = parked.stream().filter(batch -> nowNanos >= batch.untilNanos).toList();
     if (!overdue.isEmpty()) {
@@ -243,7 +255,10 @@ public final class LeaderAppender {
     drain();
   }
 
-  /** Even an entry that was truncated here may yet commit from another replica's copy. */
+  /**
+   * Answers the publishes after {@code index} as unknown. They cannot be refused, because an entry
+   * that was truncated here may yet commit from another replica's copy.
+   */
   public void giveUpAfter(long index) {
     var lost = new ArrayList<PendingProduce>();
     while (!waiting.isEmpty() && waiting.getLast().index > index) {
@@ -254,7 +269,7 @@ public final class LeaderAppender {
     }
   }
 
-  /** Refuses what may be appended only in a leadership that has now ended. */
+  /** Refuses the queued publishes that are tied to this epoch, which has ended. */
   public void refuseWithin(int epoch) {
     List.copyOf(inbox).stream()
         .filter(publish -> publish.epoch == epoch)
@@ -269,7 +284,7 @@ public final class LeaderAppender {
     return waiting.isEmpty() && parked.isEmpty() && inbox.isEmpty() && !outOfSpace;
   }
 
-  /** A replica sleeps only while it has a leader. */
+  /** Restarts the wait for a leader: the replica had one for as long as it slept. */
   public void onWake() {
     leaderKnownAtNanos = loop.nanos();
   }

@@ -45,7 +45,10 @@ public final class ProduceBudget {
     return unansweredBytes() >= budgetBytes();
   }
 
-  /** The last third of the share is for what other nodes forward: they cannot be made to wait. */
+  /**
+   * The last third of the share is for publishes that other nodes forward, since this node cannot
+   * stop reading from its peers.
+   */
   private long budgetBytes() {
     return unanswered.limitBytes() - unanswered.limitBytes() / 3;
   }
@@ -96,9 +99,9 @@ public final class ProduceBudget {
   }
 
   /**
-   * Whether a partition that has saved nothing since {@code sinceNanos} is getting nowhere: much
-   * later publishes have overtaken it, or nothing is saved at all. Under overload every partition
-   * waits long, and refusing them would only add their retries to the load.
+   * Whether a partition that has saved nothing since {@code sinceNanos} is stuck: much later
+   * publishes have overtaken it, or nothing is saved at all. Under overload every partition waits
+   * long, and refusing them would only add their retries to the load.
    */
   boolean isStuck(@Nullable Replica replica, long sinceNanos, long nowNanos) {
     return (newestSavedArrivedNanos - sinceNanos > patienceNanos
@@ -106,7 +109,11 @@ public final class ProduceBudget {
         && (replica == null || !quorum.awaitsOnlyCredit(replica));
   }
 
-  /** Heartbeats tell this within a few ticks, long before the partition's own silence would. */
+  /**
+   * Whether every majority includes a disk that is far slower than the standard, or a node that is
+   * out of reach. Heartbeats show this within a few ticks, long before the partition's lack of
+   * commits would.
+   */
   boolean lacksQuickMajority(Replica replica) {
     return replica.raft().isVoter()
         && !replica.raft().membership().isMajority(voter -> isQuick(nodeOf(voter)));
@@ -118,8 +125,9 @@ public final class ProduceBudget {
   }
 
   /**
-   * A commit takes two disks, so the second quickest in sight is the standard. Where that disk is
-   * slow too, no partition is better off than another, and all are left to wait.
+   * Sets the standard by which partitions are judged stalled. A commit takes two disks, so the
+   * standard is the second quickest among this node's and its peers'. Where that disk is slow too,
+   * no partition is better off than another, and all are left to wait.
    */
   public void tick() {
     long quickestNanos = links.health().report().latencyNanos();

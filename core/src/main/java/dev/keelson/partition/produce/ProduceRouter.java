@@ -20,9 +20,9 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one partition's publishes on this node, and gets its clients' to the leader in order,
- * wherever that is. A stock client that is told to try elsewhere backs off for 100 ms, so it is not
- * told.
+ * Takes one partition's publishes on this node, and passes those from this node's own clients to
+ * the leader in order, wherever the leader is. A stock Kafka client that is told to try another
+ * node backs off for 100 ms, so the publish is forwarded instead.
  *
  * <p>Order survives a change of leader, or of the path to it, because nothing is sent the new way
  * until everything sent the old way has been answered or sent back.
@@ -141,9 +141,9 @@ final class ProduceRouter implements PendingProduce.Owner {
   }
 
   /**
-   * Gives back what was admitted before the partition was known to be stalled. The oldest publish
-   * stays, so that a stuck partition is still known to be, unless such publishes alone hold too
-   * much.
+   * Gives up on publishes that were admitted before the partition was known to be stalled. The
+   * oldest publish stays, so that a stuck partition is still known to be, unless such publishes
+   * alone hold too much.
    */
   private void shed() {
     while (stalled && budget.mustShed() && unanswered.size() > (budget.mustShedAll() ? 0 : 1)) {
@@ -159,8 +159,8 @@ final class ProduceRouter implements PendingProduce.Owner {
   }
 
   /**
-   * Without a leader, publishes are refused before any has waited long, but their retries hold
-   * memory all the same.
+   * Marks the partition as stalled for a while. Without a leader, publishes are refused before any
+   * has waited long, but their retries hold memory all the same.
    */
   @Override
   public void onNoLeader() {
@@ -259,7 +259,10 @@ final class ProduceRouter implements PendingProduce.Owner {
     return true;
   }
 
-  /** A reachable node that seems to lead, or -1. The local replica knows best, if it knows. */
+  /**
+   * A reachable node that seems to lead, or -1. The local replica's view comes first, and then
+   * hints and gossip.
+   */
   private int leader(@Nullable Replica replica) {
     if (replica != null && replica.leaderNode() >= 0) {
       int leader = replica.leaderNode();

@@ -107,7 +107,10 @@ public final class ProduceService {
     router(partitionId).askForTick();
   }
 
-  /** {@code isCutOff} if this node has no hope of reaching any leader. */
+  /**
+   * Runs the routers' timers. {@code isCutOff} is true if this node cannot expect to reach any
+   * leader.
+   */
   public void tick(boolean isCutOff) {
     List<ProduceRouter> due = List.copyOf(dueForTick);
     dueForTick.clear();

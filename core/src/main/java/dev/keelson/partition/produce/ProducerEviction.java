@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Bounds the producers that all of a node's replicas remember together. A replica must not forget
  * by itself: a producer that one leader has told to start again at 0 would have its new messages
- * taken for duplicates by the next. So the node asks the leaders, who put the order in the log.
+ * taken for duplicates by the next. So the node asks the leaders, which append a {@link
+ * Command.ForgetProducers} to the log.
  */
 public final class ProducerEviction {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerEviction.class);
@@ -64,7 +65,10 @@ public final class ProducerEviction {
     }
   }
 
-  /** Asks again each time, for as long as the node is over its bound. Returns whether it is. */
+  /**
+   * Counts the producers, and asks the leaders to evict some if the node is over its bound. Returns
+   * whether it is.
+   */
   private boolean review(long nowNanos) {
     lastCounted = remembered();
     long most = maxProducers.getAsLong();
@@ -100,7 +104,10 @@ public final class ProducerEviction {
     return (int) (left / (counts.length - small));
   }
 
-  /** Cuts down the partitions that this node leads and that have a replica on {@code node}. */
+  /**
+   * Evicts all but {@code kept} producers from the partitions that this node leads and that have a
+   * replica on {@code node}.
+   */
   private void proposeEviction(int node, int kept) {
     for (Replica replica : replicas) {
       if (replica.state().producerCount() > kept

@@ -22,7 +22,10 @@ public final class CommitConflicts {
   /** A deposed leader commits nothing, and so steps down within a few seconds. */
   private static final long PERSISTENT_NANOS = Nanos.seconds(30);
 
-  /** A deposed leader that was paused, and speaks again, has not persisted meanwhile. */
+  /**
+   * A deposed leader that was paused, and then resumes, must not be taken for a lasting conflict.
+   * After a gap this long, the clock starts again.
+   */
   private static final long LONGEST_GAP_NANOS = Nanos.seconds(10);
 
   private static final long BETWEEN_LINES_NANOS = Nanos.seconds(10);

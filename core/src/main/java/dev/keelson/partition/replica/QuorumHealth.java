@@ -29,7 +29,8 @@ public final class QuorumHealth {
   }
 
   /**
-   * Whether the partition is led here, and a majority have sound disks and nothing to catch up on.
+   * Whether the partition is led here and is held up only by flow control: a majority have sound
+   * disks and nothing to catch up on.
    */
   public boolean awaitsOnlyCredit(Replica replica) {
     return replica.raft().isLeader()

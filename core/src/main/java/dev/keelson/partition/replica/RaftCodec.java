@@ -29,7 +29,10 @@ public final class RaftCodec {
   private static final int ENTRY_HEADER_BYTES = 25;
   private static final List<Entry.Kind> KINDS = List.of(Entry.Kind.values());
 
-  /** A message with its partition, and the low halves of its sender's and its receiver's names. */
+  /**
+   * A message with its partition, and the low halves of its sender's and its receiver's member ids.
+   * The high halves are the nodes at the two ends of the link.
+   */
   public record Envelope(long partitionId, int from, int to, Message message) {
     public static Envelope decode(ByteBuffer in) {
       return new Envelope(in.getLong(), in.getInt(), in.getInt(), RaftCodec.decode(in));
@@ -103,7 +106,10 @@ public final class RaftCodec {
     };
   }
 
-  /** The state is read through here, so that a log is never replaced with what cannot be read. */
+  /**
+   * The snapshot's state is decoded here as a check, so that a log is never replaced with what
+   * cannot be read.
+   */
   private static InstallSnapshot install(long term, ByteBuffer in) {
     var install =
         new InstallSnapshot(
@@ -152,7 +158,9 @@ public final class RaftCodec {
     return entries;
   }
 
-  /** An entry that could not be applied must stay out of the log, or each restart would meet it. */
+  /**
+   * An entry that could not be applied must stay out of the log, or every restart would fail on it.
+   */
   private static void requireValid(Entry entry) {
     ByteBuffer payload = entry.payload();
     int records =

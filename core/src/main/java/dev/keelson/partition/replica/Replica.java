@@ -50,7 +50,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
     void onCommit();
 
-    /** The entries after {@code index} are gone from this log, or no longer count. */
+    /** The entries after {@code afterIndex} are gone from this log, or no longer count. */
     void onEntriesLost(long afterIndex);
 
     /** See {@link Host#readIndexConfirmed}. */
@@ -69,7 +69,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     boolean admitElection();
   }
 
-  /** The partition, and the low halves of the sending and the receiving member's names. */
+  /** The partition, and the low halves of the sending and the receiving member's ids. */
   private static final int ENVELOPE_BYTES = 16;
 
   private static final byte SNAPSHOT_VERSION = 2;
@@ -87,10 +87,13 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private boolean deleted;
   private boolean takesPart;
 
-  /** Whether it got its slot in this run, and not from a disk that may have been rolled back. */
+  /**
+   * Whether the replica got its member id while this process ran, and not from a disk that may have
+   * been rolled back.
+   */
   private boolean namedInThisRun;
 
-  /** Whether an operator has recovered the partition since this replica got its name. */
+  /** Whether an operator has recovered the partition since this replica got its member id. */
   private boolean fenced;
 
   /** {@code isNew} if the log has just been created, and was not found on the disk. */
@@ -141,7 +144,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return raft;
   }
 
-  /** A snapshot from the leader replaces it, so it must not be kept. */
+  /** A snapshot from the leader replaces the state object, so callers must not keep it. */
   public PartitionState state() {
     return state;
   }
@@ -151,7 +154,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return assignment;
   }
 
-  /** The replica's name in Raft: see {@link ReplicaSlot#member}. */
+  /** The replica's member id in Raft: see {@link ReplicaSlot#member}. */
   public long member() {
     return new ReplicaSlot(links.self(), log.generation()).member(links.incarnation());
   }
@@ -196,7 +199,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     retain();
   }
 
-  /** Takes no further part under the present name. The log is then either kept or deleted. */
+  /** Takes no further part under the present member id. The log is then either kept or deleted. */
   public void fence() {
     fenced = true;
     raft.stepDown();
@@ -214,7 +217,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         next.recovery().keptIndex(log, stateIndex(), next.initialVoters().contains(newName));
     if (kept != RecoveryPoint.NOTHING) {
       raft.rename(newName);
-      raft.discardAfter(kept); // First, so that no crash leaves those entries under the new name.
+      raft.discardAfter(kept); // First, so that no crash leaves those entries under the new id.
       log.setGeneration(generation);
       namedInThisRun = true;
       fenced = false;
@@ -234,7 +237,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     }
   }
 
-  /** Whether a message is for this replica under its present name, and may be acted on. */
+  /** Whether a message is for this replica under its present member id, and may be acted on. */
   public boolean accepts(RaftCodec.Envelope envelope) {
     return !fenced && envelope.to() == (int) raft.self() && takesPart();
   }
@@ -296,7 +299,10 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     }
   }
 
-  /** The entries from {@code index} to {@code last} that are in memory: one, or up to a size. */
+  /**
+   * The entries from {@code index} to {@code last} that are in memory: as many as fit in {@code
+   * maxBytes}, but at least the first.
+   */
   public List<Entry> cached(long index, long last, long maxBytes) {
     var entries = new ArrayList<Entry>(2);
     long bytes = 0;

@@ -14,11 +14,14 @@ import java.util.function.IntConsumer;
 /**
  * Acknowledgments that catch-up data has arrived, which come before it is durable. A leader asks
  * for one behind the chunks that it sends, so the answer says that they have left the link. It also
- * says how many leaders are feeding the follower's node: each sees only its own link, and together
- * they would fill the way in.
+ * says how many leaders are sending catch-up data to the follower's node: each leader sees only its
+ * own link, and together they could saturate that node's network.
  */
 public final class CatchUpAcks {
-  /** Several times the gap between two chunks at the slowest pace. */
+  /**
+   * A leader counts as sending for this long after it last asked: several times the gap between two
+   * chunks at the slowest rate.
+   */
   private static final long ACTIVE_LEADER_NANOS = Nanos.millis(300);
 
   private static final long TIMEOUT_NANOS = Nanos.seconds(10);

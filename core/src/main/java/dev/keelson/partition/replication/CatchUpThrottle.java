@@ -4,9 +4,10 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 
 /**
- * How fast one node is caught up. It may always be sent as much as its partitions grow by, so
- * whatever rate comes on top of that is gained, and the catch-up converges. That rate rises while
- * writes on both nodes stay quick, and falls when they do not.
+ * Limits the rate at which one follower's node is sent entries that it has missed. The node may
+ * always be sent as much as its partitions grow by, and the throttled rate comes on top of that, so
+ * the catch-up always converges. That rate rises while writes on both nodes stay quick, and falls
+ * when they do not.
  */
 final class CatchUpThrottle {
   private static final double SLOWEST_BYTES_PER_NANO = 2e6 / 1e9;
@@ -15,7 +16,10 @@ final class CatchUpThrottle {
   private static final double SLOW_DOWN = 0.85;
   private static final long BURST_BYTES = 256 << 10;
 
-  /** Entries may be larger than a burst, and growth that was not counted could never be gained. */
+  /**
+   * The allowance may also grow to this many entries. An entry can be larger than a burst, and if
+   * its size were not added to the allowance, the follower might never catch up.
+   */
   private static final long BURST_ENTRIES = 32;
 
   private static final long TOLERANCE_NANOS = Nanos.millis(3);
@@ -36,7 +40,7 @@ final class CatchUpThrottle {
     bytesPerNano = Math.clamp(bytesPerNano, SLOWEST_BYTES_PER_NANO, shareBytesPerNano);
   }
 
-  /** The fastest pace is that of the node being caught up, however many leaders feed it. */
+  /** Divides the highest rate among the leaders that are sending to the same node. */
   void shareAmong(int leaders) {
     shareBytesPerNano = Math.max(FASTEST_BYTES_PER_NANO / leaders, SLOWEST_BYTES_PER_NANO);
   }
@@ -55,7 +59,10 @@ final class CatchUpThrottle {
     allowanceBytes = Math.max(allowanceBytes, Math.min(allowanceBytes + bytes, (double) upToBytes));
   }
 
-  /** An urgent catch-up may overspend, and that is not held against the others for long. */
+  /**
+   * An urgent catch-up may overspend, but the debt is bounded, so that other partitions do not wait
+   * long.
+   */
   void spend(int bytes) {
     allowanceBytes = Math.max(allowanceBytes - bytes, -4.0 * BURST_BYTES);
   }

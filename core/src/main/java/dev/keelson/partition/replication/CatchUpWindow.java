@@ -21,7 +21,7 @@ final class CatchUpWindow {
   private long grownBytes;
   private long sentBytes;
 
-  /** Two fit, so that one is read while the other travels. */
+  /** Two chunks fit in the window, so that one is read while the other travels. */
   int chunkBytes() {
     return limitBytes / 2;
   }

@@ -24,8 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces entries that have rotted on this disk. They are committed, so any replica's copy is the
- * right one, and two replicas that are damaged in different places can mend each other.
+ * Replaces entries that have failed their checksum on this disk. They are committed, so any
+ * replica's copy is the right one, and two replicas that are damaged in different places can mend
+ * each other.
  */
 public final class DamageRepair {
   private static final Logger LOG = LoggerFactory.getLogger(DamageRepair.class);
@@ -149,7 +150,10 @@ public final class DamageRepair {
     }
   }
 
-  /** Lends what it has from {@code wanted} on, which may begin later than that, or be nothing. */
+  /**
+   * Answers a peer's request with the committed entries from {@code wanted} on. They may begin
+   * later than that, or there may be none.
+   */
   private void serve(long partitionId, long wanted, Consumer<ByteBuffer> reply) {
     Replica replica = replicas.apply(partitionId);
     if (replica == null || replica.isFenced()) {

@@ -17,10 +17,10 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Sends entries to one other node, for all the partitions that this one leads and that one follows,
- * as far as its credit allows. Entries that have yet to commit go first. Partitions that have gone
- * on without the follower then take turns, at a {@link CatchUpThrottle} and within a {@link
- * CatchUpWindow}, unless a commit is waiting.
+ * Sends entries to one other node, for all the partitions that this node leads and the other
+ * follows, as far as the link's credit allows. Entries that have yet to commit go first. Partitions
+ * that have committed without the follower then take turns, limited by a {@link CatchUpThrottle}
+ * and a {@link CatchUpWindow}, unless a commit is waiting.
  */
 final class Replicator {
   private static final int CHUNK_BYTES = 128 << 10;
@@ -92,7 +92,7 @@ final class Replicator {
     throttle = new CatchUpThrottle(loop);
   }
 
-  /** The partition's log has grown by {@code bytes}, or the follower has begun to partition. */
+  /** The partition's log has grown by {@code bytes}, or the follower has begun to take entries. */
   void add(FollowerCursor cursor, int bytes) {
     switch (cursor.queue) {
       case NONE -> {

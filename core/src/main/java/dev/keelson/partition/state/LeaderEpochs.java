@@ -12,7 +12,7 @@ import java.util.List;
 public final class LeaderEpochs {
   private static final int REMEMBERED = 1_000;
 
-  /** One leader's spell, from the offset at which it began. */
+  /** A leader epoch, the node that led in it, and the offset at which it began. */
   public record Epoch(int number, int node, long startOffset) {
     private static final int BYTES = 16;
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition's replicated state: its offsets, epochs and producers. Each entry is summarized as it
  * is appended, and the summary is applied when it commits. So applying never reads the log, and a
- * new leader can judge a retry against entries that have not committed yet.
+ * new leader can check a retry against entries that have not committed yet.
  */
 public final class PartitionState {
   private static final long OLDEST_RECOGNIZED = 1 << 30;
@@ -56,7 +56,10 @@ public final class PartitionState {
       return sequence + records;
     }
 
-    /** {@code next} is where its producer had got to before it. */
+    /**
+     * Gives the batch its 64-bit sequence number. {@code next} is the producer's next sequence
+     * number before this batch.
+     */
     Published widened(long next) {
       return next == sequence || next < 0 || (next & SEQUENCE_MASK) != sequence
           ? this
@@ -69,7 +72,8 @@ public final class PartitionState {
 
   /**
    * The uncommitted entries, the older of them indexed by producer. They are indexed only when a
-   * batch is to be judged, so a follower never does it, and a quiet partition's leader seldom.
+   * batch has its sequence number checked, so a follower never does it, and a quiet partition's
+   * leader seldom.
    */
   private final ArrayDeque<Summary> indexed = new ArrayDeque<>(0);
 
@@ -118,12 +122,15 @@ public final class PartitionState {
     return producers.count();
   }
 
-  /** Whether an order to forget producers is in the log, and has yet to commit. */
+  /** Whether a command to forget producers is in the log, and has yet to commit. */
   public boolean isForgetting() {
     return forgettingIndex > appliedIndex;
   }
 
-  /** After an install, the log is refilled with entries that the state already includes. */
+  /**
+   * After a snapshot is installed, the log is refilled with entries that the state already
+   * includes.
+   */
   public void appended(Entry entry) {
     if (entry.index() > appliedIndex) {
       ByteBuffer payload = entry.payload();
@@ -264,7 +271,7 @@ public final class PartitionState {
     return newestByProducer;
   }
 
-  /** Where the producer has got to in that epoch, or -1 if it has gone on to a later one. */
+  /** The producer's next sequence number in that epoch, or -1 if it has gone on to a later one. */
   private long nextSequence(long key, short epoch) {
     Published newest = newestUncommitted(key);
     if (newest != null) {

@@ -33,7 +33,7 @@ class ColdReadThrottleTest {
   }
 
   @Test
-  void lineForAFrozenDiskIsBounded() {
+  void queueForAFrozenDiskIsBounded() {
     read(ColdReadThrottle.MAX_READS + ColdReadThrottle.MAX_WAITING + 3);
 
     time.runFor(millis(200));

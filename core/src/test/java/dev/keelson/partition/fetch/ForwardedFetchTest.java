@@ -27,7 +27,7 @@ class ForwardedFetchTest {
   private final List<ReadResult> results = new ArrayList<>();
 
   @Test
-  void offsetThatIsReachedWhileTheLeaderMakesSureIsNotOutOfRange() {
+  void offsetThatIsReachedDuringAReadIndexIsNotOutOfRange() {
     cluster.followersOf("scans").forEach(node -> node.host().setLagNanos(millis(10)));
     cluster.publish("scans", "parcel 7 left the depot");
 

@@ -131,7 +131,7 @@ class FailoverTest {
       node.crash();
       cluster.runFor(seconds(1));
       node.start();
-      cluster.await("its first stream", () -> countLedBy(node) > 0);
+      cluster.await("its first partition", () -> countLedBy(node) > 0);
       cluster.runFor(millis(400));
       assertThat(countLedBy(node)).as("one from each peer").isLessThanOrEqualTo(2);
       cluster.runFor(seconds(2));

@@ -57,7 +57,7 @@ class NeighboursTest {
     assertPrompt(healthyStreamLedBy(shared), shared, 100);
 
     assertThat(crowd.stream().mapToInt(producer -> producer.timings().size()).sum())
-        .as("what the slow stream saves meanwhile")
+        .as("what the slow partition saves meanwhile")
         .isGreaterThan(100);
     assertAllSavedOnceHealed(crowd);
   }

@@ -52,7 +52,7 @@ class CatchUpTest {
   }
 
   @Test
-  void receiptSaysHowManyLeadersFeedTheNodeNow() {
+  void ackSaysHowManyLeadersAreSendingToTheNodeNow() {
     var cluster = Simulation.ofNodes(3).withStream("scans");
     var counts = new ArrayList<Integer>();
 
