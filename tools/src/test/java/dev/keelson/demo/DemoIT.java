@@ -23,6 +23,6 @@ class DemoIT {
     assertThat(screen).containsSubsequence("the busiest leader", "is well", "Nothing was lost");
     assertThat(screen).as("the slow disk").containsPattern(" [12]\\.\\d+ s ");
     var svg = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(plot.toFile());
-    assertThat(svg.getDocumentElement().getTextContent()).contains("Streams led");
+    assertThat(svg.getDocumentElement().getTextContent()).contains("Partitions led");
   }
 }

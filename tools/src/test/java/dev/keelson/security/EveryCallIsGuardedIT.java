@@ -170,7 +170,7 @@ class EveryCallIsGuardedIT {
   /** Another test holds this file to the HTTP listener's routes. */
   private static List<String> documentedRoutes() throws IOException {
     var routes = new ArrayList<String>();
-    try (var file = requireNonNull(HttpListener.class.getResourceAsStream("openapi.yaml"))) {
+    try (var file = requireNonNull(HttpListener.class.getResourceAsStream("routes/openapi.yaml"))) {
       String path = "";
       for (String line : new String(file.readAllBytes(), UTF_8).lines().toList()) {
         if (line.startsWith("  /")) {
