@@ -29,7 +29,8 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Storage** | [one log, sweeps and checkpoints](store-design.md) · [segments or a sorted log](store-segment-layout.md) |
 | **Cluster** | [the controller](cluster-controller.md) · [using a name again](cluster-name-reuse.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) · [racks before load](cluster-racks.md) |
 | **Real machines** | [why the first runs missed](fleet-first-runs.md) · [a catch-up that showed](fleet-catch-up.md) · [spacing the cycles](fleet-cycle-spacing.md) · [forming a thousand nodes](fleet-formation.md) |
-| **Doors** | [errors](kafka-errors.md) · [a false gap](kafka-false-gap.md) · [fetches](kafka-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [HTTP](http-door.md) · [status](http-status.md) · [signing in](security-sign-in.md) · [an operator's trial](operator-trial.md) |
+| **Listeners** | [errors](kafka-errors.md) · [a false gap](kafka-false-gap.md) · [fetches](kafka-fetch.md) · [a stuck consumer](kafka-stuck-consumer.md) · [consumer groups](groups-coordinator.md) · [HTTP](http-door.md) · [status](http-status.md) · [signing in](security-sign-in.md) · [an operator's trial](operator-trial.md) |
+| **The code** | [the restructure](restructure.md) |
 
 ## Old and new names
 
@@ -45,11 +46,15 @@ The pages keep the words of their time. [The glossary](../docs/glossary.md) has 
 | sweep; seal; `Recovery` (of the store) | segment flush; folder fingerprint; `StoreRecovery` |
 | `Ledger`; `Producers` | `PartitionState`, or for groups `GroupStateLog`; `ProducerStates` |
 | `Feeder`; `Pace`; `Window`; `Receipts` | `Replicator`; `CatchUpThrottle`; `CatchUpWindow`; `CatchUpAcks` |
-| `Writer`; `Laggards`; `Rota` | `LeaderAppender`; `StalledPartitions`; `ActiveReplicas` |
+| `Intake`; `Writer`; `Laggards`; `Rota` | `ProduceRouter`; `LeaderAppender`; part of `ProduceBudget`; `ActiveReplicas` |
+| `Replicas`; `Post`; `Holdings`; `LocalCopy` | `ReplicaHost` and `Shard`; `PeerRpc`; `ReplicaReconciler`; `MetadataCache` |
+| confirm; take over; founders (of a partition); receipt | ReadIndex; TimeoutNow; initial voters; catch-up acknowledgment |
+| the threads disk-spill and disk-upkeep | `disk-flush` and `disk-maintenance` |
 | `Leadership`; `Reading`; `Replays` | `LocalLeader`; `FetchRouter`; `ColdReadThrottle` |
 | `Succession`; `Reseating`; `Ramp` | `LeaderBalancer`; `Reconfiguration`; `HandBackThrottle` |
 | `Takeovers`; `Introductions` | `IdClaims`; `RegistrationForwarder` |
 | `Couriers`; `Turns`; `LongAnswers` | `ResponseWriters`; `RequestThrottle`; `SlowResponses` |
 | the simulator's `Majority`; `TENURE_LEAVES_NO_GAP` | `HealthyMajority`; `LEADERSHIP_LEAVES_NO_GAP` |
+| `CrowdTest` (of the cluster) | `MassStartTest` |
 | `FormationTest`; `WitnessTest`; `AbsentWitnessTest` | `BootstrapTest`; `RollbackDetectorTest`; `RollbackWithAbsentPeerTest` |
 | `RegivenSeatTest`; `StuckStreamsTest`; `ReadingTest` (of partitions) | `RegivenSlotTest`; `StuckPartitionsTest`; `ForwardedFetchTest` |

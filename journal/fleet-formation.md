@@ -34,7 +34,7 @@ unchanged, since a seed now has no more links than any other node.
 In the simulator every packet waits its turn for one slow processor at each end, and the first to a new peer takes up
 to 2 s more. The queue has no bound, so this overstates a collapse. Nodes start over 5 s.
 
-    mvn test -Dtest=CrowdTest -Dnodes=1000 -Dtest.heap=20g
+    mvn test -Dtest=MassStartTest -Dnodes=1000 -Dtest.heap=20g
 
 | 1,000 nodes | a packet | all ready | taken for dead | a seed's peers | its connections | its packets |
 |---|---|---|---|---|---|---|
