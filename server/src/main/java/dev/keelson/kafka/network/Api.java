@@ -1,21 +1,24 @@
 package dev.keelson.kafka.network;
 
-import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Readable;
 
 /**
  * One of Kafka's APIs. {@link ApiRegistry#register} serves and advertises it.
  *
- * @param <R> the request's class in kafka-clients
+ * @param <R> the decoded request, which is usually a class in kafka-clients
  */
-public interface Api<R extends ApiMessage> {
+public interface Api<R> {
   /**
-   * Which requests an API takes.
-   *
-   * @param blank makes an empty request, to be read into
+   * Reads a request's body. It must keep no state, as it may run on any thread. The constructors of
+   * the request classes in kafka-clients are decoders.
    */
-  record Signature<R>(ApiKeys key, int oldestVersion, int newestVersion, Supplier<R> blank) {}
+  interface Decoder<R> {
+    R decode(Readable in, short version);
+  }
+
+  /** Which requests an API takes. */
+  record Signature<R>(ApiKeys key, int oldestVersion, int newestVersion, Decoder<R> decoder) {}
 
   Signature<R> signature();
 

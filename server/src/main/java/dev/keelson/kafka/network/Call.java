@@ -1,6 +1,7 @@
 package dev.keelson.kafka.network;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.Objects;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -195,7 +196,13 @@ public final class Call {
     return Frames.encode(connection.allocator()::ioBuffer, correlationId(), response, version());
   }
 
-  void reply(ByteBuf frame) {
+  /** For an API that encodes its own response. */
+  public ByteBufAllocator allocator() {
+    return connection.allocator();
+  }
+
+  /** Answers with a whole frame, from its length on, and takes ownership of it. */
+  public void reply(ByteBuf frame) {
     answered = true;
     connection.answer(this, frame);
   }
@@ -246,7 +253,7 @@ public final class Call {
     return answer;
   }
 
-  int correlationId() {
+  public int correlationId() {
     return correlationId;
   }
 

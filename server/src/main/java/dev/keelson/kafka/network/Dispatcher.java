@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
 
 /** Decodes requests, and hands each to its API. */
 public final class Dispatcher {
@@ -20,7 +19,7 @@ public final class Dispatcher {
     }
   }
 
-  private record Served<R extends ApiMessage>(Api.Signature<R> signature, Api<R> api) {
+  private record Served<R>(Api.Signature<R> signature, Api<R> api) {
     boolean takes(short version) {
       return version >= signature.oldestVersion() && version <= signature.newestVersion();
     }
@@ -30,10 +29,10 @@ public final class Dispatcher {
       int frameBytes = frame.remaining();
       var in = new MeteredReader(signature.key(), frame, connection.maxRequestWeightBytes());
       var header = new RequestHeaderData();
-      R request = signature.blank().get();
+      R request;
       try {
         header.read(in, signature.key().requestHeaderVersion(version));
-        request.read(in, version);
+        request = signature.decoder().decode(in, version);
       } catch (RuntimeException e) {
         throw new BadRequestException("malformed " + signature.key().name + " request: " + e);
       }
@@ -61,7 +60,7 @@ public final class Dispatcher {
     register(versions);
   }
 
-  public <R extends ApiMessage> void register(Api<R> api) {
+  public <R> void register(Api<R> api) {
     Api.Signature<R> signature = api.signature();
     if (apis.put(signature.key(), new Served<>(signature, api)) != null) {
       throw new IllegalArgumentException(signature.key() + " is registered twice");
