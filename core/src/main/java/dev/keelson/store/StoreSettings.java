@@ -6,9 +6,10 @@ import dev.keelson.loop.Nanos;
  * The sizes and periods of a store. They may change from one start to the next.
  *
  * @param memoryBytes the most that the newest entries of all logs take up
- * @param chunkBytes the unit in which memory is taken, and the size of a large write or read
+ * @param chunkBytes the size of a large write or read
  * @param indexStrideBytes how much of a segment lies between two points of its index
- * @param checkpointBytes how much the write-ahead log grows before a checkpoint is due
+ * @param checkpointBytes how much the write-ahead log grows before a checkpoint is due, if
+ *     checkpoints are cheap
  * @param reserveBytes the free space below which the disk counts as full
  * @param flushIntervalNanos the longest that entries wait to be flushed to segments. The other
  *     background work is timed in multiples of it.
@@ -30,6 +31,14 @@ public record StoreSettings(
           "the store needs 8 chunks or more, each a power of two from 256 bytes, but has %d bytes in chunks of %d"
               .formatted(memoryBytes, chunkBytes));
     }
+  }
+
+  /**
+   * The unit in which memory is taken. An entry that spans two units is copied whenever it is read,
+   * so they are as large as a small share of the memory allows.
+   */
+  public int memoryChunkBytes() {
+    return Math.clamp(Long.highestOneBit(memoryBytes / 64), chunkBytes, 8 * chunkBytes);
   }
 
   /** The settings for a real disk. */

@@ -5,10 +5,10 @@ import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.Terms;
+import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.Segment.Point;
 import dev.keelson.store.wal.WalFrame;
-import dev.keelson.store.wal.WalRecord;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -72,9 +72,14 @@ public final class CheckpointCodec {
       write(out, segment.serial(), end.position(), end.index(), end.offset(), end.maxTimeMillis());
       write(out, segment.start().position(), segment.createdMillis(), segment.writtenMillis());
     }
-    out.writeInt(log.tail().size());
-    for (ByteBuffer body : log.tail()) {
-      write(out, WalRecord.copy(body));
+    Bodies tail = log.tail();
+    out.writeInt(tail.count());
+    ByteBuffer body = ByteBuffer.allocate(0);
+    for (int i = 0; i < tail.count(); i++) {
+      body = tail.length(i) <= body.capacity() ? body.clear() : ByteBuffer.allocate(tail.length(i));
+      tail.copy(i, body);
+      out.writeInt(tail.length(i));
+      out.write(body.array(), 0, tail.length(i));
     }
   }
 

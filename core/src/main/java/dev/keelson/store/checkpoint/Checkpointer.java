@@ -52,8 +52,24 @@ public final class Checkpointer {
 
   private static final long SLOWEST_BYTES_PER_SECOND = 16 << 20;
 
-  /** Appends are held back when the log is this many checkpoints long. */
-  private static final int MAX_CHECKPOINTS_BEHIND = 8;
+  /** Appends are held back once a checkpoint is late by this many of the shortest distances. */
+  private static final int MAX_CHECKPOINTS_BEHIND = 7;
+
+  /**
+   * A checkpoint costs its drafts and a sync for each segment that has grown. The next waits until
+   * the log has grown by this multiple of that cost, up to a limit that bounds the time a start
+   * takes.
+   */
+  private static final int DISTANCE_PER_COST = 16;
+
+  private static final int MAX_DISTANCE_FACTOR = 8;
+  private static final int LOG_PER_UNFLUSHED = 8;
+
+  /** Checkpoints that are this far apart in time are cheap enough, whatever each costs. */
+  private static final int RECENT_FLUSH_INTERVALS = 2;
+
+  /** What the sync of one segment counts for in that cost, as a fraction of a large write. */
+  private static final int SYNCS_PER_CHUNK = 16;
 
   /**
    * A checkpoint that waits for its segments to be synced, and what waits for it. That can take a
@@ -61,6 +77,7 @@ public final class Checkpointer {
    */
   private record Pending(
       long position,
+      long costBytes,
       WalFrame.Place replayFrom,
       SequencedMap<String, Long> unsyncedFrom,
       Queue<Segment> discarded,
@@ -85,6 +102,8 @@ public final class Checkpointer {
   private long earlierCutNanos;
   private long committedPosition;
   private long dueNanos;
+  private long distanceBytes;
+  private long retentionCheckedNanos;
 
   public Checkpointer(
       Loop loop,
@@ -109,18 +128,38 @@ public final class Checkpointer {
     this.earlierCutPosition = cutPosition;
     this.earlierCutNanos = cutNanos;
     this.committedPosition = wal.end();
+    this.distanceBytes = settings.checkpointBytes();
+    this.retentionCheckedNanos = cutNanos;
   }
 
   /** How much more the log may grow before a checkpoint must finish. */
   public long roomBytes() {
-    long maxBytes = settings.memoryBytes() + MAX_CHECKPOINTS_BEHIND * settings.checkpointBytes();
+    long maxBytes =
+        settings.memoryBytes()
+            + distanceBytes
+            + MAX_CHECKPOINTS_BEHIND * settings.checkpointBytes();
     return maxBytes - (wal.end() - committedPosition);
   }
 
   /** True if a checkpoint should begin without waiting for the next timed flush. */
   public boolean isUrgent() {
-    return !running
-        && (!waiters.isEmpty() || wal.end() - cutPosition >= settings.checkpointBytes());
+    return !running && (!waiters.isEmpty() || hasGrownEnough());
+  }
+
+  private boolean hasGrownEnough() {
+    boolean isRecent =
+        loop.nanos() - cutNanos < RECENT_FLUSH_INTERVALS * settings.flushIntervalNanos();
+    return wal.end() - cutPosition >= (isRecent ? distanceBytes : settings.checkpointBytes());
+  }
+
+  /**
+   * Whether to flush again first. A checkpoint holds, twice, every entry that is not in a segment,
+   * and writing many of those would put flushing still further behind. The wait ends, because the
+   * log either grows or stops adding to the backlog.
+   */
+  public boolean shouldWait(long unflushedBytes) {
+    return unflushedBytes
+        > Math.max(settings.checkpointBytes(), wal.end() - cutPosition) / LOG_PER_UNFLUSHED;
   }
 
   public void request(Runnable whenDurable) {
@@ -162,7 +201,7 @@ public final class Checkpointer {
   }
 
   private boolean isFallingBehind() {
-    return running && wal.end() - cutPosition > settings.checkpointBytes() / 2;
+    return running && wal.end() - cutPosition > distanceBytes / 2;
   }
 
   /**
@@ -175,7 +214,10 @@ public final class Checkpointer {
       resume.run();
     } else if (isDue()) {
       begin(resume, whenOver);
+    } else if (!isTimeForRetention()) {
+      resume.run();
     } else {
+      retentionCheckedNanos = loop.nanos();
       boolean[] found = {false};
       Slices.forEach(
           loop,
@@ -192,12 +234,13 @@ public final class Checkpointer {
   }
 
   private void begin(Runnable resume, Runnable whenOver) {
-    if (!space.claim(CheckpointFiles.estimateBytes(contents))) {
+    long draftBytes = CheckpointFiles.estimateBytes(contents);
+    if (!space.claim(draftBytes)) {
       resume.run();
       return;
     }
     running = true;
-    takeSnapshots(new ArrayDeque<>(contents.logs()), () -> draft(resume, whenOver));
+    takeSnapshots(new ArrayDeque<>(contents.logs()), () -> draft(draftBytes, resume, whenOver));
   }
 
   private boolean isDue() {
@@ -205,6 +248,16 @@ public final class Checkpointer {
         || contents.hasDiscarded()
         || loop.nanos() >= dueNanos + MAX_IDLE_NANOS
         || (loop.nanos() >= dueNanos && wal.end() > cutPosition);
+  }
+
+  /**
+   * Among thousands of logs some segment has always just expired, and a busy node flushes many
+   * times a second. So retention alone causes checkpoints the less often, the more they cost.
+   */
+  private boolean isTimeForRetention() {
+    long gapNanos =
+        settings.flushIntervalNanos() / 2 * (distanceBytes / settings.checkpointBytes());
+    return space.isFull() || loop.nanos() - Math.max(cutNanos, retentionCheckedNanos) >= gapNanos;
   }
 
   private boolean hasSegmentsToDrop(DiskLog log) {
@@ -227,15 +280,18 @@ public final class Checkpointer {
     loop.schedule(0, left.isEmpty() ? then : () -> takeSnapshots(left, then));
   }
 
-  private void draft(Runnable resume, Runnable whenOver) {
+  private void draft(long draftBytes, Runnable resume, Runnable whenOver) {
     Checkpoint checkpoint = cut();
-    Pending pending = takePending(checkpoint);
-    workers.flush.run(
-        () -> files.writeDraft(checkpoint),
-        () -> {
-          syncSegments(pending, whenOver);
-          resume.run();
-        });
+    Pending pending = takePending(checkpoint, draftBytes);
+    workers
+        .flush
+        .getFirst()
+        .run(
+            () -> files.writeDraft(checkpoint),
+            () -> {
+              syncSegments(pending, whenOver);
+              resume.run();
+            });
   }
 
   private Checkpoint cut() {
@@ -268,12 +324,13 @@ public final class Checkpointer {
         images);
   }
 
-  private Pending takePending(Checkpoint checkpoint) {
+  private Pending takePending(Checkpoint checkpoint, long draftBytes) {
     List<Segment> discarded = contents.takeDiscarded();
     discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
     Pending pending =
         new Pending(
             checkpoint.position(),
+            draftBytes + (long) unsyncedFrom.size() * settings.chunkBytes() / SYNCS_PER_CHUNK,
             checkpoint.replayFrom(),
             new LinkedHashMap<>(unsyncedFrom),
             new ArrayDeque<>(discarded),
@@ -313,7 +370,15 @@ public final class Checkpointer {
   private void finish(Pending pending, Runnable whenOver) {
     running = false;
     committedPosition = pending.position();
-    wal.files().recycleBefore(pending.replayFrom().file());
+    distanceBytes =
+        Math.clamp(
+            DISTANCE_PER_COST * pending.costBytes(),
+            settings.checkpointBytes(),
+            MAX_DISTANCE_FACTOR * settings.checkpointBytes());
+    wal.files()
+        .recycleBefore(
+            pending.replayFrom().file(),
+            space.isFull() ? settings.checkpointBytes() : distanceBytes + distanceBytes / 2);
     delete(pending.discarded());
     pending.waiters().forEach(Runnable::run);
     whenOver.run();

@@ -6,7 +6,10 @@ import java.util.zip.CRC32C;
 
 /** CRC32C, which the processor computes at memory speed. */
 public final class Checksum {
-  private Checksum() {}
+  private final CRC32C crc = new CRC32C();
+
+  /** For one thread at a time. */
+  public Checksum() {}
 
   /**
    * Whether counts that were read from a file are in a sane range. A checksum can match by chance,
@@ -17,8 +20,16 @@ public final class Checksum {
   }
 
   public static int of(ByteBuffer bytes, int from, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes.slice(from, length));
+    return new Checksum().ofOwn(bytes.duplicate(), from, length);
+  }
+
+  /** Makes no garbage, but moves the buffer's position meanwhile, so no other thread may use it. */
+  public int ofOwn(ByteBuffer bytes, int from, int length) {
+    int position = bytes.position();
+    int limit = bytes.limit();
+    crc.reset();
+    crc.update(bytes.limit(from + length).position(from));
+    bytes.limit(limit).position(position);
     return (int) crc.getValue();
   }
 }

@@ -12,7 +12,7 @@ public interface DiskQueue {
     void run(long tookNanos);
   }
 
-  /** Starts a disk thread with the given name. */
+  /** Makes a disk thread with the given name. */
   interface Factory {
     DiskQueue open(String name);
   }

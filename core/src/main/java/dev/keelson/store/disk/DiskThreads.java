@@ -6,8 +6,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * The real {@link DiskQueue}s, each with a thread of its own. The loop shares no lock with those
- * threads.
+ * The real {@link DiskQueue}s, each with a thread of its own that starts with its first job. The
+ * loop shares no lock with those threads.
  */
 public final class DiskThreads implements DiskQueue.Factory {
   private final Executor loop;
@@ -20,10 +20,14 @@ public final class DiskThreads implements DiskQueue.Factory {
   @Override
   public DiskQueue open(String name) {
     Queue<DiskQueue.Job> jobs = new ConcurrentLinkedQueue<>();
-    Thread thread = Thread.ofPlatform().name("disk-" + name).daemon().start(() -> work(jobs));
+    Thread thread = Thread.ofPlatform().name("disk-" + name).daemon().unstarted(() -> work(jobs));
     return job -> {
       jobs.add(job);
-      LockSupport.unpark(thread);
+      if (thread.getState() == Thread.State.NEW) {
+        thread.start();
+      } else {
+        LockSupport.unpark(thread);
+      }
     };
   }
 

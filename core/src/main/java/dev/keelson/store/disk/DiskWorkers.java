@@ -27,14 +27,16 @@ public final class DiskWorkers {
    */
   public static final int WAL_THREADS = 2;
 
+  private static final int FLUSH_THREADS = 4;
+
   /** These write and sync the write-ahead log, and nothing else. */
   public final List<Worker> wal = new ArrayList<>();
 
   /**
-   * Copies entries from memory to segments. It never syncs, so memory is freed at the page cache's
-   * speed.
+   * These copy entries from memory to segments. They never sync, so memory is freed at the page
+   * cache's speed. All but the first are used only while flushing is behind.
    */
-  public final Worker flush;
+  public final List<Worker> flush = new ArrayList<>();
 
   /**
    * Syncs, deletes, scrubs and repairs. These share one thread, so that they stay in order and a
@@ -60,7 +62,9 @@ public final class DiskWorkers {
     while (wal.size() < WAL_THREADS) {
       wal.add(new Worker(queues.open("wal" + wal.size())));
     }
-    this.flush = new Worker(queues.open("flush"));
+    while (flush.size() < FLUSH_THREADS) {
+      flush.add(new Worker(queues.open("flush" + flush.size())));
+    }
     this.maintenance = new Worker(queues.open("maintenance"));
     this.memory = new Worker(queues.open("memory"));
     this.urgentReads = new Worker(queues.open("urgent"));

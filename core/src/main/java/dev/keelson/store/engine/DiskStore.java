@@ -64,7 +64,7 @@ public final class DiskStore implements Store {
     this.hasNewIncarnation = start.hasNewIncarnation();
     this.mountId = start.mountId();
     this.wal = new Wal(loop, disk, settings, workers, checkpoint.salt(), checkpoint.replayFrom());
-    this.space = new FreeSpace(disk, settings, workers.flush);
+    this.space = new FreeSpace(disk, settings, workers.flush.getFirst());
     var checkpointFiles = new CheckpointFiles(disk, settings, start.fingerprintNumber());
     var checkpointer =
         new Checkpointer(loop, disk, settings, workers, wal, contents, space, checkpointFiles);

@@ -11,6 +11,7 @@ import dev.keelson.store.log.DiskLog;
 import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.log.Tail;
+import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.SegmentFiles;
 import dev.keelson.store.wal.Wal;
@@ -21,21 +22,52 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frees the write-ahead log's memory. A flush goes through all logs in small steps, and appends the
  * entries that are committed and durable to segments, without syncing them. It then releases the
  * oldest memory, and begins a checkpoint if one is due. Only this class releases memory, so its own
  * disk jobs can read that memory in place.
+ *
+ * <p>One thread takes the steps, with pauses between them. The further flushing falls behind the
+ * write-ahead log, the more threads join in, each with logs of its own.
  */
 final class SegmentFlusher {
   private static final int CHUNKS_PER_STEP = 2;
   private static final int LOGS_PER_STEP = 32;
   private static final int PAUSES_PER_INTERVAL = 1000;
 
+  /** In a hurry steps are this much longer, so that less time goes in waiting for the loop. */
+  private static final int HURRIED_STEP_FACTOR = 4;
+
+  /** One thread's part in a flush: a chain of steps, which ends when no log is left. */
+  private final class Lane {
+    final DiskWorkers.Worker worker;
+    boolean active;
+
+    /** Made and used by the lane's thread alone. */
+    private @Nullable ByteBuffer buffer;
+
+    Lane(DiskWorkers.Worker worker) {
+      this.worker = worker;
+    }
+
+    List<Segment> write(List<Write> writes, long nowMillis) throws IOException {
+      if (buffer == null) {
+        buffer = disk.allocate(settings.chunkBytes());
+      }
+      List<Segment> grown = new ArrayList<>(writes.size());
+      for (Write write : writes) {
+        grown.add(files.append(write.segment(), write.bodies(), buffer, nowMillis));
+      }
+      return grown;
+    }
+  }
+
   /** Entries of one log on their way to the end of {@code segment}. */
   private record Write(
-      DiskLog log, LogState state, Segment segment, List<ByteBuffer> bodies, long bytes) {
+      DiskLog log, LogState state, Segment segment, Bodies bodies, long bytes, boolean hasMore) {
     /** The segment and its index may each begin a block. */
     long diskBytes() {
       return bytes + 2 * FreeSpace.BLOCK_BYTES;
@@ -44,15 +76,18 @@ final class SegmentFlusher {
 
   private final Loop loop;
   private final StoreSettings settings;
-  private final DiskWorkers.Worker worker;
+  private final Disk disk;
+  private final List<Lane> lanes;
   private final Wal wal;
   private final StoreContents contents;
   private final SegmentFiles files;
   private final Checkpointer checkpointer;
   private final FreeSpace space;
-  private final ByteBuffer buffer;
+
   private final Deque<DiskLog> left = new ArrayDeque<>();
+  private final long flushBytes;
   private boolean running;
+  private boolean outOfSpace;
   private long flushedPosition;
   private long targetPosition;
   private long heapBytes;
@@ -61,20 +96,22 @@ final class SegmentFlusher {
       Loop loop,
       Disk disk,
       StoreSettings settings,
-      DiskWorkers.Worker worker,
+      List<DiskWorkers.Worker> workers,
       Wal wal,
       StoreContents contents,
       FreeSpace space,
       Checkpointer checkpointer) {
     this.loop = loop;
     this.settings = settings;
-    this.worker = worker;
+    this.disk = disk;
+    this.lanes = workers.stream().map(Lane::new).toList();
     this.wal = wal;
     this.contents = contents;
     this.space = space;
     this.files = new SegmentFiles(disk, settings);
     this.checkpointer = checkpointer;
-    this.buffer = disk.allocate(settings.chunkBytes());
+
+    this.flushBytes = Math.min(settings.memoryBytes() / 8, settings.checkpointBytes());
     this.flushedPosition = wal.end();
   }
 
@@ -114,8 +151,7 @@ final class SegmentFlusher {
   }
 
   private void flushIfNeeded() {
-    if (wal.durable().position() - flushedPosition >= settings.memoryBytes() / 8
-        || checkpointer.isUrgent()) {
+    if (wal.durable().position() - flushedPosition >= flushBytes || checkpointer.isUrgent()) {
       flush();
     }
   }
@@ -125,22 +161,57 @@ final class SegmentFlusher {
       running = true;
       targetPosition = wal.durable().position();
       left.addAll(contents.logs());
-      space.refresh(this::step);
+      outOfSpace = false;
+      space.refresh(() -> step(lanes.getFirst()));
     }
   }
 
-  private void step() {
-    List<Write> writes = planStep();
-    if (writes.isEmpty() && !left.isEmpty()) {
-      loop.schedule(0, this::step);
+  /** How much is durable and not yet flushed, in units of the amount that starts a flush. */
+  private double backlog() {
+    return (wal.durable().position() - flushedPosition) / (double) flushBytes;
+  }
+
+  private boolean isHurried() {
+    return backlog() > 1.25 || roomBytes() < settings.memoryBytes() / 2 || checkpointer.isUrgent();
+  }
+
+  private void step(Lane lane) {
+    lane.active = true;
+    List<Write> writes = outOfSpace ? List.of() : planStep(isHurried() ? HURRIED_STEP_FACTOR : 1);
+    outOfSpace |=
+        !writes.isEmpty() && !space.claim(writes.stream().mapToLong(Write::diskBytes).sum());
+    if (outOfSpace || (writes.isEmpty() && left.isEmpty())) {
+      end(lane);
     } else if (writes.isEmpty()) {
-      release();
-    } else if (space.claim(writes.stream().mapToLong(Write::diskBytes).sum())) {
-      long nowMillis = contents.serviceMillis();
-      worker.call(() -> write(writes, nowMillis), grown -> onWritten(writes, grown));
+      loop.schedule(0, () -> step(lane));
     } else {
-      left.clear();
+      long nowMillis = contents.serviceMillis();
+      lane.worker.call(
+          () -> lane.write(writes, nowMillis), grown -> onWritten(lane, writes, grown));
+      addLaneIfBehind();
+    }
+  }
+
+  /** The second lane joins at a backlog of 1.5, and another at each half beyond that. */
+  private void addLaneIfBehind() {
+    for (int i = 0; i < lanes.size() && i <= 2 * (backlog() - 1) && !left.isEmpty(); i++) {
+      if (!lanes.get(i).active) {
+        step(lanes.get(i));
+        return;
+      }
+    }
+  }
+
+  private void end(Lane lane) {
+    lane.active = false;
+    if (lanes.stream().anyMatch(other -> other.active)) {
+      return;
+    }
+    left.clear();
+    if (outOfSpace) {
       checkpointIfDue();
+    } else {
+      release();
     }
   }
 
@@ -148,16 +219,21 @@ final class SegmentFlusher {
     checkpointer.beginIfDue(this::finish, this::flushIfNeeded);
   }
 
-  private List<Write> planStep() {
+  /** A log is out of {@link #left} while it is being written, so no two lanes write one log. */
+  private List<Write> planStep(int factor) {
     List<Write> writes = new ArrayList<>();
-    long budgetBytes = (long) CHUNKS_PER_STEP * settings.chunkBytes();
+    long budgetBytes = (long) factor * CHUNKS_PER_STEP * settings.chunkBytes();
     int visits = Slices.ITEMS_PER_CYCLE;
-    while (!left.isEmpty() && budgetBytes > 0 && writes.size() < LOGS_PER_STEP && visits-- > 0) {
+    while (!left.isEmpty()
+        && budgetBytes > 0
+        && writes.size() < factor * LOGS_PER_STEP
+        && visits-- > 0) {
       DiskLog log = left.remove();
       LogState state = log.state();
       Tail tail = state.tail();
       long first = state.flushedIndex() + 1;
-      if (first > log.flushableIndex()) {
+      long last = log.flushableIndex();
+      if (first > last) {
         continue;
       }
       Segment segment = segmentFor(log);
@@ -168,14 +244,11 @@ final class SegmentFlusher {
       long bytes = 0;
       do {
         bytes += Segment.RECORD_HEADER_BYTES + tail.length(next++);
-      } while (bytes < limit && next <= log.flushableIndex());
+      } while (bytes < limit && next <= last);
       budgetBytes -= bytes;
-      List<ByteBuffer> bodies = tail.bodies(first, next - 1, wal.memory().view());
-      writes.add(new Write(log, state, segment, bodies, bytes));
-      if (next <= log.flushableIndex() && tail.position(next) < targetPosition) {
-        left.addFirst(log);
-        break;
-      }
+      Bodies bodies = tail.bodies(first, next - 1, wal.memory().view());
+      boolean hasMore = next <= last && tail.position(next) < targetPosition;
+      writes.add(new Write(log, state, segment, bodies, bytes, hasMore));
     }
     return writes;
   }
@@ -192,15 +265,7 @@ final class SegmentFlusher {
     return state.nextSegment(contents.takeSegmentSerial(), nowMillis);
   }
 
-  private List<Segment> write(List<Write> writes, long nowMillis) throws IOException {
-    List<Segment> grown = new ArrayList<>();
-    for (Write write : writes) {
-      grown.add(files.append(write.segment(), write.bodies(), buffer, nowMillis));
-    }
-    return grown;
-  }
-
-  private void onWritten(List<Write> writes, List<Segment> grown) {
+  private void onWritten(Lane lane, List<Write> writes, List<Segment> grown) {
     for (int i = 0; i < writes.size(); i++) {
       Write write = writes.get(i);
       Segment segment = grown.get(i);
@@ -210,9 +275,13 @@ final class SegmentFlusher {
       } else {
         contents.discard(List.of(segment));
       }
+      if (write.hasMore()) {
+        left.addFirst(write.log());
+      }
     }
-    boolean pressed = roomBytes() < settings.memoryBytes() / 2 || checkpointer.isUrgent();
-    loop.schedule(pressed ? 0 : settings.flushIntervalNanos() / PAUSES_PER_INTERVAL, this::step);
+    loop.schedule(
+        isHurried() || left.isEmpty() ? 0 : settings.flushIntervalNanos() / PAUSES_PER_INTERVAL,
+        () -> step(lane));
   }
 
   /**
@@ -237,7 +306,11 @@ final class SegmentFlusher {
 
   private void onReleased() {
     flushedPosition = targetPosition;
-    checkpointIfDue();
+    if (checkpointer.shouldWait(wal.durable().position() - flushedPosition)) {
+      finish();
+    } else {
+      checkpointIfDue();
+    }
   }
 
   /** Entries that are appended during the walk lie beyond the position that is released. */

@@ -14,6 +14,7 @@ import dev.keelson.store.checkpoint.FolderFingerprint;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.log.LogState;
+import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.SegmentFiles;
 import dev.keelson.store.wal.WalEndFile;
@@ -267,7 +268,7 @@ final class StoreRecovery {
           || segment.bytes() >= settings.segmentBytes()) {
         segment = log.nextSegment(nextSerial++, serviceMillis);
       }
-      List<ByteBuffer> bodies = log.tail().bodies(from, log.commitIndex(), null);
+      Bodies bodies = log.tail().bodies(from, log.commitIndex(), null);
       log.flushed(segmentFiles.append(segment, bodies, buffer, serviceMillis));
       log.tail().dropThrough(log.commitIndex());
       unsynced.add(segment.fileName());

@@ -25,6 +25,10 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private Retention retention = Retention.KEEP_ALL;
   private long durableIndex;
   private long resetEndPosition;
+
+  /** No entry that is still to become durable lies before this position. */
+  private long pendingPosition;
+
   private boolean tracked;
   private boolean durableIndexRose;
   private boolean deleted;
@@ -81,7 +85,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
    */
   @Override
   public boolean advance(long durablePosition) {
-    if (resetEndPosition > durablePosition) {
+    if (pendingPosition >= durablePosition || resetEndPosition > durablePosition) {
       return true;
     }
     Tail tail = state.tail();
@@ -92,6 +96,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     durableIndexRose = index > durableIndex;
     durableIndex = index;
     tracked = index < tail.lastIndex();
+    pendingPosition = tracked ? tail.position(index + 1) : 0;
     return tracked;
   }
 
@@ -103,9 +108,10 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     }
   }
 
-  private void track() {
+  private void track(long position) {
     if (!tracked) {
       tracked = true;
+      pendingPosition = position;
       wal.track(this);
     }
   }
@@ -191,7 +197,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     }
     long position = wal.append(state.id(), state.commitIndex(), entry, state.endOffset());
     state.append(entry.term(), entry.records(), position, EntryBody.length(entry), null);
-    track();
+    track(position);
   }
 
   @Override
@@ -220,7 +226,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     Tail tail = state.tail();
     return index < tail.firstIndex() || index > tail.lastIndex()
         ? null
-        : EntryBody.decode(tail.body(index, wal.memory().view()));
+        : tail.entry(index, wal.memory().view());
   }
 
   @Override
@@ -249,7 +255,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     wal.write(new WalRecord.Reset(state.id(), base, snapshot));
     replaceState(base, snapshot);
     resetEndPosition = wal.end();
-    track();
+    track(resetEndPosition - 1);
   }
 
   @Override

@@ -13,10 +13,8 @@ import dev.keelson.store.segment.SegmentFiles;
 import dev.keelson.store.segment.SegmentFiles.Found;
 import dev.keelson.store.segment.SegmentFiles.Target;
 import dev.keelson.store.wal.WalMemory;
-import dev.keelson.store.wal.WalRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -139,7 +137,7 @@ public final class LogReader {
   }
 
   private Entry inMemory(LogState state, long index) {
-    return EntryBody.decode(state.tail().body(index, memory.view()));
+    return state.tail().entry(index, memory.view());
   }
 
   private void fromMemory(DiskLog log, long firstIndex, int maxBytes, Consumer<Read> done) {
@@ -152,8 +150,7 @@ public final class LogReader {
       if (bytes > maxBytes && !entries.isEmpty()) {
         break;
       }
-      byte[] body = WalRecord.copy(tail.body(index, memory.view()));
-      entries.add(EntryBody.decode(ByteBuffer.wrap(body)));
+      entries.add(tail.entryToKeep(index, memory.view()));
     }
     long offset = firstIndex <= state.lastIndex() ? tail.offset(firstIndex) : state.endOffset();
     loop.schedule(

@@ -4,6 +4,7 @@ import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.store.disk.BinarySearch;
+import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.Segment.Point;
@@ -28,7 +29,7 @@ public final class LogState {
       Snapshot snapshot,
       List<Terms.Run> terms,
       List<Segment> segments,
-      List<ByteBuffer> tail) {}
+      Bodies tail) {}
 
   private final long id;
 

@@ -1,9 +1,12 @@
 package dev.keelson.store.log;
 
+import dev.keelson.raft.Entry;
 import dev.keelson.store.disk.BinarySearch;
+import dev.keelson.store.segment.Bodies;
+import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.wal.WalMemory;
 import java.nio.ByteBuffer;
-import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,24 +20,24 @@ public final class Tail {
   /** Small, because most of the logs on a crowded node are idle. */
   private static final int MIN_CAPACITY = 2;
 
-  private long[] positions;
-  private long[] offsets;
-  private int[] lengths;
-  private byte[] @Nullable [] copies;
+  // An entry's fields lie side by side, so that using one entry costs one cache miss.
+  private static final int POSITION = 0;
+  private static final int OFFSET = 1;
+  private static final int LENGTH = 2;
+  private static final int FIELDS = 3;
+
+  private long[] ring = new long[FIELDS * MIN_CAPACITY];
+  private int capacity = MIN_CAPACITY;
+
+  /** The bodies of the oldest entries, which are on the heap. Most tails have none. */
+  private @Nullable List<byte[]> copies;
+
   private int head;
   private int count;
   private long firstIndex;
 
   Tail(long firstIndex) {
-    this(firstIndex, MIN_CAPACITY);
-  }
-
-  private Tail(long firstIndex, int capacity) {
     this.firstIndex = firstIndex;
-    this.positions = new long[capacity];
-    this.offsets = new long[capacity];
-    this.lengths = new int[capacity];
-    this.copies = new byte[capacity][];
   }
 
   long firstIndex() {
@@ -47,24 +50,30 @@ public final class Tail {
 
   /** Where the entry was written in the write-ahead log; -1 if that was before this start. */
   public long position(long index) {
-    return positions[slot(index)];
+    return ring[FIELDS * slot(index) + POSITION];
   }
 
   long offset(long index) {
-    return offsets[slot(index)];
+    return ring[FIELDS * slot(index) + OFFSET];
   }
 
   public int length(long index) {
-    return lengths[slot(index)];
+    return (int) ring[FIELDS * slot(index) + LENGTH];
   }
 
-  /** {@code view} is null at start-up, when every entry is on the heap. */
-  ByteBuffer body(long index, WalMemory.@Nullable View view) {
-    int slot = slot(index);
-    byte[] copy = copies[slot];
+  /** The entry, whose payload is valid only until memory is next released. */
+  Entry entry(long index, WalMemory.View view) {
+    byte[] copy = onHeap(index);
     return copy != null
-        ? ByteBuffer.wrap(copy)
-        : Objects.requireNonNull(view).slice(positions[slot], lengths[slot]);
+        ? EntryBody.decode(ByteBuffer.wrap(copy))
+        : view.entry(position(index), length(index));
+  }
+
+  /** The entry, in bytes of its own. */
+  Entry entryToKeep(long index, WalMemory.View view) {
+    byte[] copy = onHeap(index);
+    return EntryBody.decode(
+        ByteBuffer.wrap(copy != null ? copy.clone() : view.bytes(position(index), length(index))));
   }
 
   /** The last entry whose records start at {@code offset} or before, or -1. */
@@ -73,53 +82,75 @@ public final class Tail {
     return found < 0 ? -1 : firstIndex + found;
   }
 
-  /** The bodies of consecutive entries, which any thread may read until memory is next released. */
-  public List<ByteBuffer> bodies(long fromIndex, long toIndex, WalMemory.@Nullable View view) {
+  /**
+   * The bodies of consecutive entries, which any thread may read until memory is next released.
+   * {@code view} is null at start-up, when every entry is on the heap.
+   */
+  public Bodies bodies(long fromIndex, long toIndex, WalMemory.@Nullable View view) {
     if (toIndex < fromIndex) {
-      return List.of();
+      return Bodies.NONE;
     }
-    Tail entries = copy(fromIndex, (int) (toIndex - fromIndex + 1));
-    return new AbstractList<>() {
+    int wanted = (int) (toIndex - fromIndex + 1);
+    long[] fields = unrolled(fromIndex, wanted, wanted);
+    int skipped = (int) (fromIndex - firstIndex);
+    List<byte[]> onHeap =
+        copies == null || copies.size() <= skipped
+            ? List.of()
+            : List.copyOf(copies.subList(skipped, Math.min(copies.size(), skipped + wanted)));
+    return new Bodies() {
       @Override
-      public int size() {
-        return entries.count;
+      public int count() {
+        return wanted;
       }
 
       @Override
-      public ByteBuffer get(int i) {
-        return entries.body(fromIndex + Objects.checkIndex(i, size()), view);
+      public int length(int i) {
+        return (int) fields[FIELDS * i + LENGTH];
+      }
+
+      @Override
+      public void copy(int i, ByteBuffer into) {
+        if (i < onHeap.size()) {
+          into.put(onHeap.get(i));
+        } else {
+          Objects.requireNonNull(view).copy(fields[FIELDS * i + POSITION], length(i), into);
+        }
       }
     };
   }
 
+  /** Only recovery gives a {@code copy}, and it gives one for every entry. */
   void add(long position, long offset, int length, byte @Nullable [] copy) {
-    if (count == positions.length) {
+    if (count == capacity) {
       resize();
     }
-    int slot = slot(firstIndex + count++);
-    positions[slot] = position;
-    offsets[slot] = offset;
-    lengths[slot] = length;
-    copies[slot] = copy;
+    int at = FIELDS * slot(firstIndex + count++);
+    ring[at + POSITION] = position;
+    ring[at + OFFSET] = offset;
+    ring[at + LENGTH] = length;
+    if (copy != null) {
+      putOnHeap(copy);
+    }
   }
 
   void dropAfter(long index) {
-    while (lastIndex() > index) {
-      copies[slot(lastIndex())] = null;
-      count--;
+    count = Math.clamp(index - firstIndex + 1, 0, count);
+    if (copies != null && copies.size() > count) {
+      copies.subList(count, copies.size()).clear();
     }
   }
 
   public void dropThrough(long index) {
     int dropped = Math.clamp(index - firstIndex + 1, 0, count);
-    // Those on the heap are the oldest, so the usual cost does not depend on how many are dropped.
-    for (int i = 0; i < dropped && copies[slot(firstIndex + i)] != null; i++) {
-      copies[slot(firstIndex + i)] = null;
+    if (copies != null && copies.size() > dropped) {
+      copies.subList(0, dropped).clear();
+    } else {
+      copies = null;
     }
     head = slot(firstIndex + dropped);
     firstIndex += dropped;
     count -= dropped;
-    if (positions.length > MIN_CAPACITY && 8L * count < positions.length) {
+    if (capacity > MIN_CAPACITY && 8L * count < capacity) {
       resize();
     }
   }
@@ -135,40 +166,47 @@ public final class Tail {
     dropThrough(Math.min(lastAffected, flushedIndex));
     long heapBytes = 0;
     for (long index = firstIndex; index <= lastAffected; index++) {
-      int slot = slot(index);
-      if (copies[slot] == null) {
-        copies[slot] = view.bytes(positions[slot], lengths[slot]);
+      if (onHeap(index) == null) {
+        putOnHeap(view.bytes(position(index), length(index)));
       }
-      heapBytes += lengths[slot];
+      heapBytes += length(index);
     }
     return heapBytes;
   }
 
+  private byte @Nullable [] onHeap(long index) {
+    return copies != null && index - firstIndex < copies.size()
+        ? copies.get((int) (index - firstIndex))
+        : null;
+  }
+
+  /** Takes the body of the oldest entry that is not on the heap yet. */
+  private void putOnHeap(byte[] body) {
+    if (copies == null) {
+      copies = new ArrayList<>();
+    }
+    copies.add(body);
+  }
+
   private int slot(long index) {
-    return (head + (int) (index - firstIndex)) & (positions.length - 1);
+    int slot = head + (int) (index - firstIndex);
+    return slot < capacity ? slot : slot - capacity;
   }
 
   private void resize() {
-    Tail resized = copy(firstIndex, count);
-    positions = resized.positions;
-    offsets = resized.offsets;
-    lengths = resized.lengths;
-    copies = resized.copies;
+    int slots = Math.max(MIN_CAPACITY, 2 * count);
+    ring = unrolled(firstIndex, count, slots);
+    capacity = slots;
     head = 0;
   }
 
-  /** A tail of {@code wanted} entries, with room for one more at least. */
-  private Tail copy(long fromIndex, int wanted) {
-    Tail copy = new Tail(fromIndex, Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(wanted)));
-    while (copy.count < wanted) {
-      int from = slot(fromIndex + copy.count);
-      int piece = Math.min(wanted - copy.count, positions.length - from);
-      System.arraycopy(positions, from, copy.positions, copy.count, piece);
-      System.arraycopy(offsets, from, copy.offsets, copy.count, piece);
-      System.arraycopy(lengths, from, copy.lengths, copy.count, piece);
-      System.arraycopy(copies, from, copy.copies, copy.count, piece);
-      copy.count += piece;
-    }
-    return copy;
+  /** The fields of {@code wanted} entries, from the start of a ring with that many slots. */
+  private long[] unrolled(long fromIndex, int wanted, int slots) {
+    long[] fields = new long[FIELDS * slots];
+    int from = slot(fromIndex);
+    int first = Math.min(wanted, capacity - from);
+    System.arraycopy(ring, FIELDS * from, fields, 0, FIELDS * first);
+    System.arraycopy(ring, 0, fields, FIELDS * first, FIELDS * (wanted - first));
+    return fields;
   }
 }

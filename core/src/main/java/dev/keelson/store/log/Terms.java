@@ -12,8 +12,13 @@ public final class Terms {
 
   private final List<Run> runs;
 
+  // The last run again. Nearly every call is about it, and the list is three cache misses away.
+  private long lastFirstIndex;
+  private long lastTerm;
+
   public Terms(List<Run> runs) {
     this.runs = new ArrayList<>(runs);
+    rememberLastRun();
   }
 
   static Terms startingAt(Base base) {
@@ -25,18 +30,19 @@ public final class Terms {
   }
 
   long at(long index) {
-    Run last = runs.getLast();
-    return index >= last.firstIndex() ? last.term() : runs.get(runOf(index)).term();
+    return index >= lastFirstIndex ? lastTerm : runs.get(runOf(index)).term();
   }
 
   void append(long index, long term) {
-    if (runs.getLast().term() != term) {
+    if (lastTerm != term) {
       runs.add(new Run(index, term));
+      rememberLastRun();
     }
   }
 
   void dropAfter(long index) {
     runs.subList(runOf(index) + 1, runs.size()).clear();
+    rememberLastRun();
   }
 
   void dropBefore(long index) {
@@ -45,5 +51,10 @@ public final class Terms {
 
   private int runOf(long index) {
     return BinarySearch.last(runs.size(), i -> runs.get(i).firstIndex() <= index);
+  }
+
+  private void rememberLastRun() {
+    lastFirstIndex = runs.getLast().firstIndex();
+    lastTerm = runs.getLast().term();
   }
 }

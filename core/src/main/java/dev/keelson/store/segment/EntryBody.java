@@ -45,26 +45,31 @@ public final class EntryBody {
     return body.limit() >= HEADER_BYTES
         && body.getLong(0) == index
         && body.getLong(OFFSET) == offset
-        && records(body) >= 0
+        && records(body, 0) >= 0
         && Byte.toUnsignedInt(body.get(KIND)) < KINDS.length;
   }
 
   /** The payload shares the bytes of {@code body}. */
   public static Entry decode(ByteBuffer body) {
+    return decode(body, 0, body.limit());
+  }
+
+  /** As {@link #decode(ByteBuffer)}, for a body that is part of a larger buffer. */
+  public static Entry decode(ByteBuffer bytes, int at, int length) {
     return new Entry(
-        body.getLong(0),
-        body.getLong(TERM),
-        KINDS[body.get(KIND)],
-        records(body),
-        timeMillis(body),
-        body.slice(HEADER_BYTES, body.limit() - HEADER_BYTES));
+        bytes.getLong(at),
+        bytes.getLong(at + TERM),
+        KINDS[bytes.get(at + KIND)],
+        records(bytes, at),
+        timeMillis(bytes, at),
+        bytes.slice(at + HEADER_BYTES, length - HEADER_BYTES));
   }
 
-  static int records(ByteBuffer body) {
-    return body.getInt(RECORDS);
+  static int records(ByteBuffer bytes, int at) {
+    return bytes.getInt(at + RECORDS);
   }
 
-  static long timeMillis(ByteBuffer body) {
-    return body.getLong(TIME);
+  static long timeMillis(ByteBuffer bytes, int at) {
+    return bytes.getLong(at + TIME);
   }
 }

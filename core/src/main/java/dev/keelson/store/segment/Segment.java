@@ -28,11 +28,15 @@ public record Segment(
    */
   public record Point(long position, long index, long offset, long maxTimeMillis) {
     Point after(ByteBuffer body) {
+      return after(body, 0, body.limit());
+    }
+
+    Point after(ByteBuffer bytes, int bodyAt, int length) {
       return new Point(
-          position + RECORD_HEADER_BYTES + body.limit(),
+          position + RECORD_HEADER_BYTES + length,
           index + 1,
-          offset + EntryBody.records(body),
-          Math.max(maxTimeMillis, EntryBody.timeMillis(body)));
+          offset + EntryBody.records(bytes, bodyAt),
+          Math.max(maxTimeMillis, EntryBody.timeMillis(bytes, bodyAt)));
     }
   }
 
@@ -73,7 +77,7 @@ public record Segment(
   }
 
   /** Mixes in the serial, so that bytes which belong in another segment do not pass. */
-  int checksum(ByteBuffer bytes, int from, int length) {
-    return Checksum.of(bytes, from, length) + Long.hashCode(serial);
+  int checksum(Checksum checksum, ByteBuffer bytes, int from, int length) {
+    return checksum.ofOwn(bytes, from, length) + Long.hashCode(serial);
   }
 }

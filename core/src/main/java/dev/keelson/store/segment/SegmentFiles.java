@@ -2,6 +2,7 @@ package dev.keelson.store.segment;
 
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.IOException;
@@ -46,43 +47,41 @@ public final class SegmentFiles {
   }
 
   /** Adds entries to a segment, through {@code buffer}, and returns it as it then is. */
-  public Segment append(Segment segment, List<ByteBuffer> bodies, ByteBuffer buffer, long nowMillis)
+  public Segment append(Segment segment, Bodies bodies, ByteBuffer buffer, long nowMillis)
       throws IOException {
     return segment.endingAt(write(segment, segment.end(), bodies, buffer), nowMillis);
   }
 
-  private Point write(Segment segment, Point from, List<ByteBuffer> bodies, ByteBuffer buffer)
+  private Point write(Segment segment, Point from, Bodies bodies, ByteBuffer buffer)
       throws IOException {
     SegmentIndex index = index(segment);
+    Checksum checksum = new Checksum();
     Point at = from;
     try (Disk.File file = disk.openOrCreate(segment.fileName())) {
       buffer.clear();
-      for (ByteBuffer body : bodies) {
-        int size = Segment.RECORD_HEADER_BYTES + body.limit();
+      for (int i = 0; i < bodies.count(); i++) {
+        int length = bodies.length(i);
+        int size = Segment.RECORD_HEADER_BYTES + length;
         if (size > buffer.remaining()) {
           flush(file, buffer, at);
         }
-        Point after = at.after(body);
-        if (size > buffer.remaining()) {
-          flush(file, putRecord(segment, body, ByteBuffer.allocate(size)), after);
-        } else {
-          putRecord(segment, body, buffer);
+        boolean fits = size <= buffer.remaining();
+        ByteBuffer into = fits ? buffer : ByteBuffer.allocate(size);
+        int start = into.position();
+        bodies.copy(i, into.putInt(0).putInt(length));
+        into.putInt(
+            start, segment.checksum(checksum, into, start + Integer.BYTES, Integer.BYTES + length));
+        Point after = at.after(into, start + Segment.RECORD_HEADER_BYTES, length);
+        if (!fits) {
+          flush(file, into, after);
         }
         index.pass(at, after);
         at = after;
       }
       flush(file, buffer, at);
     }
-    index.save();
+    index.write();
     return at;
-  }
-
-  private static ByteBuffer putRecord(Segment segment, ByteBuffer body, ByteBuffer into) {
-    int start = into.position();
-    int length = body.limit();
-    into.putInt(0).putInt(length).put(body.duplicate());
-    return into.putInt(
-        start, segment.checksum(into, start + Integer.BYTES, Integer.BYTES + length));
   }
 
   private static void flush(Disk.File file, ByteBuffer buffer, Point end) throws IOException {
@@ -101,7 +100,9 @@ public final class SegmentFiles {
     long readAhead = Math.min(chunkBytes / 2, (long) strideBytes + Math.max(0, maxBytes));
     try (var scanner =
         new SegmentScanner(disk, segment, index.seek(target::isAtOrAfter), (int) readAhead)) {
-      while (entries.isEmpty() || bytes < maxBytes) {
+      while (entries.isEmpty()
+          || (bytes < maxBytes
+              && bytes + scanner.peekLength() - EntryBody.HEADER_BYTES <= maxBytes)) {
         long offset = scanner.at().offset();
         ByteBuffer body = scanner.next();
         if (body == null) {
@@ -113,9 +114,7 @@ public final class SegmentFiles {
         }
         firstOffset = Math.min(firstOffset, offset);
         bytes += entry.payload().remaining();
-        if (entries.isEmpty() || bytes <= maxBytes) {
-          entries.add(entry);
-        }
+        entries.add(entry);
       }
       Point damage = scanner.isDamaged() ? scanner.at() : null;
       return new Found(firstOffset, entries, damage, index.isDamaged());
@@ -152,7 +151,7 @@ public final class SegmentFiles {
         index.pass(before, scanner.at());
         before = scanner.at();
       }
-      index.save();
+      index.writeIfDifferent();
       return new Checked(before, scanner.isDamaged());
     }
   }
@@ -181,7 +180,7 @@ public final class SegmentFiles {
       }
       bodies.add(body);
     }
-    write(segment, from, bodies, ByteBuffer.allocate(chunkBytes / 2));
+    write(segment, from, Bodies.of(bodies), ByteBuffer.allocate(chunkBytes / 2));
     disk.syncTogether(List.of(segment.fileName()));
     return from;
   }

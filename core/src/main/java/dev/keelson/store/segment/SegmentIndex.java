@@ -1,6 +1,7 @@
 package dev.keelson.store.segment;
 
 import dev.keelson.store.disk.BinarySearch;
+import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.IOException;
@@ -23,6 +24,7 @@ final class SegmentIndex {
   private final Disk disk;
   private final Segment segment;
   private final int strideBytes;
+  private final Checksum checksum = new Checksum();
   private final List<Point> passed = new ArrayList<>();
   private long firstPassedSlot;
   private boolean damaged;
@@ -70,7 +72,7 @@ final class SegmentIndex {
   }
 
   /**
-   * Collects the slots of the entry between two points, for {@link #save}. Entries must be passed
+   * Collects the slots of the entry between two points, for {@link #write}. Entries must be passed
    * in order, with no gaps.
    */
   void pass(Point before, Point after) {
@@ -83,28 +85,41 @@ final class SegmentIndex {
     }
   }
 
-  /** Writes the slots of the entries passed, unless the file has them already. */
-  void save() throws IOException {
-    if (passed.isEmpty()) {
-      return;
+  /** Writes the slots of the entries passed. */
+  void write() throws IOException {
+    if (!passed.isEmpty()) {
+      try (Disk.File file = disk.openOrCreate(segment.indexName())) {
+        file.write(passedSlots(), firstPassedSlot * SLOT_BYTES);
+      }
     }
+  }
+
+  /** As {@link #write}, unless the file has those slots already. */
+  void writeIfDifferent() throws IOException {
+    if (!passed.isEmpty()) {
+      try (Disk.File file = disk.openOrCreate(segment.indexName())) {
+        ByteBuffer slots = passedSlots();
+        if (!read(file, firstPassedSlot, passed.size()).equals(slots)) {
+          file.write(slots, firstPassedSlot * SLOT_BYTES);
+        }
+      }
+    }
+  }
+
+  private ByteBuffer passedSlots() {
     ByteBuffer slots = ByteBuffer.allocate(passed.size() * SLOT_BYTES);
     for (Point point : passed) {
       slots.putLong(point.position()).putLong(point.index());
       slots.putLong(point.offset()).putLong(point.maxTimeMillis());
-      slots.putInt(segment.checksum(slots, slots.position() - POINT_BYTES, POINT_BYTES));
+      slots.putInt(segment.checksum(checksum, slots, slots.position() - POINT_BYTES, POINT_BYTES));
     }
-    try (Disk.File file = disk.openOrCreate(segment.indexName())) {
-      if (!read(file, firstPassedSlot, passed.size()).equals(slots.flip())) {
-        file.write(slots, firstPassedSlot * SLOT_BYTES);
-      }
-    }
+    return slots.flip();
   }
 
   private @Nullable Point read(Disk.File file, int slot) {
     ByteBuffer bytes = read(file, slot, 1);
     if (bytes.limit() < SLOT_BYTES
-        || bytes.getInt(POINT_BYTES) != segment.checksum(bytes, 0, POINT_BYTES)) {
+        || bytes.getInt(POINT_BYTES) != segment.checksum(checksum, bytes, 0, POINT_BYTES)) {
       return null;
     }
     Point point = new Point(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong());

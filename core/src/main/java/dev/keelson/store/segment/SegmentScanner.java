@@ -1,5 +1,6 @@
 package dev.keelson.store.segment;
 
+import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.segment.Segment.Point;
 import java.io.Closeable;
@@ -15,6 +16,7 @@ final class SegmentScanner implements Closeable {
   private final Disk disk;
   private final Segment segment;
   private final int readAheadBytes;
+  private final Checksum checksum = new Checksum();
   private Disk.@Nullable File file;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private long windowPosition;
@@ -59,6 +61,13 @@ final class SegmentScanner implements Closeable {
     }
   }
 
+  /** The length that the next entry's body claims to have; 0 if it has none. It is not checked. */
+  int peekLength() {
+    return !damaged && load(Segment.RECORD_HEADER_BYTES)
+        ? window.getInt(start() + Integer.BYTES)
+        : 0;
+  }
+
   private @Nullable ByteBuffer readBody() {
     int header = Segment.RECORD_HEADER_BYTES;
     if (!load(header)) {
@@ -68,8 +77,9 @@ final class SegmentScanner implements Closeable {
     if (length < 0 || length > EntryBody.MAX_BYTES || !load(header + length)) {
       return null;
     }
-    int checksum = segment.checksum(window, start() + Integer.BYTES, Integer.BYTES + length);
-    return checksum == window.getInt(start()) ? window.slice(start() + header, length) : null;
+    int actual =
+        segment.checksum(checksum, window, start() + Integer.BYTES, Integer.BYTES + length);
+    return actual == window.getInt(start()) ? window.slice(start() + header, length) : null;
   }
 
   private int start() {
@@ -86,7 +96,7 @@ final class SegmentScanner implements Closeable {
       return false;
     }
     windowPosition = at.position();
-    window = ByteBuffer.allocate((int) Math.min(left, Math.max(bytes, readAheadBytes)));
+    window = ByteBuffer.allocate((int) Math.min(left, windowBytes(bytes)));
     try {
       if (file == null) {
         file = disk.open(segment.fileName());
@@ -96,6 +106,18 @@ final class SegmentScanner implements Closeable {
       // What was read before the error is still good, and the checksums judge it.
     }
     return window.flip().limit() >= bytes;
+  }
+
+  /**
+   * An entry that a window cuts off is read again, so a large entry gets a window of its own, with
+   * just the next entry's header. The first window is small, since the sizes are not known yet.
+   */
+  private int windowBytes(int wanted) {
+    int smallBytes = readAheadBytes / 16;
+    int least = wanted + Segment.RECORD_HEADER_BYTES;
+    return wanted > smallBytes
+        ? least
+        : Math.max(least, file == null ? smallBytes : readAheadBytes);
   }
 
   @Override

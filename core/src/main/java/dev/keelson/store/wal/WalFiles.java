@@ -6,6 +6,7 @@ import dev.keelson.store.disk.DiskWorkers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
@@ -20,6 +21,7 @@ import java.util.regex.Pattern;
 public final class WalFiles {
   private static final Pattern NAME = Pattern.compile("([0-9]{1,9})\\.wal");
   private static final int WANTED_SPARES = 2;
+  private static final int MAX_SPARSE_AT_ONCE = 8;
   private static final int NO_ROOM = -1;
 
   /** A new file is synced in pieces, so that the log's own syncs never queue behind all of it. */
@@ -36,6 +38,10 @@ public final class WalFiles {
   private final DiskWorkers.Worker maintenance;
   private final Queue<Integer> spares = new ConcurrentLinkedQueue<>();
   private final Deque<Integer> inUse = new ArrayDeque<>();
+
+  /** One more each time that no spare is ready, and 0 again at each checkpoint. */
+  private volatile int sparseAtOnce;
+
   private int nextNumber;
   private boolean preparing;
 
@@ -61,11 +67,6 @@ public final class WalFiles {
         .toList();
   }
 
-  /** Enough spare files that the log needs no new file between two checkpoints. */
-  private int maxSpares() {
-    return (int) (settings.checkpointBytes() / settings.walFileBytes()) + 2 * WANTED_SPARES;
-  }
-
   /** Blocks while it writes zeros. The caller syncs them. */
   public static void fill(Disk disk, int number, long from, long to, int chunkBytes)
       throws IOException {
@@ -80,18 +81,26 @@ public final class WalFiles {
   /**
    * Returns the number of the file in which the log goes on. Called by one of the log's own
    * threads. With no spare file ready, it makes a sparse file itself. Letting the present file grow
-   * would be quicker, but recovery could then mistake a truncated file for a torn write.
+   * would be quicker, but recovery could then mistake a truncated file for a torn write. The whole
+   * log waits for the two syncs that this takes, so the more often it happens the more files share
+   * them.
    */
   int take() throws IOException {
     Integer spare = spares.poll();
     if (spare != null) {
       return spare;
     }
-    int number = newNumber();
-    fill(disk, number, settings.walFileBytes() - 1, settings.walFileBytes(), 1);
-    disk.syncTogether(List.of(name(number)));
+    List<Integer> numbers = new ArrayList<>();
+    int count = Math.min(sparseAtOnce + 1, MAX_SPARSE_AT_ONCE);
+    sparseAtOnce = count;
+    while (numbers.size() < count) {
+      numbers.add(newNumber());
+      fill(disk, numbers.getLast(), settings.walFileBytes() - 1, settings.walFileBytes(), 1);
+    }
+    disk.syncTogether(numbers.stream().map(WalFiles::name).toList());
     disk.syncFolder();
-    return number;
+    spares.addAll(numbers.subList(1, numbers.size()));
+    return numbers.getFirst();
   }
 
   /** Only disk threads call this, so the loop never waits for its lock. */
@@ -137,14 +146,20 @@ public final class WalFiles {
         () -> prepare(number, to));
   }
 
-  /** Recovery will start in file {@code number}, and needs none before it. */
-  public void recycleBefore(int number) {
+  /**
+   * Recovery will start in file {@code number}, and needs none before it. Enough of those are kept
+   * for the log to grow by {@code expectedBytes} with no new file.
+   */
+  public void recycleBefore(int number, long expectedBytes) {
+    sparseAtOnce = 0;
+    long maxSpares = expectedBytes / settings.walFileBytes() + 2 * WANTED_SPARES;
     while (inUse.getFirst() != number) {
-      int freed = inUse.removeFirst();
-      if (spares.size() < maxSpares()) {
-        spares.add(freed);
-      } else {
-        maintenance.run(() -> disk.delete(name(freed)), () -> {});
+      spares.add(inUse.removeFirst());
+    }
+    for (long excess = spares.size() - maxSpares; excess > 0; excess--) {
+      Integer spare = spares.poll();
+      if (spare != null) {
+        maintenance.run(() -> disk.delete(name(spare)), () -> {});
       }
     }
   }

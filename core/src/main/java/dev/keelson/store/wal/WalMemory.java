@@ -1,8 +1,10 @@
 package dev.keelson.store.wal;
 
+import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.segment.EntryBody;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -25,12 +27,11 @@ public final class WalMemory {
       this.chunks = chunks;
     }
 
-    /** The bytes in place, or a copy of them in the rare case that they span chunks. */
-    public ByteBuffer slice(long position, int length) {
-      if (length <= leftInChunk(position)) {
-        return chunk(position).slice(offset(position), length);
-      }
-      return ByteBuffer.wrap(bytes(position, length));
+    /** The entry whose body is at {@code position}: in place, or a copy if it spans chunks. */
+    public Entry entry(long position, int length) {
+      return length <= leftInChunk(position)
+          ? EntryBody.decode(chunk(position), offset(position), length)
+          : EntryBody.decode(ByteBuffer.wrap(bytes(position, length)));
     }
 
     public byte[] bytes(long position, int length) {
@@ -39,12 +40,18 @@ public final class WalMemory {
       return bytes;
     }
 
-    void copy(long position, int length, ByteBuffer into) {
+    public void copy(long position, int length, ByteBuffer into) {
       for (long at = position, end = position + length; at < end; ) {
         int piece = (int) Math.min(end - at, leftInChunk(at));
         into.put(into.position(), chunk(at), offset(at), piece).position(into.position() + piece);
         at += piece;
       }
+    }
+
+    int getInt(long position) {
+      return Integer.BYTES <= leftInChunk(position)
+          ? chunk(position).getInt(offset(position))
+          : ByteBuffer.wrap(bytes(position, Integer.BYTES)).getInt();
     }
 
     private ByteBuffer chunk(long position) {
@@ -75,12 +82,13 @@ public final class WalMemory {
   WalMemory(Disk disk, StoreSettings settings, DiskWorkers.Worker worker, long position) {
     this.disk = disk;
     this.worker = worker;
-    this.chunkBytes = settings.chunkBytes();
+    this.chunkBytes = settings.memoryChunkBytes();
     this.maxChunks = settings.memoryBytes() / chunkBytes + 1;
     int shift = Integer.numberOfTrailingZeros(chunkBytes);
     this.view = new View(shift, position >> shift, new ByteBuffer[0]);
     this.start = position;
     this.end = position;
+    free.push(disk.allocate(chunkBytes));
   }
 
   public long start() {

@@ -1,8 +1,8 @@
 package dev.keelson.store.wal;
 
+import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * How a frame lies in sectors, so that damage can be told from a write that never finished. A frame
@@ -36,7 +36,7 @@ final class WalSectors {
   final int sectorBytes;
   final int contentBytes;
   private final byte[] zeros;
-  private final CRC32C crc = new CRC32C();
+  private final Checksum checksum = new Checksum();
 
   /** For one thread at a time. */
   WalSectors(Disk disk) {
@@ -67,8 +67,7 @@ final class WalSectors {
       records.copy(next, piece, into);
       next += piece;
       into.put(zeros, 0, contentsEnd - into.position());
-      int checksum = checksum(into, start);
-      into.position(contentsEnd).putInt(checksum).putLong(mark);
+      into.putInt(checksum(into, start)).putLong(mark);
     }
     into.flip();
   }
@@ -95,15 +94,8 @@ final class WalSectors {
     return bytes.slice(at + MARK_BYTES, contentBytes);
   }
 
-  /**
-   * Moves the position of {@code bytes}: a slice for each sector would be garbage on the hot path.
-   */
   private int checksum(ByteBuffer bytes, int at) {
-    int limit = bytes.limit();
-    crc.reset();
-    crc.update(bytes.limit(at + sectorBytes - TRAILER_BYTES).position(at));
-    bytes.limit(limit);
-    return (int) crc.getValue();
+    return checksum.ofOwn(bytes, at, sectorBytes - TRAILER_BYTES);
   }
 
   /**

@@ -115,7 +115,7 @@ final class WalWriter {
     }
     int length = 0;
     while (true) {
-      int next = view.slice(start + length, Integer.BYTES).getInt(0);
+      int next = view.getInt(start + length);
       if (length + next > frameBytes) {
         return length == 0 ? next : length;
       }
@@ -139,14 +139,18 @@ final class WalWriter {
    * with a shared one a sync could succeed because another had taken its error.
    */
   private final class Handle {
+    /** Files that this job has filled. They are synced once the other thread is free to write. */
+    private final List<Disk.File> filled = new ArrayList<>();
+
     private Disk.@Nullable File file;
     private int number;
     private boolean unsynced;
 
     Disk.File forWriting(int wanted) throws IOException {
       if (file == null || number != wanted) {
-        sync();
-        if (file != null) {
+        if (file != null && unsynced) {
+          filled.add(file);
+        } else if (file != null) {
           file.close();
         }
         file = disk.openOrCreate(WalFiles.name(wanted));
@@ -156,6 +160,11 @@ final class WalWriter {
     }
 
     void sync() throws IOException {
+      for (Disk.File earlier : filled) {
+        earlier.sync();
+        earlier.close();
+      }
+      filled.clear();
       if (file != null && unsynced) {
         file.sync();
         unsynced = false;

@@ -1,0 +1,38 @@
+package dev.keelson.store.segment;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Consecutive entries on their way to a file, each as an {@link EntryBody}. They are copied
+ * straight from where they lie, with no object made for each.
+ */
+public interface Bodies {
+  Bodies NONE = of(List.of());
+
+  int count();
+
+  int length(int i);
+
+  /** Puts body number {@code i} at the position of {@code into}, and advances that. */
+  void copy(int i, ByteBuffer into);
+
+  static Bodies of(List<ByteBuffer> bodies) {
+    return new Bodies() {
+      @Override
+      public int count() {
+        return bodies.size();
+      }
+
+      @Override
+      public int length(int i) {
+        return bodies.get(i).limit();
+      }
+
+      @Override
+      public void copy(int i, ByteBuffer into) {
+        into.put(bodies.get(i).duplicate());
+      }
+    };
+  }
+}

@@ -1,0 +1,55 @@
+package dev.keelson.store.engine;
+
+import static dev.keelson.store.engine.StoreRig.entries;
+import static dev.keelson.store.engine.StoreRig.entry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.store.StoredLog;
+import dev.keelson.store.checkpoint.FolderFingerprint;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Stories of a store that is given all that it has room for, spread over many logs. */
+class BusyStoreTest {
+  private static final int LOGS = 100;
+  private static final int ENTRIES = 100;
+
+  @Test
+  void checkpointsAreSpacedByWhatTheyCost() throws IOException {
+    StoreRig rig = new StoreRig(1);
+    fill(rig);
+
+    // Each checkpoint takes the next number for the folder's fingerprint.
+    long checkpoints = Collections.max(FolderFingerprint.numbers(rig.disk.list()));
+    assertThat(rig.store.appendedPosition() / checkpoints)
+        .isGreaterThan(4 * rig.settings.checkpointBytes());
+  }
+
+  @Test
+  void powerCutWhileSeveralThreadsFlushLosesNothing() {
+    for (long seed = 0; seed < 5; seed++) {
+      StoreRig rig = new StoreRig(seed);
+      fill(rig);
+      rig.cutPowerAndStart();
+      for (StoredLog log : rig.store.logs()) {
+        log.commit(ENTRIES);
+        assertThat(rig.readAll(log)).isEqualTo(entries(1, ENTRIES));
+      }
+    }
+  }
+
+  private static void fill(StoreRig rig) {
+    List<StoredLog> logs = LongStream.range(0, LOGS).mapToObj(rig::newLog).toList();
+    for (int index = 1; index <= ENTRIES; index++) {
+      rig.runUntil(() -> rig.store.roomBytes() > rig.store.capacityBytes() / 4);
+      for (StoredLog log : logs) {
+        log.append(entry(index, 1));
+      }
+      rig.sync();
+      logs.forEach(log -> log.commit(log.lastIndex()));
+    }
+  }
+}
