@@ -2,14 +2,12 @@ package dev.keelson.bench.load;
 
 import dev.keelson.bench.audit.AckedOffsets;
 import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.socket.FrameSocket;
 import dev.keelson.security.client.ClientAccess;
 import dev.keelson.security.client.ScramClient;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import java.io.IOException;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -26,7 +24,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
 /** A connection that speaks the Kafka protocol: pipelined calls, answered in order or timed out. */
-final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
+final class ClientConnection implements FrameSocket.Listener {
   /**
    * Told what becomes of a connection. It is never called from within its own call to the
    * connection.
@@ -38,14 +36,17 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     void lost(String cause);
   }
 
-  private record Call(
-      ApiKeys api, short version, int id, long sentNanoTime, Consumer<ApiMessage> then) {}
+  private record Call(int id, long sentNanoTime, Consumer<ByteBuf> then) {}
+
+  static final String CLIENT_ID = "bench";
+
+  private static final int CORRELATION_ID_AT = 8;
 
   private final ClientLoop loop;
   private final Broker broker;
   private final Listener listener;
   private final long timeoutNanos;
-  private final Channel channel;
+  private final FrameSocket socket;
   private final ArrayDeque<Call> calls = new ArrayDeque<>(AckedOffsets.MAX_IN_FLIGHT);
   private final byte[] versions = new byte[ApiKeys.SASL_AUTHENTICATE.id + 1];
   private int nextId;
@@ -59,9 +60,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
     this.broker = broker;
     this.listener = listener;
     this.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    ChannelFuture connecting = loop.connect(broker, this);
-    this.channel = connecting.channel();
-    connecting.addListener(_ -> loop.after(0, () -> connected(connecting)));
+    this.socket = loop.open(broker, this);
   }
 
   Broker broker() {
@@ -86,24 +85,46 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
         new RequestHeaderData()
             .setRequestApiKey(api.id)
             .setRequestApiVersion(version)
-            .setCorrelationId(nextId)
-            .setClientId("bench");
+            .setClientId(CLIENT_ID);
     var sizes = new ObjectSerializationCache();
     int size = header.size(sizes, headerVersion) + request.size(sizes, version);
-    ByteBuf frame = channel.alloc().directBuffer(Integer.BYTES + size).writeInt(size);
-    var out = new ByteBufferAccessor(frame.internalNioBuffer(Integer.BYTES, size));
+    ByteBuf room = ByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES + size);
+    ByteBuffer frame = room.nioBuffer(0, Integer.BYTES + size).putInt(size);
+    var out = new ByteBufferAccessor(frame);
     header.write(out, sizes, headerVersion);
     request.write(out, sizes, version);
-    calls.add(new Call(api, version, nextId++, System.nanoTime(), then));
-    channel.writeAndFlush(frame.writerIndex(Integer.BYTES + size), channel.voidPromise());
+    call(frame.flip(), answer -> then.accept(parse(api, version, answer)));
+    room.release();
+  }
+
+  /**
+   * Sends a request that is already framed, and fills in its correlation ID. The caller may reuse
+   * the frame at once.
+   *
+   * @param then is given what follows the correlation ID in the answer
+   */
+  void call(ByteBuffer frame, Consumer<ByteBuf> then) {
+    frame.putInt(CORRELATION_ID_AT, nextId);
+    calls.add(new Call(nextId++, System.nanoTime(), then));
+    socket.send(frame);
     if (!timerSet) {
       checkTimeout();
     }
   }
 
+  /** Reads an answer, of which the correlation ID has been read. */
+  static ApiMessage parse(ApiKeys api, short version, ByteBuf answer) {
+    int start = answer.readerIndex() - Integer.BYTES;
+    var in = new ByteBufferAccessor(answer.nioBuffer(start, answer.writerIndex() - start));
+    new ResponseHeaderData().read(in, api.responseHeaderVersion(version));
+    ApiMessage message = api.messageType.newResponse();
+    message.read(in, version);
+    return message;
+  }
+
   /** Leaves whatever the node sends in the socket, as a consumer that hangs would. */
   void stopReading() {
-    channel.config().setAutoRead(false);
+    socket.stopReading();
     calls.clear();
   }
 
@@ -115,15 +136,12 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private void hangUp() {
     closed = true;
     calls.clear();
-    if (channel.isRegistered()) {
-      channel.close();
-    }
+    socket.close();
   }
 
-  private void connected(ChannelFuture connecting) {
-    if (!connecting.isSuccess()) {
-      fail("cannot connect");
-    } else if (!closed) {
+  @Override
+  public void connected() {
+    if (!closed) {
       call(new ApiVersionsRequestData(), answer -> agree((ApiVersionsResponseData) answer));
     }
   }
@@ -155,7 +173,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
           if (answer instanceof SaslAuthenticateResponseData reply && reply.errorCode() == 0) {
             then.accept(reply.authBytes());
           } else {
-            fail("sign-in refused");
+            failed("sign-in refused");
           }
         });
   }
@@ -178,44 +196,26 @@ final class ClientConnection extends SimpleChannelInboundHandler<ByteBuf> {
       if (leftNanos > 0) {
         loop.after(leftNanos, this::checkTimeout);
       } else {
-        fail("timeout");
+        failed("timeout");
       }
     }
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+  public void received(ByteBuf frame) {
     if (closed) {
       return;
     }
     Call call = calls.poll();
-    var in = new ByteBufferAccessor(frame.nioBuffer());
-    if (call == null
-        || new ResponseHeaderData(in, call.api().responseHeaderVersion(call.version()))
-                .correlationId()
-            != call.id()) {
-      fail("answer out of turn");
-      return;
+    if (call == null || frame.readInt() != call.id()) {
+      failed("answer out of turn");
+    } else {
+      call.then().accept(frame);
     }
-    ApiMessage answer = call.api().messageType.newResponse();
-    answer.read(in, call.version());
-    call.then().accept(answer);
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    fail("disconnected");
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(
-        cause instanceof IOException || !channel.isActive()
-            ? "disconnected"
-            : cause.getClass().getSimpleName());
-  }
-
-  private void fail(String cause) {
+  public void failed(String cause) {
     if (!closed) {
       hangUp();
       loop.after(

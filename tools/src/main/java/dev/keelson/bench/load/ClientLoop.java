@@ -3,10 +3,13 @@ package dev.keelson.bench.load;
 import dev.keelson.bench.audit.Payloads;
 import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.Job;
+import dev.keelson.bench.socket.FrameSocket;
+import dev.keelson.bench.socket.Sockets;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
-import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -15,8 +18,7 @@ import java.util.concurrent.TimeUnit;
  * of messages and the measurements.
  */
 final class ClientLoop {
-
-  private static final int BATCH_OVERHEAD_BYTES = 256;
+  private static final int READ_BUFFER_BYTES = 256 << 10;
 
   private final Job job;
   private final EventLoop eventLoop;
@@ -24,8 +26,8 @@ final class ClientLoop {
   private final SplittableRandom random;
   private final Measurements measurements;
   private final Payloads payloads;
-
-  private final ByteBuffer scratch;
+  private final ProduceFrames produceFrames;
+  private final ByteBuf readBuffer = Unpooled.directBuffer(READ_BUFFER_BYTES);
 
   ClientLoop(Job job, EventLoop loop, Sockets sockets, SplittableRandom random) {
     this.job = job;
@@ -34,7 +36,8 @@ final class ClientLoop {
     this.random = random;
     this.measurements = new Measurements(job.workload());
     this.payloads = new Payloads(job.seed(), job.workload().sizes());
-    this.scratch = ByteBuffer.allocate(payloads.maxBytes() + BATCH_OVERHEAD_BYTES);
+    this.produceFrames =
+        new ProduceFrames(payloads.maxBytes(), job.clients().requestTimeoutMillis());
   }
 
   /** The retry back-off of Kafka's Java client: 100 ms, doubling to 1 s, with 20% of jitter. */
@@ -65,13 +68,16 @@ final class ClientLoop {
     return sockets.connect(eventLoop, broker, handler);
   }
 
+  FrameSocket open(Broker broker, FrameSocket.Listener listener) {
+    return sockets.open(eventLoop, readBuffer, broker, listener);
+  }
+
   Sockets sockets() {
     return sockets;
   }
 
-  /** Room to build one batch. */
-  ByteBuffer scratch() {
-    return scratch.clear();
+  ProduceFrames produceFrames() {
+    return produceFrames;
   }
 
   EventLoop eventLoop() {

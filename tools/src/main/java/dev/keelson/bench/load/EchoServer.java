@@ -1,5 +1,6 @@
 package dev.keelson.bench.load;
 
+import dev.keelson.bench.socket.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;

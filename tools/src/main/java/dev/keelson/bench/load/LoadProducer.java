@@ -2,23 +2,21 @@ package dev.keelson.bench.load;
 
 import static dev.keelson.bench.audit.AckedOffsets.MAX_IN_FLIGHT;
 import static dev.keelson.bench.audit.AckedOffsets.OFFSET_UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.bench.audit.AckedOffsets;
 import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.KnownLeader;
 import dev.keelson.bench.job.Target;
-import java.util.List;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayQueue;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +35,8 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   private final ClientLoop loop;
   private final LeaderLookup leaders;
   private final Target target;
+  private final int stream;
+  private final byte[] topic;
   private final int number;
   private final int exposure;
   private final LongArrayQueue backlog = new LongArrayQueue(Long.MIN_VALUE);
@@ -63,6 +63,8 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
     this.loop = loop;
     this.leaders = leaders;
     this.target = target;
+    this.stream = target.index();
+    this.topic = target.topic().getBytes(UTF_8);
     this.number = number;
     this.exposure = loop.job().exposure(target);
     this.leader = target.leader();
@@ -167,27 +169,30 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
 
   private void send(ClientConnection via, int sequence) {
     long due = dueNanos[sequence % MAX_IN_FLIGHT];
-    var batch =
-        MemoryRecords.builder(
-            loop.scratch(), Compression.NONE, 0, producerId, producerEpoch, sequence, false);
-    batch.append(
-        System.currentTimeMillis(),
-        null,
-        loop.payloads().message(target.index(), number, sequence, due));
-    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(timeoutMillis());
-    request
-        .topicData()
-        .add(
-            new TopicProduceData()
-                .setName(target.topic())
-                .setPartitionData(List.of(new PartitionProduceData().setRecords(batch.build()))));
+    short version = via.version(ApiKeys.PRODUCE);
+    ByteBuffer message = loop.payloads().message(stream, number, sequence, due);
+    long now = System.currentTimeMillis();
     inFlight++;
-    via.call(request, answer -> answered(sequence, (ProduceResponseData) answer));
+    via.call(
+        loop.produceFrames()
+            .request(version, topic, producerId, producerEpoch, sequence, now, message),
+        answer -> answered(sequence, version, answer));
+  }
+
+  private void answered(int sequence, short version, ByteBuf answer) {
+    long offset = ProduceFrames.savedOffset(version, topic.length, answer);
+    if (offset == ProduceFrames.UNUSUAL) {
+      answered(
+          sequence, (ProduceResponseData) ClientConnection.parse(ApiKeys.PRODUCE, version, answer));
+    } else {
+      saved(sequence, offset);
+    }
+    inFlight--;
+    advance();
   }
 
   private void answered(int sequence, ProduceResponseData answer) {
     var partition = answer.responses().iterator().next().partitionResponses().getFirst();
-    inFlight--;
     Errors error = Errors.forCode(partition.errorCode());
     if (error == Errors.NONE) {
       saved(sequence, partition.baseOffset());
@@ -201,7 +206,6 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
       var hint = partition.currentLeader();
       refused(error, leaders.hinted(leader, hint.leaderId(), hint.leaderEpoch()));
     }
-    advance();
   }
 
   private void saved(int sequence, long offset) {

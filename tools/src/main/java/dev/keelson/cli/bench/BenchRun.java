@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 
 /** The options that any generated load has: how much, for how long, and this machine's part. */
 final class BenchRun {
-  private static final int MESSAGES_PER_THREAD = 20_000;
+  private static final int MESSAGES_PER_THREAD = 25_000;
 
   @Spec(Spec.Target.MIXEE)
   @SuppressWarnings("NullAway.Init")
@@ -60,7 +60,7 @@ final class BenchRun {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Default: one for each 20,000 messages a second.")
+      description = "Default: one for each 25,000 messages a second.")
   @Nullable Integer threads;
 
   @Option(

@@ -1,11 +1,16 @@
-package dev.keelson.bench.load;
+package dev.keelson.bench.socket;
+
+import static dev.keelson.bench.socket.FrameSocket.CONNECT_TIMEOUT_MILLIS;
+import static dev.keelson.bench.socket.FrameSocket.MAX_FRAME_BYTES;
 
 import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.ClientSettings;
 import dev.keelson.security.client.ClientAccess;
 import dev.keelson.security.client.ScramClient;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -33,15 +38,12 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections that carry length-prefixed frames, on the best transport that there is. */
-final class Sockets {
-  private static final int MAX_FRAME_BYTES = 128 << 20;
-  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
-
+public final class Sockets {
   private final List<InetSocketAddress> sources;
   private final @Nullable SslContext tls;
   private final @Nullable ScramClient scram;
 
-  Sockets(ClientSettings clients) throws SSLException {
+  public Sockets(ClientSettings clients) throws SSLException {
     sources = clients.sourceAddresses().stream().map(a -> new InetSocketAddress(a, 0)).toList();
     ClientAccess access = clients.access();
     tls = access == null ? null : tls(access.authorityFile());
@@ -54,23 +56,46 @@ final class Sockets {
   }
 
   /** Null if connections do not sign in. */
-  @Nullable ScramClient scram() {
+  public @Nullable ScramClient scram() {
     return scram;
   }
 
-  static EventLoopGroup eventLoops(int threads) {
+  /**
+   * Starts to connect, in the cheapest way that this system and the settings allow.
+   *
+   * @param readBuffer direct, and shared by the loop's sockets, which read into it one at a time
+   */
+  public FrameSocket open(
+      EventLoop loop, ByteBuf readBuffer, Broker broker, FrameSocket.Listener listener) {
+    if (tls == null && Epoll.isAvailable()) {
+      try {
+        return new EpollFrameSocket(loop, readBuffer, broker, anySource(), listener);
+      } catch (ChannelException outOfFiles) {
+        // A channel meets the same limit, and reports it as it does any failure to connect.
+      }
+    }
+    return new ChannelFrameSocket(this, loop, broker, listener);
+  }
+
+  private @Nullable InetSocketAddress anySource() {
+    return sources.isEmpty()
+        ? null
+        : sources.get(ThreadLocalRandom.current().nextInt(sources.size()));
+  }
+
+  public static EventLoopGroup eventLoops(int threads) {
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory("bench", true),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  static Class<? extends ServerChannel> serverChannel() {
+  public static Class<? extends ServerChannel> serverChannel() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
   /** The handler is given each frame without its length. */
-  ChannelFuture connect(EventLoop loop, Broker broker, ChannelHandler handler) {
+  public ChannelFuture connect(EventLoop loop, Broker broker, ChannelHandler handler) {
     var bootstrap =
         new Bootstrap()
             .group(loop)
@@ -92,9 +117,6 @@ final class Sockets {
                         .addLast(handler);
                   }
                 });
-    if (!sources.isEmpty()) {
-      bootstrap.localAddress(sources.get(ThreadLocalRandom.current().nextInt(sources.size())));
-    }
-    return bootstrap.connect(broker.host(), broker.port());
+    return bootstrap.localAddress(anySource()).connect(broker.host(), broker.port());
   }
 }

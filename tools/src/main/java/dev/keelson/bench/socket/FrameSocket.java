@@ -1,0 +1,28 @@
+package dev.keelson.bench.socket;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+
+/** A client's socket that carries length-prefixed frames. Only its own loop may touch it. */
+public sealed interface FrameSocket permits ChannelFrameSocket, EpollFrameSocket {
+  int MAX_FRAME_BYTES = 128 << 20;
+  int CONNECT_TIMEOUT_MILLIS = 10_000;
+
+  /** Told what happens on the socket, but nothing before the call that opens it has returned. */
+  interface Listener {
+    void connected();
+
+    /** The frame comes without its length, and is valid only during the call. */
+    void received(ByteBuf frame);
+
+    /** May be called more than once. The listener is to close the socket. */
+    void failed(String cause);
+  }
+
+  /** Sends a frame, length first, from a direct buffer that the caller may reuse at once. */
+  void send(ByteBuffer frame);
+
+  void stopReading();
+
+  void close();
+}
