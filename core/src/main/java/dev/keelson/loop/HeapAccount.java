@@ -1,18 +1,20 @@
 package dev.keelson.loop;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * The heap that a node's memory budgets for clients share. Each budget has a ceiling, and the
  * ceilings add up to more than the heap, so that any one kind of load can use much of it. Each
  * budget also has a floor, which it may always use. Beyond the floor it borrows from this account,
- * while the account has bytes free. Use it only on the loop.
+ * while the account has bytes free. Lanes may charge their shares side by side.
  */
 public final class HeapAccount {
   /** A budget's floor is its ceiling divided by this. */
   public static final int CEILING_PER_FLOOR = 16;
 
   private long lendableBytes;
-  private long borrowedBytes;
-  private long lastingBytes;
+  private final AtomicLong borrowedBytes = new AtomicLong();
+  private final AtomicLong lastingBytes = new AtomicLong();
 
   /** {@code lendableBytes} is what the budgets may hold together beyond their floors. */
   public HeapAccount(long lendableBytes) {
@@ -46,12 +48,12 @@ public final class HeapAccount {
   }
 
   public long borrowedBytes() {
-    return borrowedBytes;
+    return borrowedBytes.get();
   }
 
   /** Whether the lasting shares alone hold too much, which only closing connections can mend. */
   public boolean isOvercommitted() {
-    return lastingBytes > lendableBytes;
+    return lastingBytes.get() > lendableBytes;
   }
 
   /** What one budget holds, and may hold. */
@@ -59,7 +61,7 @@ public final class HeapAccount {
     private final long ceilingBytes;
     private final long floorBytes;
     private final boolean lasting;
-    private long usedBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
 
     private Share(long ceilingBytes, boolean lasting) {
       this.ceilingBytes = ceilingBytes;
@@ -68,7 +70,7 @@ public final class HeapAccount {
     }
 
     public long usedBytes() {
-      return usedBytes;
+      return usedBytes.get();
     }
 
     public long ceilingBytes() {
@@ -77,10 +79,10 @@ public final class HeapAccount {
 
     /** The most that the budget may hold now, given what the others hold. */
     public long limitBytes() {
-      long leftByOthersBytes = lendableBytes - (borrowedBytes - bytesAboveFloor());
+      long leftByOthersBytes = lendableBytes - (borrowedBytes.get() - bytesAboveFloor());
       if (lasting) {
         // A quarter is kept for short-lived memory, so that requests waiting for it are served.
-        long lastingLeftBytes = lendableBytes - lendableBytes / 4 - lastingBytes;
+        long lastingLeftBytes = lendableBytes - lendableBytes / 4 - lastingBytes.get();
         leftByOthersBytes = Math.min(leftByOthersBytes, lastingLeftBytes + bytesAboveFloor());
       }
       return Math.clamp(floorBytes + leftByOthersBytes, floorBytes, ceilingBytes);
@@ -90,22 +92,30 @@ public final class HeapAccount {
      * Whether more has been lent than the account has. One large message can overshoot the limit.
      */
     public boolean isAccountOverdrawn() {
-      return borrowedBytes > lendableBytes;
+      return borrowedBytes.get() > lendableBytes;
     }
 
     /** Records memory that was taken, or with a negative number given back. */
     public void charge(long bytes) {
-      long beforeBytes = bytesAboveFloor();
-      usedBytes += bytes;
-      long moreBytes = bytesAboveFloor() - beforeBytes;
-      borrowedBytes += moreBytes;
-      if (lasting) {
-        lastingBytes += moreBytes;
+      if (bytes == 0) {
+        return;
+      }
+      long beforeBytes = usedBytes.getAndAdd(bytes);
+      long moreBytes = aboveFloor(beforeBytes + bytes) - aboveFloor(beforeBytes);
+      if (moreBytes != 0) {
+        borrowedBytes.addAndGet(moreBytes);
+        if (lasting) {
+          lastingBytes.addAndGet(moreBytes);
+        }
       }
     }
 
     private long bytesAboveFloor() {
-      return Math.max(0, usedBytes - floorBytes);
+      return aboveFloor(usedBytes.get());
+    }
+
+    private long aboveFloor(long bytes) {
+      return Math.max(0, bytes - floorBytes);
     }
   }
 }

@@ -21,6 +21,12 @@ public interface Loop {
   /** Runs {@code task} once before this cycle ends. A task may add further ones to the cycle. */
   void atCycleEnd(Runnable task);
 
+  /**
+   * The loop's lanes. Their tasks may call {@link #nanos}, {@link #schedule} and {@link
+   * #atCycleEnd}.
+   */
+  Lanes lanes();
+
   /** Runs {@code task} for ever, with {@code periodNanos} between runs. */
   default void every(long periodNanos, Runnable task) {
     schedule(

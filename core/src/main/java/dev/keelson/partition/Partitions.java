@@ -32,6 +32,15 @@ public interface Partitions {
    */
   void publish(long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done);
 
+  /**
+   * As {@link #publish}, but it may be called in any lane, and {@code done} may be called in any
+   * lane. One caller must not mix the two methods.
+   */
+  default void publishInLane(
+      long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
+    publish(partitionId, producerKey, batch, done);
+  }
+
   /** The handle of the partition's leader if this node is serving as that, or else null. */
   @Nullable LeaderHandle leadership(long partitionId);
 

@@ -46,7 +46,7 @@ public interface Network {
 
   /** What happens to a connection. */
   interface Handler {
-    /** The buffer is valid until this returns. */
+    /** The buffer is valid until this has returned and the loop's lanes are empty. */
     void received(ByteBuffer frame);
 
     void closed();

@@ -1,5 +1,6 @@
 package dev.keelson.group;
 
+import dev.keelson.loop.Lanes;
 import dev.keelson.loop.Loop;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -29,5 +30,10 @@ record TimeSkippingLoop(Loop loop, LongSupplier skippedNanos) implements Loop {
   @Override
   public void atCycleEnd(Runnable task) {
     loop.atCycleEnd(task);
+  }
+
+  @Override
+  public Lanes lanes() {
+    return loop.lanes();
   }
 }

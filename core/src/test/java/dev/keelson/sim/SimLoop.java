@@ -1,8 +1,11 @@
 package dev.keelson.sim;
 
+import dev.keelson.loop.Lane;
+import dev.keelson.loop.Lanes;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -17,7 +20,11 @@ public final class SimLoop implements Loop, Executor {
   /** The wall clock when the simulation starts. */
   public static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
+  private static final int MAX_LANES = 4;
+
   private final String name;
+  private final Lanes lanes;
+  private final SplittableRandom laneOrder;
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final long startNanos;
@@ -43,7 +50,9 @@ public final class SimLoop implements Loop, Executor {
     this.name = name;
     this.scheduler = scheduler;
     this.random = scheduler.newRandom();
+    this.laneOrder = random.split();
     this.startNanos = scheduler.nanos();
+    this.lanes = new Lanes(this, 1 + laneOrder.nextInt(MAX_LANES), this::runLanes);
   }
 
   @Override
@@ -58,7 +67,22 @@ public final class SimLoop implements Loop, Executor {
 
   @Override
   public RandomGenerator random() {
+    Lane.requireSerial();
     return random;
+  }
+
+  @Override
+  public Lanes lanes() {
+    return lanes;
+  }
+
+  /** Runs the lanes one after another, beginning at any of them and going either way. */
+  private void runLanes(List<Runnable> round, int[] tasks) {
+    int first = laneOrder.nextInt(tasks.length);
+    int step = laneOrder.nextBoolean() ? 1 : -1;
+    for (int i = 0; i < tasks.length && !dead; i++) {
+      round.get(Math.floorMod(first + i * step, tasks.length)).run();
+    }
   }
 
   @Override
@@ -127,6 +151,7 @@ public final class SimLoop implements Loop, Executor {
   /** Nothing runs on this loop again, not even the rest of the present cycle. */
   public void kill() {
     dead = true;
+    lanes.stop();
     arrived.clear();
     dueTimers.clear();
     cycleEnd.clear();

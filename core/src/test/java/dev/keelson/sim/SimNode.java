@@ -5,6 +5,7 @@ import static dev.keelson.sim.checks.Invariant.NO_UNEXPECTED_FAILURE;
 
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.core.Core;
+import dev.keelson.loop.OutsideLanes;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.sim.checks.DurabilityChecker;
@@ -267,7 +268,7 @@ public final class SimNode {
 
   /** Checks that a power cut now would leave all that the store has promised. */
   public void audit() {
-    promises.audit(running().store);
+    OutsideLanes.run(() -> promises.audit(running().store));
   }
 
   private void boot() {

@@ -18,12 +18,12 @@ import dev.keelson.kafka.fetch.ListOffsetsApi;
 import dev.keelson.kafka.fetch.OffsetForLeaderEpochApi;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.ApiRegistry;
+import dev.keelson.kafka.network.ConnectionLanes;
+import dev.keelson.kafka.network.DirectSocket;
 import dev.keelson.kafka.network.Dispatcher;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.network.KafkaConnection;
 import dev.keelson.kafka.network.ReadSizes;
-import dev.keelson.kafka.network.ResponseFlusher;
-import dev.keelson.kafka.network.ResponseWriters;
 import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.produce.InitProducerIdApi;
 import dev.keelson.kafka.produce.ProduceApi;
@@ -44,7 +44,6 @@ import java.util.function.Consumer;
 
 /** Speaks Kafka's protocol on the connections that it is given. Use it only on the loop. */
 public final class KafkaListener implements ApiRegistry {
-  public static final int SENDERS = ResponseWriters.THREADS;
 
   private static final long EVICTION_INTERVAL_NANOS = Nanos.millis(50);
 
@@ -55,7 +54,7 @@ public final class KafkaListener implements ApiRegistry {
   private final Dispatcher dispatcher = new Dispatcher();
   private final RequestBudget requestBudget;
   private final ResponseBudget responseBudget;
-  private final ResponseFlusher flusher;
+  private final ConnectionLanes lanes;
   private final RequestHeap heap;
   private final RequestThrottle throttle;
   private final Set<KafkaConnection> connections = new LinkedHashSet<>();
@@ -72,7 +71,7 @@ public final class KafkaListener implements ApiRegistry {
    *     clients have not read. Connections are bounded by the caller.
    * @param account what requests in progress and fetch sessions borrow from
    * @param background for large batches and answers. It gets at most one task a connection.
-   * @param senders {@link #SENDERS} threads that help a busy loop to write answers
+   * @param diverter lets lanes read their connections' sockets
    * @param onLoop runs a task on the loop, from any thread
    */
   public KafkaListener(
@@ -82,7 +81,7 @@ public final class KafkaListener implements ApiRegistry {
       long limitBytes,
       HeapAccount account,
       Executor background,
-      Executor senders,
+      DirectSocket.Diverter diverter,
       Executor onLoop) {
     this.loop = loop;
     this.partitions = partitions;
@@ -90,14 +89,20 @@ public final class KafkaListener implements ApiRegistry {
 
     this.requestBudget = new RequestBudget(loop, partitions, limitBytes);
     this.responseBudget = new ResponseBudget(loop, limitBytes);
-    this.flusher = new ResponseFlusher(loop, responseBudget, senders);
+    this.lanes = new ConnectionLanes(loop.lanes(), diverter);
 
     this.heap = new RequestHeap(loop, account.share(limitBytes));
     this.throttle = new RequestThrottle(loop);
     var metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
     var validator = new BatchValidator(loop, background, onLoop);
-    this.produce = new ProduceApi(loop, partitions, routing, metadataWaiters, validator);
+    this.produce =
+        new ProduceApi(
+            loop,
+            partitions,
+            routing,
+            metadataWaiters,
+            loop.lanes().local(() -> new BatchValidator(loop, background, onLoop)));
     register(produce);
     register(new InitProducerIdApi(loop));
     register(
@@ -151,7 +156,7 @@ public final class KafkaListener implements ApiRegistry {
             dispatcher,
             requestBudget,
             responseBudget,
-            flusher,
+            lanes,
             heap,
             throttle,
             onClosed);

@@ -12,8 +12,8 @@
  *
  * <p>To add an API, implement {@code Api} and register it in {@code KafkaListener}.
  *
- * <p>Everything runs on the loop. Only {@code BatchValidator}, {@code SlowResponses} and {@code
- * ResponseWriters} give work to other threads.
+ * <p>Publishes on plain-text connections, and the writing of answers, run in the loop's lanes. All
+ * else is serial. {@code BatchValidator} and {@code SlowResponses} give work to other threads.
  */
 @NullMarked
 package dev.keelson.kafka;

@@ -50,7 +50,7 @@ final class Listeners {
       @Nullable FaultyDisk faults) {
     // Not shared with the HTTP listener, whose readers could otherwise delay a large publish.
     Executor workers = threads("keelson-work-", 2);
-    Executor senders = threads("keelson-send-", KafkaListener.SENDERS);
+
     long kafkaBytes = memory.kafkaListenerBytes();
     kafka =
         new KafkaListener(
@@ -60,7 +60,7 @@ final class Listeners {
             kafkaBytes,
             heap.account(),
             workers,
-            senders,
+            loop::divertReads,
             loop);
     var groups =
         new Groups(

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
+  private static final int MAX_LANES = 8;
   private static final long READY_POLL_NANOS = Nanos.millis(10);
   private static final long USUAL_START_NANOS = Nanos.seconds(15);
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
@@ -57,7 +58,7 @@ public final class Server {
             ? null
             : NodeSecrets.read(settings.security(), clientHosts, Instant.now());
     Wire wire = secrets == null ? new Wire.Plain() : new Wire.Encrypted(secrets.tls());
-    loop = new EventLoop(Server::crash);
+    loop = new EventLoop(Server::crash, laneCount());
 
     Disk disk = FileDisk.lock(settings.data());
     FaultyDisk faults =
@@ -202,5 +203,14 @@ public final class Server {
   private static void halt(int status) {
     LogQueue.STANDARD_ERROR.flush();
     Runtime.getRuntime().halt(status);
+  }
+
+  /**
+   * Half the cores, since the disk threads, the collector and the kernel's network code need the
+   * rest.
+   */
+  private static int laneCount() {
+    return Integer.getInteger(
+        "keelson.lanes", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LANES));
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
+import dev.keelson.kafka.network.DirectSocket;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
@@ -86,7 +87,7 @@ class GroupApisTest {
             48 << 20,
             HeapAccount.unlimited(),
             Runnable::run,
-            Runnable::run,
+            DirectSocket.Diverter.NONE,
             node.loop());
     GroupApis.register(listener, rig.groupsOn(node));
     listener.authorizeWith(

@@ -8,6 +8,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.core.Core;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.groups.GroupApis;
+import dev.keelson.kafka.network.DirectSocket;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -100,7 +101,14 @@ class KafkaHangUpTest {
     var heap = HeapAccount.unlimited();
     var listener =
         new KafkaListener(
-            loop, core.partitions(), core.cluster(), 48 << 20, heap, loop, Runnable::run, loop);
+            loop,
+            core.partitions(),
+            core.cluster(),
+            48 << 20,
+            heap,
+            loop,
+            DirectSocket.Diverter.NONE,
+            loop);
     GroupApis.register(
         listener,
         new Groups(loop, core.peers(), core.partitions(), core.cluster(), heap, 64 << 20));

@@ -244,12 +244,12 @@ class ProduceTest {
     var user = new ClientContext(client.channel);
     var producer = new ProducerSession(user);
     user.signIn("scanner");
-    long scanners = producer.keyOf(7, sha256);
+    long scanners = producer.keyOf(7, () -> sha256);
 
     user.signIn("intruder");
-    assertThat(producer.keyOf(7, sha256)).isNotEqualTo(scanners);
+    assertThat(producer.keyOf(7, () -> sha256)).isNotEqualTo(scanners);
     user.signIn("scanner");
-    assertThat(new ProducerSession(user).keyOf(7, sha256)).isEqualTo(scanners);
+    assertThat(new ProducerSession(user).keyOf(7, () -> sha256)).isEqualTo(scanners);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.keelson.kafka;
 import dev.keelson.cluster.ScriptedCluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.kafka.network.DirectSocket;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.Scheduler;
@@ -51,7 +52,7 @@ final class TestKafkaListener {
             limitBytes,
             heap,
             background::add,
-            Runnable::run,
+            DirectSocket.Diverter.NONE,
             loop);
   }
 

@@ -51,10 +51,14 @@ final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
   }
 
   void wake(R woken) {
-    Sleeper sleeper = woken;
-    if (sleeper.awake) {
-      return;
+    if (!woken.isAwake()) {
+      enqueue(woken);
     }
+  }
+
+  /** Several lanes may wake their replicas at once. */
+  private synchronized void enqueue(R woken) {
+    Sleeper sleeper = woken;
     sleeper.awake = true;
     sleeper.lastTurn = ticks;
     sleeper.onWake();

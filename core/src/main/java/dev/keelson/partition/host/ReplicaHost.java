@@ -1,6 +1,7 @@
 package dev.keelson.partition.host;
 
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Slices;
 import dev.keelson.partition.Assignment;
@@ -19,6 +20,7 @@ import dev.keelson.partition.fetch.FetchRouter;
 import dev.keelson.partition.leadership.LeaderBalancer;
 import dev.keelson.partition.produce.ProduceBudget;
 import dev.keelson.partition.produce.ProduceForwarder;
+import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.produce.ProducerEviction;
 import dev.keelson.partition.replica.CommitConflicts;
 import dev.keelson.partition.replica.QuorumHealth;
@@ -44,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All the replicas on this node, as the layers above see them. It builds the node-wide parts, and
- * passes messages, publishes and ticks on to the {@link Shard} that has the partition.
+ * passes messages, publishes and ticks on to the {@link HostedReplicas}.
  */
 public final class ReplicaHost implements ReplicaManager, Partitions {
   private final Loop loop;
@@ -57,7 +59,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   private final DamageRepair repairs;
   private final CommitConflicts conflicts;
   private final ProducerEviction eviction;
-  private final Shard shard;
+  private final HostedReplicas hosted;
   private final List<Replica> all = new ArrayList<>();
   private final List<Consumer<NodeEvent>> eventListeners = new ArrayList<>();
   private final List<Consumer<LeaderHandle>> leadershipListeners = new ArrayList<>();
@@ -75,16 +77,16 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     this.store = store;
     this.links = links;
     var quorum = new QuorumHealth(links);
-    var forwarder = new ProduceForwarder(links, partitionId -> shardOf(partitionId).produce());
+    var forwarder = new ProduceForwarder(links, this::produce);
     budget = new ProduceBudget(links, quorum, account, unansweredBudgetBytes);
     fetchRouter = new FetchRouter(loop, links, directory, this::replica, this::leadership);
     balancer = new LeaderBalancer(loop, links, directory, this::emit);
     repairs = new DamageRepair(loop, links, this::replica, this::emit);
     conflicts = new CommitConflicts(loop, this::emit);
     eviction = new ProducerEviction(loop, links, all, maxProducers);
-    shard =
-        new Shard(
-            new Shard.Shared(
+    hosted =
+        new HostedReplicas(
+            new HostedReplicas.Shared(
                 loop,
                 store,
                 links,
@@ -103,59 +105,49 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
                     leadershipListeners.forEach(listener -> listener.accept(leadership))));
 
     List.copyOf(store.logs()).forEach(log -> open(log, false));
-    links
-        .rpc()
-        .receive(
-            Service.RAFT,
-            RaftCodec.Envelope::decode,
-            (from, envelope) -> shardOf(envelope.partitionId()).receive(from, envelope));
-    links.rpc().beforeFlush(shard::sendEntries);
+    links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, hosted::receive);
+    links.rpc().beforeFlush(hosted::sendEntries);
     links.onNewIncarnation(() -> all.forEach(replica -> replica.raft().rename(replica.member())));
     links.addListener(
         new Peers.Listener() {
           @Override
           public void up(int node) {
             balancer.onLinkUp(node);
-            shard.onLinkChanged(node);
+            hosted.onLinkChanged(node);
           }
 
           @Override
           public void down(int node) {
-            forwarder.onLinkDown(node);
-            shard.onLinkChanged(node);
+            hosted.onLinkDown(node);
+            hosted.onLinkChanged(node);
           }
         });
     loop.every(Links.TICK_NANOS, this::tick);
   }
 
-  /** A node has one shard so far. */
-  @SuppressWarnings("UnusedVariable")
-  private Shard shardOf(long partitionId) {
-    return shard;
-  }
-
   public @Nullable Replica replica(long partitionId) {
-    return shardOf(partitionId).replica(partitionId);
+    return hosted.replica(partitionId);
   }
 
   private Replica open(StoredLog log, boolean isNew) {
-    all.add(shardOf(log.id()).open(log, isNew));
+    all.add(hosted.open(log, isNew));
     return all.getLast();
   }
 
   private void emit(NodeEvent event) {
+    Lane.requireSerial();
     eventListeners.forEach(listener -> listener.accept(event));
   }
 
   private void tick() {
     hearPeers();
-    List<Replica> led = shard.beginTick();
-    eviction.tick(!shard.isIdle());
-    balancer.tick(led, shard.ticksPerRound());
+    List<Replica> led = hosted.beginTick();
+    eviction.tick(!hosted.isIdle());
+    balancer.tick(led, hosted.ticksPerRound());
     conflicts.tick();
     budget.tick();
     cutOff = links.isInMinority() && all.stream().noneMatch(replica -> replica.raft().isLeader());
-    shard.endTick(cutOff);
+    hosted.endTick(cutOff);
   }
 
   /**
@@ -172,12 +164,24 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   public void publish(
       long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
     ByteBuffer payload = Payload.of(producerKey, batch);
-    loop.runOrFail(() -> shardOf(partitionId).produce().publish(partitionId, payload, done));
+    Consumer<Outcome> serially = outcome -> Lane.serially(() -> done.accept(outcome));
+    loop.runOrFail(() -> produce(partitionId).publish(partitionId, payload, serially));
+  }
+
+  @Override
+  public void publishInLane(
+      long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
+    ByteBuffer payload = Payload.of(producerKey, batch);
+    loop.runOrFail(() -> produce(partitionId).publishInLane(partitionId, payload, done));
+  }
+
+  private ProduceService produce(long partitionId) {
+    return hosted.produce(partitionId);
   }
 
   @Override
   public @Nullable LeaderHandle leadership(long partitionId) {
-    return shardOf(partitionId).leadership(partitionId);
+    return hosted.leadership(partitionId);
   }
 
   @Override
@@ -225,14 +229,14 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
       replica.keepThroughRecovery(assignment, generation);
     }
     if (replica.log().generation() == generation) {
-      shardOf(partitionId).assign(assignment);
+      hosted.assign(assignment);
     }
   }
 
   @Override
   public List<Long> deleteUnassigned(long version, Map<Long, Long> generations) {
     List<Long> deleted =
-        shard.delete(
+        hosted.delete(
             replica -> {
               long generation = replica.log().generation();
               return generation <= version
@@ -336,6 +340,6 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   /** The partitions whose replicas get the next tick. An idle partition is not among them. */
   public List<Long> activePartitions() {
-    return shard.activeReplicas().stream().map(Replica::partitionId).toList();
+    return hosted.activeReplicas().stream().map(Replica::partitionId).toList();
   }
 }

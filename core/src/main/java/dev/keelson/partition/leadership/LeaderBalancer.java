@@ -141,6 +141,14 @@ public final class LeaderBalancer {
     }
   }
 
+  /** False if {@link #tick} would do nothing for this leader. Unlike that, a lane may ask. */
+  public boolean mayAct(Replica replica) {
+    return !links.health().fitness().canLead()
+        || replica.raft().stuckNanos() > STUCK_NANOS / 2
+        || belongsElsewhere(replica)
+        || !replica.raft().membership().isMajority(voter -> isKnownToBeFit(nodeOf(voter)));
+  }
+
   private boolean belongsElsewhere(Replica replica) {
     return replica.raft().isEstablished()
         && !slotsOf(replica).isEmpty()

@@ -8,6 +8,7 @@ import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.Links;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +25,9 @@ public final class ProduceBudget {
   private final Links links;
   private final QuorumHealth quorum;
   private final HeapAccount.Share unanswered;
-  private long stalledBytes;
-  private long savedAtNanos;
-  private long newestSavedArrivedNanos;
+  private final AtomicLong stalledBytes = new AtomicLong();
+  private volatile long savedAtNanos;
+  private final AtomicLong newestSavedArrivedNanos = new AtomicLong();
   private long patienceNanos = STUCK_AFTER_NANOS;
   private long attainableNanos;
 
@@ -67,8 +68,8 @@ public final class ProduceBudget {
    * never pass, but it may not take the budget's last quarter.
    */
   boolean hasRoomForStalled(long publishBytes, long heldByItsPartitionBytes) {
-    return heldByItsPartitionBytes < stalledShareBytes() - stalledBytes
-        && stalledBytes + publishBytes <= stalledShareBytes() + stalledShareBytes() / 2;
+    return heldByItsPartitionBytes < stalledShareBytes() - stalledBytes.get()
+        && stalledBytes.get() + publishBytes <= stalledShareBytes() + stalledShareBytes() / 2;
   }
 
   /**
@@ -76,12 +77,12 @@ public final class ProduceBudget {
    */
   boolean mustShed() {
     return unansweredBytes() >= budgetBytes() - budgetBytes() / 4
-        && stalledBytes > stalledShareBytes();
+        && stalledBytes.get() > stalledShareBytes();
   }
 
   /** Whether even their oldest publishes must go. */
   boolean mustShedAll() {
-    return stalledBytes > stalledShareBytes() + stalledShareBytes() / 2;
+    return stalledBytes.get() > stalledShareBytes() + stalledShareBytes() / 2;
   }
 
   void charge(long bytes) {
@@ -90,12 +91,18 @@ public final class ProduceBudget {
 
   /** Counts bytes that are already charged toward the stalled partitions' share. */
   void chargeAsStalled(long bytes) {
-    stalledBytes += bytes;
+    stalledBytes.addAndGet(bytes);
   }
 
   void onSaved(long arrivedNanos, long nowNanos) {
-    savedAtNanos = nowNanos;
-    newestSavedArrivedNanos = Math.max(newestSavedArrivedNanos, arrivedNanos);
+
+    // All lanes come here for each publish, and a write would take the cache line from the others.
+    if (savedAtNanos != nowNanos) {
+      savedAtNanos = nowNanos;
+    }
+    if (arrivedNanos > newestSavedArrivedNanos.get()) {
+      newestSavedArrivedNanos.accumulateAndGet(arrivedNanos, Math::max);
+    }
   }
 
   /**
@@ -104,7 +111,7 @@ public final class ProduceBudget {
    * long, and refusing them would only add their retries to the load.
    */
   boolean isStuck(@Nullable Replica replica, long sinceNanos, long nowNanos) {
-    return (newestSavedArrivedNanos - sinceNanos > patienceNanos
+    return (newestSavedArrivedNanos.get() - sinceNanos > patienceNanos
             || nowNanos - Math.max(sinceNanos, savedAtNanos) > patienceNanos)
         && (replica == null || !quorum.awaitsOnlyCredit(replica));
   }

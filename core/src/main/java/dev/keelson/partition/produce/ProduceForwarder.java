@@ -1,5 +1,6 @@
 package dev.keelson.partition.produce;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Duplicate;
 import dev.keelson.partition.Outcome.OutOfSequence;
@@ -72,8 +73,14 @@ public final class ProduceForwarder {
   /** The node that took a publish, and the one from which it came here: the same, or a relay. */
   private record Source(int origin, int from) {}
 
-  /** For each source, the partitions whose publishes are being sent back to it. */
-  private final Map<Source, LongHashSet> sendingBack = new HashMap<>();
+  /** For each source, those of one lane's partitions whose publishes are being sent back to it. */
+  static final class SentBack {
+    private final Map<Source, LongHashSet> partitions = new HashMap<>();
+
+    void forget(int peer) {
+      partitions.keySet().removeIf(source -> source.from == peer);
+    }
+  }
 
   /** {@code services} gives the service that has a partition. */
   public ProduceForwarder(Links links, LongFunction<ProduceService> services) {
@@ -91,31 +98,46 @@ public final class ProduceForwarder {
         .put((byte) (isFirst ? 1 : 0))
         .put(payload.duplicate())
         .flip();
-    links
-        .rpc()
-        .call(
-            leader,
-            Service.FORWARD,
-            request,
-            ProduceRouter.ANSWER_WITHIN_NANOS,
-            Reply::decode,
-            reply -> {
-              if (reply == null) {
-                done.accept(new Unknown(), -1);
-              } else {
-                done.accept(reply.outcome, reply.leader);
-              }
-            });
-  }
-
-  public void onLinkDown(int peer) {
-    sendingBack.keySet().removeIf(source -> source.from == peer);
+    Lane lane = services.apply(partitionId).lane();
+    Consumer<@Nullable Reply> onReply =
+        reply ->
+            lane.post(
+                () -> {
+                  if (reply == null) {
+                    done.accept(new Unknown(), -1);
+                  } else {
+                    done.accept(reply.outcome, reply.leader);
+                  }
+                });
+    Lane.serially(
+        () ->
+            links
+                .rpc()
+                .call(
+                    leader,
+                    Service.FORWARD,
+                    request,
+                    ProduceRouter.ANSWER_WITHIN_NANOS,
+                    Reply::decode,
+                    onReply));
   }
 
   private void receive(int from, Request request, Consumer<ByteBuffer> reply) {
+    ProduceService service = services.apply(request.partitionId);
+    // A relay's reply goes through node-wide state.
+    Consumer<ByteBuffer> safeReply =
+        from == request.origin ? reply : answer -> Lane.serially(() -> reply.accept(answer));
+    service.lane().post(() -> take(service, from, request, safeReply));
+  }
+
+  private static void take(
+      ProduceService service, int from, Request request, Consumer<ByteBuffer> reply) {
     long partitionId = request.partitionId;
     LongHashSet turnedAway =
-        sendingBack.computeIfAbsent(new Source(request.origin, from), _ -> new LongHashSet());
+        service
+            .sentBack()
+            .partitions
+            .computeIfAbsent(new Source(request.origin, from), _ -> new LongHashSet());
     if (request.isFirst) {
       turnedAway.remove(partitionId);
     }
@@ -124,7 +146,7 @@ public final class ProduceForwarder {
           turnedAway.add(partitionId);
           reply.accept(encode(SENT_BACK, leader));
         };
-    ProduceService service = services.apply(partitionId);
+
     if (turnedAway.contains(partitionId)) {
       sendBack.accept(service.leaderOf(partitionId));
       return;

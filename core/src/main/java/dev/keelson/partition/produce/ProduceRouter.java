@@ -1,5 +1,6 @@
 package dev.keelson.partition.produce;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
@@ -62,6 +63,7 @@ final class ProduceRouter implements PendingProduce.Owner {
   private boolean stalled;
   private boolean waitsForTick;
   private boolean draining;
+  private boolean serialDrainDue;
   private boolean tickDue;
 
   ProduceRouter(
@@ -233,12 +235,31 @@ final class ProduceRouter implements PendingProduce.Owner {
     draining = false;
   }
 
+  /** Whether the local replica names a leader. If not, the router must run as serial code. */
+  boolean knowsLeader() {
+    Replica replica = replica();
+    return replica != null && replica.leaderNode() >= 0;
+  }
+
   private boolean dispatchFirst() {
     if (queue.getFirst().isAnswered()) {
       queue.removeFirst();
       return true;
     }
     LeaderAppender appender = appenders.apply(partitionId);
+    Lane lane = Lane.current();
+    if (lane != null && !knowsLeader()) {
+      // Looking for the leader may open links.
+      if (!serialDrainDue) {
+        serialDrainDue = true;
+        lane.afterRound(
+            () -> {
+              serialDrainDue = false;
+              drain();
+            });
+      }
+      return false;
+    }
     int leader = leader(appender == null ? null : appender.replica());
     PeerRpc.Path path = leader < 0 || leader == links.self() ? null : links.rpc().pathTo(leader);
     if (leader < 0

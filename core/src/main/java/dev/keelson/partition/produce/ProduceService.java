@@ -1,5 +1,6 @@
 package dev.keelson.partition.produce;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReplicaManager.Directory;
@@ -15,10 +16,12 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the publishes for a set of partitions, with a {@link ProduceRouter} for each that has any.
+ * Takes the publishes for one lane's partitions, with a {@link ProduceRouter} for each that has
+ * any.
  */
 public final class ProduceService {
   private final Loop loop;
+  private final Lane lane;
   private final Links links;
   private final Directory directory;
   private final ProduceBudget budget;
@@ -26,21 +29,59 @@ public final class ProduceService {
   private final LongFunction<@Nullable LeaderAppender> appenders;
   private final Long2ObjectHashMap<ProduceRouter> routers = new Long2ObjectHashMap<>();
   private final List<ProduceRouter> dueForTick = new ArrayList<>();
+  private final ProduceForwarder.SentBack sentBack = new ProduceForwarder.SentBack();
+
+  /** Publishes that serial code has posted to the lane. The lane's own must not overtake them. */
+  private int postedSerially;
 
   /** {@code appenders} has one for each partition with a replica here, whether or not it leads. */
   public ProduceService(
       Loop loop,
+      Lane lane,
       Links links,
       Directory directory,
       ProduceBudget budget,
       ProduceForwarder forwarder,
       LongFunction<@Nullable LeaderAppender> appenders) {
     this.loop = loop;
+    this.lane = lane;
     this.links = links;
     this.directory = directory;
     this.budget = budget;
     this.forwarder = forwarder;
     this.appenders = appenders;
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  ProduceForwarder.SentBack sentBack() {
+    return sentBack;
+  }
+
+  public void onLinkDown(int peer) {
+    sentBack.forget(peer);
+  }
+
+  /** As {@link #publish}, from any lane. {@code done} may be called in this one. */
+  public void publishInLane(long partitionId, ByteBuffer payload, Consumer<Outcome> done) {
+    Lane from = Lane.current();
+    if (from == lane && postedSerially == 0) {
+      publish(partitionId, payload, done);
+      return;
+    }
+    int bytes = payload.remaining();
+    budget.charge(bytes);
+    if (from == null) {
+      postedSerially++;
+    }
+    lane.post(
+        () -> {
+          postedSerially -= from == null ? 1 : 0;
+          budget.charge(-bytes);
+          publish(partitionId, payload, done);
+        });
   }
 
   /** Saves a client's batch, here or wherever the leader is. */
@@ -63,7 +104,9 @@ public final class ProduceService {
       ByteBuffer payload,
       Consumer<Outcome> done) {
     PendingProduce publish =
-        router(appender.replica().partitionId()).admit(kind, payload, epoch, null, done);
+        router(appender.replica().partitionId())
+            .admit(
+                kind, payload, epoch, null, outcome -> Lane.serially(() -> done.accept(outcome)));
     if (publish != null) {
       appender.offer(publish);
     }
@@ -112,16 +155,28 @@ public final class ProduceService {
    * leader.
    */
   public void tick(boolean isCutOff) {
-    List<ProduceRouter> due = List.copyOf(dueForTick);
-    dueForTick.clear();
-    for (ProduceRouter router : due) {
-      if (!router.tick(isCutOff) && appenders.apply(router.partitionId()) == null) {
-        routers.remove(router.partitionId(), router);
-      }
+    if (!dueForTick.isEmpty()) {
+      List<ProduceRouter> due = List.copyOf(dueForTick);
+      dueForTick.clear();
+      lane.post(() -> due.forEach(router -> tickInLane(router, isCutOff)));
     }
   }
 
+  private void tickInLane(ProduceRouter router, boolean isCutOff) {
+    if (router.knowsLeader()) {
+      router.tick(isCutOff);
+      return;
+    }
+    lane.afterRound(
+        () -> {
+          if (!router.tick(isCutOff) && appenders.apply(router.partitionId()) == null) {
+            routers.remove(router.partitionId(), router);
+          }
+        });
+  }
+
   private ProduceRouter router(long partitionId) {
+    lane.requireOwner();
     ProduceRouter router = routers.get(partitionId);
     if (router == null) {
       router =

@@ -242,10 +242,32 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     return !fenced && envelope.to() == (int) raft.self() && takesPart();
   }
 
+  /**
+   * Whether the message is the next step of steady replication: an acknowledgment, or new messages
+   * that continue this log. Such a step changes nothing outside the partition, so a lane may take
+   * it.
+   */
+  public boolean isRoutine(int fromNode, RaftCodec.Envelope envelope) {
+    if (!takesPart || !accepts(envelope) || envelope.message().term() != raft.term()) {
+      return false;
+    }
+    return switch (envelope.message()) {
+      case Message.AppendResponse _ -> raft.isLeader();
+      case Message.AppendEntries append ->
+          raft.leader() == memberOf(fromNode, envelope)
+              && append.prevIndex() == log.lastIndex()
+              && append.prevTerm() == log.termAt(append.prevIndex());
+      default -> false;
+    };
+  }
+
+  private static long memberOf(int node, RaftCodec.Envelope envelope) {
+    return (long) node << 32 | Integer.toUnsignedLong(envelope.from());
+  }
+
   /** Only for a message that it {@link #accepts}. */
   public void receive(int fromNode, RaftCodec.Envelope envelope) {
-    raft.receive(
-        (long) fromNode << 32 | Integer.toUnsignedLong(envelope.from()), envelope.message());
+    raft.receive(memberOf(fromNode, envelope), envelope.message());
   }
 
   /**
@@ -428,7 +450,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public void appended(Entry entry) {
-    listener.onActivity();
+    if (raft.isLeader()) {
+      listener.onActivity();
+    }
     lastEntryBytes = RaftCodec.encodedBytes(entry);
     state.appended(entry);
   }

@@ -45,8 +45,9 @@ final class CatchUpThrottle {
     shareBytesPerNano = Math.max(FASTEST_BYTES_PER_NANO / leaders, SLOWEST_BYTES_PER_NANO);
   }
 
-  void fellBehindBy(int bytes) {
-    gain(bytes, BURST_BYTES + BURST_ENTRIES * bytes);
+  /** Called each tick, with how much the partitions that are behind have grown since the last. */
+  void fellBehindBy(long bytes, int largestEntryBytes) {
+    gain((double) bytes, BURST_BYTES + Math.max(2 * bytes, BURST_ENTRIES * largestEntryBytes));
   }
 
   boolean allows() {

@@ -14,6 +14,7 @@ final class CatchUpWindow {
   private int limitBytes = NARROWEST_BYTES;
   private long inLinkBytes;
   private boolean refused;
+  private long grownAtLastTickBytes;
 
   // Since the last review.
   private int ticks;
@@ -42,8 +43,11 @@ final class CatchUpWindow {
     inLinkBytes -= bytes;
   }
 
-  void fellBehindBy(int bytes) {
+  /** Called each tick. A link that would carry this much anyway has room for half of it at once. */
+  void fellBehindBy(long bytes) {
     grownBytes += bytes;
+    limitBytes = Math.clamp(Math.min(bytes, grownAtLastTickBytes) / 2, limitBytes, WIDEST_BYTES);
+    grownAtLastTickBytes = bytes;
   }
 
   void tick(boolean catchingUp) {

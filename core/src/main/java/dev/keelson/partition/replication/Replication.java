@@ -1,12 +1,8 @@
 package dev.keelson.partition.replication;
 
-import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
-
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.NodeEvent;
-import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.Links;
-import dev.keelson.raft.Progress;
 import dev.keelson.store.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,39 +10,10 @@ import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Sends the entries of a set of partitions to their followers, with a {@link Replicator} for each
- * node.
+ * The node's {@link Replicator}s, one for each peer. They serve the followers that a {@link
+ * LiveSender} cannot.
  */
 public final class Replication {
-  /** One replica's followers, while it leads. */
-  public final class Followers {
-    private final Replica replica;
-    private final List<Replicator.FollowerCursor> cursors = new ArrayList<>(0);
-
-    private Followers(Replica replica) {
-      this.replica = replica;
-    }
-
-    /** The log has grown by {@code entryBytes}, or the follower has begun to take entries. */
-    public void onEntriesFor(Progress follower, int entryBytes) {
-      replicatorOf(nodeOf(follower.member())).add(cursorOf(follower), entryBytes);
-    }
-
-    private Replicator.FollowerCursor cursorOf(Progress follower) {
-      for (Replicator.FollowerCursor cursor : cursors) {
-        if (cursor.follower() == follower) {
-          return cursor;
-        }
-      }
-      cursors.add(new Replicator.FollowerCursor(replica, follower));
-      return cursors.getLast();
-    }
-
-    /** Forgets the followers that the replica no longer leads. */
-    public void prune() {
-      cursors.removeIf(cursor -> !replica.raft().followers().contains(cursor.follower()));
-    }
-  }
 
   private final Loop loop;
   private final Store store;
@@ -63,10 +30,6 @@ public final class Replication {
     this.links = links;
     this.acks = acks;
     this.events = events;
-  }
-
-  public Followers followersOf(Replica replica) {
-    return new Followers(replica);
   }
 
   /** A frame has come from the node, and with it fresh credit. */
@@ -88,7 +51,7 @@ public final class Replication {
     replicators.forEach(Replicator::tick);
   }
 
-  private Replicator replicatorOf(int node) {
+  Replicator replicatorOf(int node) {
     Replicator replicator = byNode.get(node);
     if (replicator == null) {
       replicator = new Replicator(loop, store, links, acks, events, node);

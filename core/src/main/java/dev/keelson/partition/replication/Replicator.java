@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * and a {@link CatchUpWindow}, unless a commit is waiting.
  */
 final class Replicator {
-  private static final int CHUNK_BYTES = 128 << 10;
+  static final int CHUNK_BYTES = 128 << 10;
   private static final int MAX_READS = 2;
   private static final long WAIT_FOR_REPAIR_NANOS = Nanos.millis(200);
 
@@ -34,6 +34,11 @@ final class Replicator {
     private Queue queue = Queue.NONE;
     private boolean fromDisk;
 
+    /** How much the log has grown since the last tick, while the follower was catching up. */
+    private int grownBytes;
+
+    private int lastEntryBytes;
+
     /** Set while a read is under way, and for a while after a read that found damage. */
     private long busyUntilNanos;
 
@@ -42,16 +47,50 @@ final class Replicator {
       this.follower = follower;
     }
 
+    /**
+     * Returns true if the cursor was in no queue, and must now be given to its {@link LiveSender}.
+     */
+    boolean onEntries(int bytes) {
+      boolean wasResting = queue == Queue.NONE;
+      if (wasResting) {
+        queue = Queue.IN_LANE;
+      } else if (queue == Queue.CATCH_UP) {
+        grownBytes += bytes;
+        lastEntryBytes = bytes;
+      }
+      return wasResting;
+    }
+
+    /** Leaves the {@link LiveSender}, unless there is more to send. */
+    boolean tryRest() {
+      boolean rests = !hasEntriesToSend();
+      if (rests) {
+        queue = Queue.NONE;
+      }
+      return rests;
+    }
+
+    List<Entry> cached(int maxBytes) {
+      return replica.cached(follower.nextIndex(), replica.log().lastIndex(), maxBytes);
+    }
+
+    void send(List<Entry> entries) {
+      if (entries.isEmpty()) {
+        throw new AssertionError("broken invariant: uncommitted entries are in memory");
+      }
+      replica.raft().send(follower, entries);
+    }
+
     Progress follower() {
       return follower;
     }
 
-    private boolean hasEntriesToSend() {
+    boolean hasEntriesToSend() {
       return follower.isStreaming() && follower.nextIndex() <= replica.log().lastIndex();
     }
 
     /** Whether the partition has committed without this follower. */
-    private boolean isBehind() {
+    boolean isBehind() {
       return follower.nextIndex() <= replica.log().commitIndex();
     }
 
@@ -63,6 +102,7 @@ final class Replicator {
 
   private enum Queue {
     NONE,
+    IN_LANE,
     LIVE,
     CATCH_UP
   }
@@ -81,6 +121,14 @@ final class Replicator {
   private int reads;
   private boolean peerIsFull;
 
+  /**
+   * A partition becomes stalled only at a tick, so most cycles need not look at those that are
+   * behind.
+   */
+  private boolean tickPassed;
+
+  private boolean mayHaveUrgent;
+
   Replicator(
       Loop loop, Store store, Links links, CatchUpAcks acks, Consumer<NodeEvent> events, int peer) {
     this.loop = loop;
@@ -92,20 +140,11 @@ final class Replicator {
     throttle = new CatchUpThrottle(loop);
   }
 
-  /** The partition's log has grown by {@code bytes}, or the follower has begun to take entries. */
-  void add(FollowerCursor cursor, int bytes) {
-    switch (cursor.queue) {
-      case NONE -> {
-        cursor.queue = Queue.LIVE;
-        live.addLast(cursor);
-        links.rpc().flushSoon();
-      }
-      case LIVE -> {}
-      case CATCH_UP -> {
-        throttle.fellBehindBy(bytes);
-        window.fellBehindBy(bytes);
-      }
-    }
+  /** Takes over a follower that its {@link LiveSender} could not send everything. */
+  void add(FollowerCursor cursor) {
+    cursor.queue = Queue.LIVE;
+    live.addLast(cursor);
+    links.rpc().flushSoon();
   }
 
   boolean hasBacklog() {
@@ -113,6 +152,17 @@ final class Replicator {
   }
 
   void tick() {
+    long grownBytes = 0;
+    int largestEntryBytes = 0;
+    for (FollowerCursor cursor : behind) {
+      grownBytes += cursor.grownBytes;
+      largestEntryBytes =
+          Math.max(largestEntryBytes, cursor.grownBytes == 0 ? 0 : cursor.lastEntryBytes);
+      cursor.grownBytes = 0;
+    }
+    throttle.fellBehindBy(grownBytes, largestEntryBytes);
+    window.fellBehindBy(grownBytes);
+    tickPassed = true;
     DiskReport disk = links.diskOf(peer);
     peerIsFull = disk != null && disk.fitness() == DiskReport.Fitness.FULL;
     if (disk != null && !behind.isEmpty()) {
@@ -127,7 +177,10 @@ final class Replicator {
 
   void drain() {
     // Live entries could take all the credit for ever, so a waiting commit gets one turn first.
-    for (int turns = behind.size(); turns > 0; turns--) {
+    int turns =
+        tickPassed || (mayHaveUrgent && links.rpc().creditBytes(peer) > 0) ? behind.size() : 0;
+    mayHaveUrgent &= turns == 0;
+    for (; turns > 0; turns--) {
       FollowerCursor cursor = behind.removeFirst();
       if (cursor.isUrgent() && cursor.hasEntriesToSend()) {
         catchUp(cursor);
@@ -135,7 +188,11 @@ final class Replicator {
       requeue(cursor);
     }
     sendLive();
-    for (int idle = 0; idle < behind.size() && links.rpc().creditBytes(peer) > 0; ) {
+    tickPassed = false;
+    for (int idle = 0;
+        idle < behind.size()
+            && links.rpc().creditBytes(peer) > 0
+            && (mayHaveUrgent || isCatchUpAllowed()); ) {
       FollowerCursor cursor = behind.removeFirst();
       idle = !cursor.hasEntriesToSend() || catchUp(cursor) ? 0 : idle + 1;
       requeue(cursor);
@@ -143,6 +200,10 @@ final class Replicator {
     if (bytesSinceAckAsked > 0) {
       askForAck();
     }
+  }
+
+  private boolean isCatchUpAllowed() {
+    return throttle.allows() && window.admits(reads);
   }
 
   private void askForAck() {
@@ -162,11 +223,15 @@ final class Replicator {
    */
   private void sendLive() {
     FollowerCursor cutShort = null;
-    for (int turns = live.size(); turns > 0; turns--) {
+
+    // With no credit nothing can be sent, and the tick is soon enough to see who has fallen behind.
+    for (int turns = live.size();
+        turns > 0 && (tickPassed || links.rpc().creditBytes(peer) > 0);
+        turns--) {
       FollowerCursor cursor = live.removeFirst();
       boolean sent = false;
       while (cursor.hasEntriesToSend() && !cursor.isBehind() && mayBeSent(cursor)) {
-        send(cursor, cached(cursor, chunkBytes()));
+        cursor.send(cursor.cached(chunkBytes()));
         sent = true;
       }
       if (sent && cursor.hasEntriesToSend() && cutShort == null) {
@@ -190,6 +255,7 @@ final class Replicator {
       }
     } else if (cursor.isBehind()) {
       cursor.queue = Queue.CATCH_UP;
+      mayHaveUrgent |= cursor.isUrgent();
       behind.addLast(cursor);
     } else {
       cursor.queue = Queue.LIVE;
@@ -207,14 +273,14 @@ final class Replicator {
     Replica replica = cursor.replica;
     if (!mayBeSent(cursor)
         || loop.nanos() < cursor.busyUntilNanos
-        || !(cursor.isUrgent() || (throttle.allows() && window.admits(reads)))) {
+        || !(cursor.isUrgent() || isCatchUpAllowed())) {
       return false;
     }
     if (cursor.follower.nextIndex() <= replica.log().baseIndex()) {
       replica.raft().resynchronize(cursor.follower);
       return true;
     }
-    List<Entry> entries = cached(cursor, pacedChunkBytes(cursor));
+    List<Entry> entries = cursor.cached(pacedChunkBytes(cursor));
     if (!entries.isEmpty()) {
       sendPaced(cursor, entries);
       return true;
@@ -256,11 +322,6 @@ final class Replicator {
     links.rpc().flushSoon();
   }
 
-  private List<Entry> cached(FollowerCursor cursor, int maxBytes) {
-    return cursor.replica.cached(
-        cursor.follower.nextIndex(), cursor.replica.log().lastIndex(), maxBytes);
-  }
-
   private int chunkBytes() {
     return Math.clamp(links.rpc().creditBytes(peer), 1, CHUNK_BYTES);
   }
@@ -274,13 +335,6 @@ final class Replicator {
     throttle.spend(bytes);
     window.sent(bytes);
     bytesSinceAckAsked += bytes;
-    send(cursor, entries);
-  }
-
-  private static void send(FollowerCursor cursor, List<Entry> entries) {
-    if (entries.isEmpty()) {
-      throw new AssertionError("broken invariant: uncommitted entries are in memory");
-    }
-    cursor.replica.raft().send(cursor.follower, entries);
+    cursor.send(entries);
   }
 }

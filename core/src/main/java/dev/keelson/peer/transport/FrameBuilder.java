@@ -51,10 +51,7 @@ final class FrameBuilder {
 
   /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
   ByteBuffer add(Kind kind, Service service, int call, int length) {
-    int needed = buffer.position() + MESSAGE_HEADER_BYTES + length;
-    if (needed > buffer.capacity()) {
-      buffer = ByteBuffer.allocate(Math.max(needed, 2 * buffer.capacity())).put(buffer.flip());
-    }
+    makeRoom(MESSAGE_HEADER_BYTES + length);
     return buffer
         .put((byte) kind.ordinal())
         .put((byte) service.ordinal())
@@ -109,5 +106,22 @@ final class FrameBuilder {
     var crc = new CRC32C();
     crc.update(bytes);
     return (int) crc.getValue();
+  }
+
+  /** Moves all of another builder's messages to the end of this one. */
+  void takeFrom(FrameBuilder other) {
+    int bytes = other.sizeBytes();
+    makeRoom(bytes);
+    buffer
+        .put(buffer.position(), other.buffer, FRAME_HEADER_BYTES, bytes)
+        .position(buffer.position() + bytes);
+    other.clear();
+  }
+
+  private void makeRoom(int bytes) {
+    int needed = buffer.position() + bytes;
+    if (needed > buffer.capacity()) {
+      buffer = ByteBuffer.allocate(Math.max(needed, 2 * buffer.capacity())).put(buffer.flip());
+    }
   }
 }

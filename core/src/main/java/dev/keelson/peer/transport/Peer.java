@@ -1,9 +1,11 @@
 package dev.keelson.peer.transport;
 
 import dev.keelson.loop.Backoff;
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,10 @@ final class Peer {
   private final int node;
   private final Backoff redialBackoff;
   private final FrameBuilder unsent = new FrameBuilder();
+
+  /** What each lane has added in the present round. */
+  private final FrameBuilder[] fromLanes;
+
   private final Set<Service> keptFor = EnumSet.noneOf(Service.class);
   private @Nullable Link link;
   private boolean flushDue;
@@ -34,6 +40,8 @@ final class Peer {
   Peer(Loop loop, int node) {
     this.loop = loop;
     this.node = node;
+    fromLanes = new FrameBuilder[loop.lanes().count()];
+    Arrays.setAll(fromLanes, _ -> new FrameBuilder());
     redialBackoff = new Backoff(loop, FIRST_REDIAL_NANOS, MAX_REDIAL_NANOS);
   }
 
@@ -89,6 +97,27 @@ final class Peer {
     return unsent.add(kind, service, call, length);
   }
 
+  FrameBuilder builderOf(Lane lane) {
+    return fromLanes[lane.index()];
+  }
+
+  /**
+   * Puts what a lane has added behind the unsent messages. A large amount is sent without a copy.
+   */
+  void takeFrom(Lane lane) {
+    FrameBuilder added = builderOf(lane);
+    if (link != null && added.sizeBytes() >= FULL_FRAME_BYTES / 4) {
+      if (unsent.sizeBytes() > 0) {
+        link.send(unsent);
+      }
+      link.send(added);
+    } else {
+      sendIfFull();
+      unsentSinceNanos = unsent.sizeBytes() == 0 ? loop.nanos() : unsentSinceNanos;
+      unsent.takeFrom(added);
+    }
+  }
+
   int unsentBytes() {
     return unsent.sizeBytes();
   }
@@ -124,8 +153,14 @@ final class Peer {
     }
   }
 
+  /**
+   * The lanes share half of the credit. The rest is kept for serial code, which knows what is
+   * urgent.
+   */
   long creditBytes() {
-    return link == null ? 0 : link.creditBytes() - unsent.sizeBytes();
+    long bytes = link == null ? 0 : link.creditBytes() - unsent.sizeBytes();
+    Lane lane = Lane.current();
+    return lane == null ? bytes : bytes / 2 / fromLanes.length - builderOf(lane).sizeBytes();
   }
 
   long queuedBytes() {

@@ -1,5 +1,6 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.transport.FrameBuilder.Kind;
 import java.nio.ByteBuffer;
@@ -17,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Code that receives messages, requests or replies supplies a decoder and a handler. The decoder
  * reads and validates all that the handler will rely on, and changes no state. If it throws, the
  * input is malformed, and the link is closed. If the handler throws, that is a bug, and the node
- * stops. What is decoded may share the bytes that it came in, which are valid until the handler
- * returns.
+ * stops. What is decoded may share the bytes that it came in, which are valid until the handler has
+ * returned and the loop's lanes are empty.
+ *
+ * <p>A lane may {@link #compose}, reply to a call, and ask for the path and the credit of a link
+ * that is up.
  */
 public final class PeerRpc {
   /** A link, or a route through a third node. */
@@ -125,6 +129,11 @@ public final class PeerRpc {
    * then looked for. Calls keep their order for as long as the paths that they take are equal.
    */
   public @Nullable Path pathTo(int node) {
+    Link open = Lane.current() == null ? null : table.link(node);
+    if (open != null) {
+      return new Direct(open);
+    }
+    Lane.requireSerial();
     Link link = dialer.reach(node) ? table.link(node) : null;
     return link != null ? new Direct(link) : relays.routeTo(node);
   }
@@ -140,6 +149,7 @@ public final class PeerRpc {
   }
 
   private boolean canQueue(int node, ByteBuffer message) {
+    Lane.requireSerial();
     return node != table.self()
         && (dialer.reach(node)
             || table.peer(node).unsentBytes() + message.remaining() <= MAX_WAITING_BYTES);
@@ -162,6 +172,7 @@ public final class PeerRpc {
   }
 
   public void flushSoon() {
+    Lane.requireSerial();
     if (!flushScheduled) {
       flushScheduled = true;
       loop.atCycleEnd(flush);
@@ -177,6 +188,18 @@ public final class PeerRpc {
 
   /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
   private ByteBuffer add(Peer peer, Kind kind, Service service, int call, int length) {
+    Lane lane = Lane.current();
+    if (lane != null) {
+      FrameBuilder builder = peer.builderOf(lane);
+      if (builder.sizeBytes() == 0) {
+        lane.handOver(
+            () -> {
+              peer.takeFrom(lane);
+              flushSoon(peer);
+            });
+      }
+      return builder.add(kind, service, call, length);
+    }
     peer.sendIfFull();
     flushSoon(peer);
     return peer.add(kind, service, call, length);
@@ -187,6 +210,7 @@ public final class PeerRpc {
   }
 
   private void flush() {
+    loop.lanes().drain();
     beforeFlush.run();
     flushScheduled = false;
     for (Peer peer : dueForFlush) {

@@ -1,5 +1,6 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.health.DiskReport;
@@ -107,6 +108,7 @@ public final class PeerTable {
   Peer peer(int node) {
     Peer peer = peers.get(node);
     if (peer == null) {
+      Lane.requireSerial();
       peer = new Peer(loop, node);
       peers.put(node, peer);
     }

@@ -1,5 +1,6 @@
 package dev.keelson.store.wal;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.raft.Entry;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The write-ahead log as the loop sees it: records go in, and are durable some time later. */
@@ -24,8 +26,7 @@ public final class Wal {
     boolean advance(long durablePosition);
 
     /**
-     * Tells the log's owner. It is called only once every log has been advanced, so that an owner
-     * finds all logs up to date.
+     * Tells the log's owner. It is called only once every log in the same list has been advanced.
      */
     void announce();
   }
@@ -54,24 +55,35 @@ public final class Wal {
   private final WalFiles files;
   private final WalWriter writer;
   private final long salt;
-  private final ByteBuffer header =
-      ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
+  private final Supplier<ByteBuffer> headers;
   private final Runnable publish = this::publish;
   private final Deque<PendingSync> pendingSyncs = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final List<LongConsumer> syncListeners = new ArrayList<>();
-  private final List<Watcher> watchers = new ArrayList<>();
-  private final List<Watcher> advanced = new ArrayList<>();
+
+  /**
+   * The logs that have writes under way, by the lane that appended to them. The last list is that
+   * of serial code.
+   */
+  private final List<List<Watcher>> watchers = new ArrayList<>();
+
   private int nextThread;
   private long nextSyncNanos;
   private long gapNanos;
-  private boolean publishScheduled;
+  private volatile boolean publishScheduled;
   private Place durable;
 
   /** The log goes on at {@code start}, and marks its frames with {@code salt}. */
   public Wal(
       Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, long salt, Place start) {
     this.loop = loop;
+    this.headers =
+        loop.lanes()
+            .local(
+                () -> ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES));
+    while (watchers.size() <= loop.lanes().count()) {
+      watchers.add(new ArrayList<>());
+    }
     this.workers = workers.wal;
     this.salt = salt;
     this.durable = start;
@@ -101,24 +113,29 @@ public final class Wal {
     return durable;
   }
 
-  /** Returns the position of the entry's body. */
+  /** Returns the position of the entry's body. Lanes may append side by side. */
   public long append(long log, long commitIndex, Entry entry, long offset) {
-    WalRecord.Append.putPrefix(header.clear(), log, commitIndex, EntryBody.length(entry));
-    long position = memory.end() + WalRecord.APPEND_PREFIX_BYTES;
-    memory.append(EntryBody.putHeader(header, entry, offset).flip());
-    memory.append(entry.payload());
+    ByteBuffer header = headers.get();
+    int bodyBytes = EntryBody.length(entry);
+    WalRecord.Append.putPrefix(header.clear(), log, commitIndex, bodyBytes);
+    long position = memory.reserve(WalRecord.APPEND_PREFIX_BYTES + bodyBytes);
+    memory.put(position, EntryBody.putHeader(header, entry, offset).flip());
+    memory.put(position + header.limit(), entry.payload());
     schedulePublish();
-    return position;
+    return position + WalRecord.APPEND_PREFIX_BYTES;
   }
 
   public void write(WalRecord.Control record) {
-    memory.append(WalRecord.encode(record));
+    Lane.requireSerial();
+    ByteBuffer bytes = WalRecord.encode(record);
+    memory.put(memory.reserve(bytes.remaining()), bytes);
     schedulePublish();
   }
 
   /** Tells {@code log} of each sync, for as long as it says that it has writes under way. */
   public void track(Watcher log) {
-    watchers.add(log);
+    Lane lane = Lane.current();
+    (lane == null ? watchers.getLast() : watchers.get(lane.index())).add(log);
   }
 
   /** Runs {@code task} once everything written so far is durable, and never within this call. */
@@ -144,6 +161,7 @@ public final class Wal {
         : loop.nanos() - pendingSyncs.getFirst().queuedAtNanos;
   }
 
+  /** Two lanes may both find it unscheduled. The second run then has nothing to do. */
   private void schedulePublish() {
     if (!publishScheduled) {
       publishScheduled = true;
@@ -152,6 +170,9 @@ public final class Wal {
   }
 
   private void publish() {
+    if (!publishScheduled) {
+      return;
+    }
     publishScheduled = false;
     if (writer.publish(memory.end())) {
       PendingSync sync = new PendingSync(loop.nanos());
@@ -202,18 +223,30 @@ public final class Wal {
     durable = synced.next();
     writer.confirm(position);
     files.entered(synced.enteredFiles());
-    advanced.addAll(watchers);
-    watchers.clear();
-    for (Watcher log : advanced) {
-      if (log.advance(position)) {
-        watchers.add(log);
+    for (int i = 0; i < loop.lanes().count(); i++) {
+      List<Watcher> logs = watchers.get(i);
+      if (!logs.isEmpty()) {
+        loop.lanes().get(i).post(() -> advance(logs, position));
       }
     }
-    advanced.forEach(Watcher::announce);
-    advanced.clear();
+    advance(watchers.getLast(), position);
+    loop.lanes().drain();
     while (!waiters.isEmpty() && waiters.getFirst().position() <= position) {
       waiters.removeFirst().task().run();
     }
     syncListeners.forEach(listener -> listener.accept(tookNanos));
+  }
+
+  private static void advance(List<Watcher> logs, long position) {
+    Watcher[] advanced = logs.toArray(Watcher[]::new);
+    logs.clear();
+    for (Watcher log : advanced) {
+      if (log.advance(position)) {
+        logs.add(log);
+      }
+    }
+    for (Watcher log : advanced) {
+      log.announce();
+    }
   }
 }

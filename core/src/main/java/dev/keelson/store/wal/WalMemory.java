@@ -9,10 +9,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The newest stretch of the write-ahead log, addressed by position. It is at once the log's write
- * buffer and the cache of every partition's tail. Only the loop changes it.
+ * buffer and the cache of every partition's tail. Lanes may append to it side by side; only serial
+ * code releases it.
  */
 public final class WalMemory {
   /** The chunks held at some moment. Any thread may read the bytes that are not yet released. */
@@ -54,6 +56,10 @@ public final class WalMemory {
           : ByteBuffer.wrap(bytes(position, Integer.BYTES)).getInt();
     }
 
+    private long endPosition() {
+      return (firstChunk + chunks.length) << shift;
+    }
+
     private ByteBuffer chunk(long position) {
       return chunks[(int) ((position >> shift) - firstChunk)];
     }
@@ -77,7 +83,7 @@ public final class WalMemory {
   private volatile View view;
   private int allocating;
   private long start;
-  private long end;
+  private final AtomicLong end;
 
   WalMemory(Disk disk, StoreSettings settings, DiskWorkers.Worker worker, long position) {
     this.disk = disk;
@@ -87,8 +93,8 @@ public final class WalMemory {
     int shift = Integer.numberOfTrailingZeros(chunkBytes);
     this.view = new View(shift, position >> shift, new ByteBuffer[0]);
     this.start = position;
-    this.end = position;
     free.push(disk.allocate(chunkBytes));
+    this.end = new AtomicLong(position);
   }
 
   public long start() {
@@ -96,24 +102,40 @@ public final class WalMemory {
   }
 
   long end() {
-    return end;
+    return end.get();
   }
 
   public View view() {
     return view;
   }
 
+  /**
+   * Takes the next {@code length} bytes, which the caller must fill before its task ends. Returns
+   * their position.
+   */
+  long reserve(int length) {
+    long position = end.getAndAdd(length);
+    if (position + length > view.endPosition()) {
+      growTo(position + length);
+    }
+    return position;
+  }
+
   /** Copies in the bytes from position to limit, leaving {@code bytes} as it is. */
-  void append(ByteBuffer bytes) {
+  void put(long position, ByteBuffer bytes) {
+    View now = view;
+    long at = position;
     for (int from = bytes.position(); from < bytes.limit(); ) {
-      View now = view;
-      if (end >> now.shift == now.firstChunk + now.chunks.length) {
-        now = grow(now);
-      }
-      int piece = Math.min(bytes.limit() - from, now.leftInChunk(end));
-      now.chunk(end).put(now.offset(end), bytes, from, piece);
+      int piece = Math.min(bytes.limit() - from, now.leftInChunk(at));
+      now.chunk(at).put(now.offset(at), bytes, from, piece);
       from += piece;
-      end += piece;
+      at += piece;
+    }
+  }
+
+  private synchronized void growTo(long position) {
+    while (position > view.endPosition()) {
+      grow(view);
     }
   }
 
@@ -121,7 +143,7 @@ public final class WalMemory {
    * Chunks are made only just ahead of need, so a light load never touches the whole budget. Their
    * page faults can take milliseconds, so the loop makes one itself only if none is ready.
    */
-  private View grow(View old) {
+  private void grow(View old) {
     ByteBuffer[] chunks = Arrays.copyOf(old.chunks, old.chunks.length + 1);
     chunks[old.chunks.length] = free.isEmpty() ? disk.allocate(chunkBytes) : free.pop();
     View grown = new View(old.shift, old.firstChunk, chunks);
@@ -135,7 +157,6 @@ public final class WalMemory {
             free.push(chunk);
           });
     }
-    return grown;
   }
 
   /** Gives up the bytes before {@code position}. No thread may be reading them. */

@@ -39,7 +39,7 @@ class CatchUpThrottleTest {
   void followerMayBeSentAllThatItsPartitionsGrowByEvenInLargeEntries() {
     var pace = new CatchUpThrottle(new SimLoop(new Scheduler(1)));
     for (int entry = 0; entry < 20; entry++) {
-      pace.fellBehindBy(1 << 20);
+      pace.fellBehindBy(1 << 20, 1 << 20);
     }
 
     int sent = 0;

@@ -261,7 +261,7 @@ final class SimSocket implements Network.Connection {
           if (handler != null) {
             handler.received(ByteBuffer.wrap(frame));
             // The buffer was only lent: spoil it, so that a handler that kept it is found out.
-            Arrays.fill(frame, (byte) 0xDB);
+            process.loop.lanes().whenEmpty(() -> Arrays.fill(frame, (byte) 0xDB));
           }
         });
   }

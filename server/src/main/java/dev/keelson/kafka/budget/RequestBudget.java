@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 
 /**
@@ -20,6 +21,8 @@ import java.util.function.IntPredicate;
  *
  * <p>Partly read requests could fill the whole budget, and then none would ever complete. So when
  * it is full, a few connections, the <i>finishers</i>, may read their request to its end.
+ *
+ * <p>Lanes call the synchronized methods side by side. Resuming and dropping connections is serial.
  */
 public final class RequestBudget {
   /**
@@ -56,9 +59,12 @@ public final class RequestBudget {
    */
   private final Map<BudgetedConnection, Integer> finishers = new HashMap<>();
 
-  private long bufferedBytes;
-  private long keptBytes;
+  private final AtomicLong bufferedBytes = new AtomicLong();
+  private final AtomicLong keptBytes = new AtomicLong();
   private boolean retryScheduled;
+
+  /** Lets the usual publish start without taking the lock. It may stay set a little too long. */
+  private volatile boolean anyWaitsToPublish;
 
   public RequestBudget(Loop loop, Partitions partitions, long limitBytes) {
     this.loop = loop;
@@ -67,7 +73,7 @@ public final class RequestBudget {
   }
 
   public long heldBytes() {
-    return bufferedBytes + keptBytes;
+    return bufferedBytes.get() + keptBytes.get();
   }
 
   public int waitingConnections() {
@@ -76,29 +82,36 @@ public final class RequestBudget {
 
   /** Accounts for requests that have not started. */
   public void chargeBuffered(long bytes) {
-    bufferedBytes += bytes;
+    if (bytes != 0) {
+      bufferedBytes.addAndGet(bytes);
+    }
   }
 
   /** Accounts for requests that have started, and are kept while they wait for something. */
   public void chargeKept(long bytes) {
-    keptBytes += bytes;
+    keptBytes.addAndGet(bytes);
   }
 
   public boolean isFull() {
     return heldBytes() > limitBytes;
   }
 
-  public boolean isFinisher(BudgetedConnection connection) {
+  public synchronized boolean isFinisher(BudgetedConnection connection) {
     return finishers.containsKey(connection);
   }
 
   /** Whether a publish may start now. If not, the connection will be resumed in its turn. */
   public boolean mayPublish(BudgetedConnection connection) {
+    return (!anyWaitsToPublish && !partitions.isCongested()) || mayPublishInTurn(connection);
+  }
+
+  private synchronized boolean mayPublishInTurn(BudgetedConnection connection) {
     boolean itsTurn = waitingToPublish.isEmpty() || waitingToPublish.getFirst().equals(connection);
     if (itsTurn && !partitions.isCongested()) {
       return true;
     }
     waitingToPublish.add(connection);
+    anyWaitsToPublish = true;
     // The request is whole, and the wait is not its client's fault.
     reading.remove(connection);
     waitingToRead.remove(connection);
@@ -107,7 +120,7 @@ public final class RequestBudget {
   }
 
   /** Whether more of a large request may be read. If not, the connection will be resumed. */
-  public boolean mayKeepReading(BudgetedConnection connection, int requestBytes) {
+  public synchronized boolean mayKeepReading(BudgetedConnection connection, int requestBytes) {
     if (!isFull() || isFinisher(connection)) {
       waitingToRead.remove(connection);
       reading.putIfAbsent(connection, loop.nanos());
@@ -120,13 +133,13 @@ public final class RequestBudget {
   }
 
   /** Called when a connection's large request has started, or has to wait for its own reasons. */
-  public void stoppedReading(BudgetedConnection connection) {
+  public synchronized void stoppedReading(BudgetedConnection connection) {
     reading.remove(connection);
     finishers.remove(connection);
     waitingToRead.remove(connection);
   }
 
-  public void forget(BudgetedConnection connection) {
+  public synchronized void forget(BudgetedConnection connection) {
     stoppedReading(connection);
     waitingToPublish.remove(connection);
   }
@@ -164,7 +177,7 @@ public final class RequestBudget {
 
   /** How far requests that have not started are above their ceiling, leaving out the finishers. */
   private long excessBytes() {
-    long overBytes = bufferedBytes - limitBytes - limitBytes / 2;
+    long overBytes = bufferedBytes.get() - limitBytes - limitBytes / 2;
     return overBytes <= 0
         ? 0
         : overBytes
@@ -187,13 +200,14 @@ public final class RequestBudget {
       // If it has more to publish, it now joins the back of the line.
       first.resume();
     }
+    anyWaitsToPublish = !waitingToPublish.isEmpty();
     if (!isFull()) {
       List.copyOf(waitingToRead.keySet()).forEach(BudgetedConnection::resume);
     }
-    if (keptBytes <= limitBytes) {
+    if (keptBytes.get() <= limitBytes) {
       chooseFinishers(length -> length < MEDIUM_REQUEST_BYTES);
     }
-    if (keptBytes <= limitBytes / 4) {
+    if (keptBytes.get() <= limitBytes / 4) {
       chooseFinishers(length -> length >= MEDIUM_REQUEST_BYTES && length < HUGE_REQUEST_BYTES);
       chooseFinishers(length -> length >= HUGE_REQUEST_BYTES);
     }

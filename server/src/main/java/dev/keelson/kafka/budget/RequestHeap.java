@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that requests take from their start to their answer: the objects that they decode
@@ -30,6 +31,9 @@ public final class RequestHeap {
   private final Alarm retry;
   private final Map<BudgetedConnection, Wait> waiting = new LinkedHashMap<>();
 
+  /** The size of {@link #waiting}, so that lanes need the lock only when some connection waits. */
+  private volatile int waitingCount;
+
   public RequestHeap(Loop loop, HeapAccount.Share share) {
     this.loop = loop;
     this.share = share;
@@ -51,9 +55,13 @@ public final class RequestHeap {
 
   public void charge(long bytes) {
     share.charge(bytes);
-    if (bytes < 0 && !waiting.isEmpty()) {
-      retry.ringBy(loop.nanos() + RETRY_NANOS);
+    if (bytes < 0 && waitingCount > 0) {
+      retrySoon();
     }
+  }
+
+  private synchronized void retrySoon() {
+    retry.ringBy(loop.nanos() + RETRY_NANOS);
   }
 
   public boolean hasRoomFor(BudgetedConnection connection, long bytes) {
@@ -66,20 +74,30 @@ public final class RequestHeap {
       forget(connection);
       return true;
     }
-    waiting.putIfAbsent(connection, new Wait(bytes, loop.nanos()));
+    synchronized (this) {
+      waiting.putIfAbsent(connection, new Wait(bytes, loop.nanos()));
+      waitingCount = waiting.size();
+    }
     return false;
   }
 
   /** Whether the connection's next request has been weighed, and still does not fit. */
   public boolean keepsWaiting(BudgetedConnection connection) {
-    Wait wait = waiting.isEmpty() ? null : waiting.get(connection);
+    Wait wait = waitingCount == 0 ? null : waitOf(connection);
     return wait != null && !hasRoomFor(connection, wait.bytes());
   }
 
   public void forget(BudgetedConnection connection) {
-    if (!waiting.isEmpty()) {
-      waiting.remove(connection);
+    if (waitingCount > 0) {
+      synchronized (this) {
+        waiting.remove(connection);
+        waitingCount = waiting.size();
+      }
     }
+  }
+
+  private synchronized @Nullable Wait waitOf(BudgetedConnection connection) {
+    return waiting.get(connection);
   }
 
   /** Makes room for the lightest connection that waits, at the cost of heavier ones. */

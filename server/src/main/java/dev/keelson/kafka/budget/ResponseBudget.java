@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds what has been read or encoded for clients and has not left yet. A fetch of the usual size
@@ -35,7 +36,7 @@ public final class ResponseBudget {
 
   private final SequencedSet<BudgetedConnection> waitingToStart = new LinkedHashSet<>();
   private final Alarm retry;
-  private long heldBytes;
+  private final AtomicLong heldBytes = new AtomicLong();
 
   public ResponseBudget(Loop loop, long limitBytes) {
     this.loop = loop;
@@ -44,14 +45,19 @@ public final class ResponseBudget {
   }
 
   public long heldBytes() {
-    return heldBytes;
+    return heldBytes.get();
   }
 
   public void charge(long bytes) {
-    heldBytes += bytes;
+    heldBytes.addAndGet(bytes);
+    // Only serial code changes these two queues.
     if (bytes < 0 && !(waitingToReserve.isEmpty() && waitingToStart.isEmpty())) {
-      retry.ringBy(loop.nanos() + RETRY_NANOS);
+      retrySoon();
     }
+  }
+
+  private synchronized void retrySoon() {
+    retry.ringBy(loop.nanos() + RETRY_NANOS);
   }
 
   /** Whether a large batch may be taken now, without {@link #reserve}. */
@@ -75,7 +81,8 @@ public final class ResponseBudget {
   }
 
   private boolean hasRoomForLarge(int bytes) {
-    return heldBytes + bytes <= limitBytes - limitBytes / 4 || heldBytes <= limitBytes / 8;
+    return heldBytes.get() + bytes <= limitBytes - limitBytes / 4
+        || heldBytes.get() <= limitBytes / 8;
   }
 
   /**
@@ -94,7 +101,7 @@ public final class ResponseBudget {
    * enough, since many requests that started while there was room may all be answered in one cycle.
    */
   public boolean mayEncode(int bytes) {
-    return bytes <= SHORT_ANSWER_BYTES || heldBytes <= limitBytes + limitBytes / 2;
+    return bytes <= SHORT_ANSWER_BYTES || heldBytes.get() <= limitBytes + limitBytes / 2;
   }
 
   private void serveWaiting() {
@@ -104,14 +111,14 @@ public final class ResponseBudget {
     while (!waitingToReserve.isEmpty()
         && hasRoomForLarge(waitingToReserve.firstEntry().getValue())) {
       Map.Entry<Runnable, Integer> first = waitingToReserve.pollFirstEntry();
-      heldBytes += first.getValue();
+      heldBytes.addAndGet(first.getValue());
       first.getKey().run();
     }
   }
 
   /** From here on fetches get small answers, so that slow readers seldom have to be dropped. */
   public boolean isHalfFull() {
-    return heldBytes > limitBytes / 2;
+    return heldBytes.get() > limitBytes / 2;
   }
 
   /** Whether memory is short, so that no fetch may keep batches while it waits for more. */
@@ -121,16 +128,16 @@ public final class ResponseBudget {
 
   /** From here on fetches wait. */
   public boolean isFull() {
-    return heldBytes > limitBytes;
+    return heldBytes.get() > limitBytes;
   }
 
   /** Called when a connection has responses that it cannot send yet. */
-  public void backedUp(BudgetedConnection connection) {
+  public synchronized void backedUp(BudgetedConnection connection) {
     backedUp.putIfAbsent(connection, loop.nanos());
   }
 
   /** Called when a connection's socket has taken all that was written, or has closed. */
-  public void cleared(BudgetedConnection connection) {
+  public synchronized void cleared(BudgetedConnection connection) {
     backedUp.remove(connection);
   }
 
@@ -145,7 +152,7 @@ public final class ResponseBudget {
     BudgetedConnection.dropHeaviest(
         connections,
         BudgetedConnection::unsentBytes,
-        heldBytes - limitBytes,
+        heldBytes.get() - limitBytes,
         "it had the most answers waiting while memory was short");
   }
 

@@ -2,6 +2,8 @@ package dev.keelson.kafka.network;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -86,6 +88,19 @@ public final class Call {
       call.answer = null;
       call.next = null;
       return answer;
+    }
+
+    /**
+     * The unsent responses of the oldest calls, up to the first call that has not been answered.
+     */
+    List<ByteBuf> answersInOrder() {
+      var answers = new ArrayList<ByteBuf>(1);
+      for (Call call = oldest; call != null && call.answered; call = call.next) {
+        if (call.answer != null && call.answer.isReadable()) {
+          answers.add(call.answer);
+        }
+      }
+      return answers;
     }
 
     void interruptAll() {
@@ -178,6 +193,18 @@ public final class Call {
   /** Whether the connection has ended, so that no answer can be sent. */
   public boolean isAbandoned() {
     return connection.isClosed();
+  }
+
+  /**
+   * Runs {@code task} where it may touch this call. Unlike the other methods, any lane may call it.
+   */
+  public void execute(Runnable task) {
+    connection.execute(task);
+  }
+
+  /** Says where one of the call's batches has gone, so that the connection can follow. */
+  public void publishedTo(long partitionId) {
+    connection.publishedTo(partitionId);
   }
 
   public boolean isAnswered() {

@@ -1,14 +1,10 @@
 package dev.keelson.kafka.network;
 
-import io.netty.buffer.ByteBuf;
+import dev.keelson.loop.Lane;
 import io.netty.channel.Channel;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** What the APIs know of the client at the other end of one connection. */
 public final class ClientContext {
@@ -16,18 +12,12 @@ public final class ClientContext {
   public static final String ANONYMOUS = "";
 
   private final Channel channel;
-  private final @Nullable Socket bareSocket;
+
   private String user = ANONYMOUS;
   private boolean java;
 
   public ClientContext(Channel channel) {
     this.channel = channel;
-    this.bareSocket =
-        channel instanceof UnixChannel unix
-                && unix.fd() instanceof Socket socket
-                && channel.pipeline().get(SslHandler.class) == null
-            ? socket
-            : null;
   }
 
   public String user() {
@@ -55,19 +45,12 @@ public final class ClientContext {
     return state;
   }
 
-  /** Null if the answer must go through the channel, as it must under TLS. */
-  ResponseWriters.@Nullable SocketWrite socketWrite(ByteBuf answer) {
-    return bareSocket != null && bareSocket.isOpen() && answer.hasMemoryAddress()
-        ? new ResponseWriters.SocketWrite(bareSocket, answer)
-        : null;
-  }
-
   public void onClose(Runnable task) {
     channel.closeFuture().addListener(_ -> task.run());
   }
 
   void disconnect() {
-    channel.close();
+    Lane.serially(channel::close);
   }
 
   /** Whether this is Kafka's own client, which reads some errors differently from the others. */

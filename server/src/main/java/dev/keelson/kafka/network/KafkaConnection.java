@@ -6,6 +6,7 @@ import dev.keelson.kafka.budget.RequestHeap;
 import dev.keelson.kafka.budget.RequestThrottle;
 import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.network.Dispatcher.BadRequestException;
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -14,6 +15,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -27,9 +29,12 @@ import org.slf4j.LoggerFactory;
  * One client's pipeline of requests: they start in order, run side by side, and are answered in
  * order. Reading stops only when a request is at hand that cannot start, so that keeping to the
  * bounds costs no system call until one of them is reached.
+ *
+ * <p>A plain-text connection belongs to a lane, which reads its socket, starts its publishes and
+ * writes its answers. Other requests, and whatever touches the Netty channel, wait for serial code.
  */
 public final class KafkaConnection extends ChannelInboundHandlerAdapter
-    implements BudgetedConnection, ResponseFlusher.Flushable {
+    implements BudgetedConnection {
   private static final Logger log = LoggerFactory.getLogger(KafkaConnection.class);
 
   public static final int MAX_CALLS = 256;
@@ -45,6 +50,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
    */
   private static final int MAX_PARKED_BYTES = 64 << 10;
 
+  /** How many batches in a row must go to one other lane before the connection follows them. */
+  private static final int BATCHES_BEFORE_MOVE = 16;
+
   private static final class NoRoomException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -55,6 +63,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     CLOSING,
     /** The client has gone, leaving publishes with acks=0 that have yet to start. */
     ORPHANED,
+    /** A lane has given up on it, and serial code is about to close it. */
+    DROPPED,
     CLOSED
   }
 
@@ -63,7 +73,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   private final Dispatcher dispatcher;
   private final RequestBudget requestBudget;
   private final ResponseBudget responseBudget;
-  private final ResponseFlusher flusher;
+  private final ConnectionLanes lanes;
+  private final Runnable read = this::read;
+  private final Runnable flush = this::flush;
   private final RequestHeap heap;
   private final RequestThrottle throttle;
   private final IntFunction<ByteBuf> answerAllocator = this::allocateAnswer;
@@ -73,6 +85,17 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
 
   private final Call.Pipeline calls = new Call.Pipeline();
   private State state = State.OPEN;
+
+  /** Both are null for a connection that only serial code serves. */
+  private final @Nullable DirectSocket socket;
+
+  private @Nullable Lane lane;
+  private @Nullable Lane batchesWentTo;
+
+  /** The first batch is enough: a device may send only one a second. */
+  private int batchesUntilMove = 1;
+
+  private boolean reading = true;
 
   /** The call that must be answered, or release its hold, before another request starts. */
   private @Nullable Call holder;
@@ -94,7 +117,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
       Dispatcher dispatcher,
       RequestBudget requestBudget,
       ResponseBudget responseBudget,
-      ResponseFlusher flusher,
+      ConnectionLanes lanes,
       RequestHeap heap,
       RequestThrottle throttle,
       Consumer<KafkaConnection> onClosed) {
@@ -103,12 +126,76 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     this.dispatcher = dispatcher;
     this.requestBudget = requestBudget;
     this.responseBudget = responseBudget;
-    this.flusher = flusher;
+    this.lanes = lanes;
     this.heap = heap;
     this.throttle = throttle;
     this.onClosed = onClosed;
     this.client = new ClientContext(channel);
     this.requestBuffer = new RequestBuffer(requestBudget);
+    this.socket = DirectSocket.of(channel, lanes.diverter(), () -> post(read));
+    this.lane = socket == null ? null : lanes.join();
+  }
+
+  private void post(Runnable task) {
+    if (lane == null) {
+      loop.atCycleEnd(task);
+    } else {
+      lane.post(task);
+    }
+  }
+
+  /** Runs {@code task} where it may touch this connection: now, if the caller's lane may. */
+  void execute(Runnable task) {
+    Lane current = Lane.current();
+    if (current == null || current == lane) {
+      task.run();
+    } else if (lane == null) {
+      current.afterRound(task);
+    } else {
+      lane.post(task);
+    }
+  }
+
+  /** Notes where a batch has gone, and moves to that lane if batches keep going there. */
+  void publishedTo(long partitionId) {
+    Lane theirs = lanes.laneOf(partitionId);
+    if (batchesWentTo != null && theirs != batchesWentTo) {
+      batchesUntilMove = BATCHES_BEFORE_MOVE;
+    }
+    batchesWentTo = theirs;
+    if (lane != null && theirs != lane && --batchesUntilMove <= 0) {
+      batchesUntilMove = BATCHES_BEFORE_MOVE;
+      if (lanes.hasRoom(theirs)) {
+        lanes.whenEmpty(() -> moveTo(theirs));
+      }
+    }
+  }
+
+  private void moveTo(Lane next) {
+    if (lane != null && state == State.OPEN && lanes.hasRoom(next)) {
+      lanes.move(lane, next);
+      lane = next;
+    }
+  }
+
+  /** Reads the socket once, in the connection's lane. */
+  private void read() {
+    if (socket == null || lane == null || !reading) {
+      return;
+    }
+    int maxBytes =
+        !requestBudget.isFull() || requestBudget.isFinisher(this)
+            ? ConnectionLanes.READ_BUFFER_BYTES
+            : ReadSizes.SCARCE_BYTES;
+    ByteBuf arrived = lanes.borrowReadBuffer(lane, channel.alloc());
+    try {
+      socket.read(arrived, maxBytes);
+    } catch (IOException e) {
+      arrived.release();
+      lose(e);
+      return;
+    }
+    take(arrived);
   }
 
   @Override
@@ -144,11 +231,14 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    var arrived = (ByteBuf) message;
+    take((ByteBuf) message);
+  }
+
+  private void take(ByteBuf arrived) {
     if (state == State.OPEN) {
       // When a client hangs up, Netty reads all that is left, wanted or not. Without room to spare
       // that would be copied again for each read.
-      boolean draining = !channel.config().isAutoRead();
+      boolean draining = !reading;
       requestBuffer.add(
           arrived, draining || !requestBudget.isFull() || requestBudget.isFinisher(this));
       if (draining && requestBudget.mustDrop(this)) {
@@ -176,11 +266,15 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     if (cause instanceof Error fatal) {
       loop.fail(fatal); // Netty would carry on.
     } else if (cause instanceof IOException || cause.getCause() instanceof IOException) {
-      log.debug("Lost the connection from {}: {}", client.host(), cause.toString());
-      client.disconnect();
+      lose(cause);
     } else {
       fail(cause);
     }
+  }
+
+  private void lose(Throwable cause) {
+    log.debug("Lost the connection from {}: {}", client.host(), cause.toString());
+    client.disconnect();
   }
 
   /**
@@ -203,14 +297,15 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
       fail(e);
     }
     starting = false;
-    if (state == State.CLOSING || state == State.CLOSED) {
+    if (state == State.CLOSING || state == State.DROPPED || state == State.CLOSED) {
       requestBuffer.discard();
     } else if (state == State.ORPHANED && holder == null && !requestBuffer.hasWholeRequest()) {
       dispose();
     } else {
       requestBuffer.settle();
-      if (state == State.OPEN && channel.config().isAutoRead() != wantsMore) {
-        channel.config().setAutoRead(wantsMore);
+      if (state == State.OPEN && reading != wantsMore) {
+        reading = wantsMore;
+        Lane.serially(() -> channel.config().setAutoRead(reading));
       }
     }
   }
@@ -227,6 +322,10 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
       if (!requestBuffer.hasWholeRequest()) {
         readingLargeRequest = length > RequestBudget.SMALL_REQUEST_BYTES;
         return !readingLargeRequest || requestBudget.mayKeepReading(this, length);
+      }
+      if (Lane.current() != null && (api != ApiKeys.PRODUCE || lastPublishRefused)) {
+        Lane.serially(this::resume);
+        return true;
       }
       if (!mayStart(api) || !dispatcher.start(this, api, requestBuffer.peek())) {
         return false;
@@ -377,25 +476,40 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   private void flushAtCycleEnd() {
     if (!flushDue && state != State.CLOSED) {
       flushDue = true;
-      flusher.flushAtCycleEnd(this);
+      post(flush);
     }
   }
 
-  @Override
-  public ResponseWriters.@Nullable SocketWrite nextSocketWrite() {
-    Call oldest = calls.oldest();
-    ByteBuf answer = oldest == null ? null : oldest.answer();
-    return answer == null || writesInProgress > 0 ? null : client.socketWrite(answer);
-  }
-
-  @Override
-  public void flush() {
+  /** Sends every response that is next in order, in one system call. */
+  private void flush() {
     flushDue = false;
-    send();
+    if (state == State.DROPPED) {
+      return;
+    }
+    if (Lane.current() == null) {
+      send();
+      responseBudget.evictStalled();
+    } else if (sendDirectly()) {
+      send();
+    } else {
+      Lane.serially(flush);
+      return;
+    }
     if (state == State.CLOSING && calls.size() == 0 && writesInProgress == 0) {
       client.disconnect();
     }
     resume();
+  }
+
+  /**
+   * Returns whether the socket took everything, so that {@link #send} will not need the channel.
+   */
+  private boolean sendDirectly() {
+    List<ByteBuf> answers = calls.answersInOrder();
+    if (socket != null && writesInProgress == 0 && !answers.isEmpty()) {
+      socket.write(answers);
+    }
+    return answers.isEmpty() || !answers.getLast().isReadable();
   }
 
   private void send() {
@@ -475,13 +589,21 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
 
   private void fail(Throwable cause) {
     log.warn("Dropping the connection from {} after an unexpected failure", client.host(), cause);
-    dispatcher.countFailure();
+    Lane.serially(dispatcher::countFailure);
     dispose();
   }
 
   private void dispose() {
     if (state == State.CLOSED) {
       return;
+    }
+    if (Lane.current() != null) {
+      state = State.DROPPED;
+      Lane.serially(this::dispose);
+      return;
+    }
+    if (lane != null) {
+      lanes.leave(lane);
     }
     chargeUnsent(-unsentBytes);
     state = State.CLOSED;

@@ -9,7 +9,7 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
  * memory is short the reads shrink, since any of 30,000 connections may have to keep what it read.
  */
 public final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
-  private static final int SCARCE_BYTES = 2 << 10;
+  static final int SCARCE_BYTES = 2 << 10;
   private static final int USUAL_BYTES = 16 << 10;
   private static final int BULK_BYTES = 128 << 10;
 

@@ -9,6 +9,7 @@ import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
@@ -22,6 +23,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -51,8 +53,8 @@ public final class ProduceApi implements Api<ProduceRequestData> {
   private final Partitions partitions;
   private final Routing routing;
   private final MetadataWaiters metadataWaiters;
-  private final BatchValidator validator;
-  private final MessageDigest sha256;
+  private final Supplier<BatchValidator> validator;
+  private final Supplier<MessageDigest> sha256;
   private PublishListener listener = (_, _, _, _) -> {};
   private boolean redirecting;
   private boolean refusing;
@@ -62,14 +64,18 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       Partitions partitions,
       Routing routing,
       MetadataWaiters metadataWaiters,
-      BatchValidator validator) {
+      Supplier<BatchValidator> validator) {
     this.loop = loop;
     this.partitions = partitions;
     this.routing = routing;
     this.metadataWaiters = metadataWaiters;
     this.validator = validator;
+    this.sha256 = loop.lanes().local(ProduceApi::newSha256);
+  }
+
+  private static MessageDigest newSha256() {
     try {
-      this.sha256 = MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every Java runtime has SHA-256", e);
     }
@@ -137,7 +143,8 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         publishRest();
       } else {
         keepRest();
-        metadataWaiters.awaitTopics(call, this::findPartitions, this::publishRest);
+        Lane.serially(
+            () -> metadataWaiters.awaitTopics(call, this::findPartitions, this::publishRest));
       }
     }
 
@@ -166,7 +173,8 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         Part part = parts.get(nextPart);
         if (!part.tryToPublish()) {
           keepRest();
-          abandonScan = validator.scanLater(part.bytes, RecordScan.Sought.NOTHING, this::scanned);
+          abandonScan =
+              validator.get().scanLater(part.bytes, RecordScan.Sought.NOTHING, this::scanned);
           return;
         }
       }
@@ -280,7 +288,9 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         DefaultRecordBatch batch = RecordBatches.view(bytes);
         refusal = RecordBatches.checkHeader(batch);
         RecordScan.Result scan =
-            refusal == null ? validator.scanNow(bytes, batch) : new RecordScan.Unsound(refusal);
+            refusal == null
+                ? validator.get().scanNow(bytes, batch)
+                : new RecordScan.Unsound(refusal);
         if (scan != null) {
           publish(batch, scan);
         }
@@ -324,7 +334,8 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             position = RetryDetector.position(batch.producerEpoch(), batch.baseSequence());
             isResent = producer.arrived(partitionId, position);
             outcomes.begin();
-            partitions.publish(
+            call.publishedTo(partitionId);
+            partitions.publishInLane(
                 partitionId, producer.keyOf(batch.producerId(), sha256), bytes, this);
             bytes = NO_BYTES;
           }
@@ -352,6 +363,10 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
       @Override
       public void accept(Outcome outcome) {
+        call.execute(() -> end(outcome));
+      }
+
+      private void end(Outcome outcome) {
         Errors error = producer.errorFor(outcome, partitionId, position, isResent, loop.nanos());
         failed |= error != Errors.NONE;
         call.published(outcome instanceof Outcome.Refused);
@@ -366,9 +381,13 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           answer.setErrorMessage(
               "The partition's disks are full. Shorten retention, or add a node.");
         }
-        listener.published(outcome, messages, sizeBytes, loop.nanos() - startNanos);
+        report(outcome, messages, sizeBytes, loop.nanos() - startNanos);
         outcomes.end();
       }
     }
+  }
+
+  private void report(Outcome outcome, int messages, int bytes, long latencyNanos) {
+    Lane.serially(() -> listener.published(outcome, messages, bytes, latencyNanos));
   }
 }

@@ -8,6 +8,7 @@ import dev.keelson.partition.Partitions;
 import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -37,13 +38,14 @@ public final class ProducerSession {
    * The key under which partitions remember this producer. It is a one-way hash of the user and the
    * producer ID, so that no user can choose an ID that gives another user's key.
    */
-  public long keyOf(long producerId, MessageDigest sha256) {
+  public long keyOf(long producerId, Supplier<MessageDigest> digests) {
     if (producerId == RecordBatch.NO_PRODUCER_ID) {
       return Partitions.NO_PRODUCER;
     }
     if (producerId != id || !client.user().equals(user)) {
       id = producerId;
       user = client.user();
+      MessageDigest sha256 = digests.get();
       sha256.update("kafka\0".getBytes(UTF_8));
       sha256.update(ByteBuffer.allocate(Long.BYTES).putLong(0, producerId));
       key = ByteBuffer.wrap(sha256.digest(user.getBytes(UTF_8))).getLong() >>> 1;

@@ -1,5 +1,7 @@
 package dev.keelson.node.net;
 
+import dev.keelson.loop.Lane;
+import dev.keelson.loop.Lanes;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import io.netty.bootstrap.ServerBootstrap;
@@ -15,6 +17,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -24,10 +27,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real loop, which belongs to the thread that creates it. A cycle waits for sockets, tasks from
- * other threads or the next timer; handles them in that order; then runs the cycle-end tasks.
+ * other threads or the next timer; handles them in that order; then runs the cycle-end tasks. The
+ * few methods that lanes may call are synchronized against each other; the cycle itself never runs
+ * beside a lane.
  */
 public final class EventLoop implements Loop, Executor {
   private static final long MAX_WAIT_NANOS = Nanos.seconds(1);
@@ -37,9 +43,9 @@ public final class EventLoop implements Loop, Executor {
 
   private final Thread thread = Thread.currentThread();
   private final boolean epoll = Epoll.isAvailable();
-  private final ManualIoEventLoop sockets =
-      new ManualIoEventLoop(
-          thread, epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  private final ManualIoEventLoop sockets;
+  private final Lanes lanes;
+  private @Nullable ReadyEvents readyEvents;
   private final TreeSet<ScheduledTask> timers = new TreeSet<>();
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -54,7 +60,37 @@ public final class EventLoop implements Loop, Executor {
 
   /** {@code onFailure} must end the process: after an exception, no state can be trusted. */
   public EventLoop(Consumer<Throwable> onFailure) {
+    this(onFailure, 1);
+  }
+
+  public EventLoop(Consumer<Throwable> onFailure, int laneCount) {
     this.onFailure = onFailure;
+    sockets =
+        new ManualIoEventLoop(
+            thread,
+            epoll
+                ? executor ->
+                    readyEvents = new ReadyEvents(EpollIoHandler.newFactory().newHandler(executor))
+                : NioIoHandler.newFactory());
+    var threads = new LaneThreads(laneCount, onFailure);
+    lanes =
+        new Lanes(
+            this,
+            laneCount,
+            (round, tasks) -> {
+              long _ = nanos(); // Lanes must find the clock read.
+              threads.run(round, tasks);
+            });
+  }
+
+  @Override
+  public Lanes lanes() {
+    return lanes;
+  }
+
+  /** See {@link ReadyEvents#divert}. */
+  public boolean divertReads(FileDescriptor socket, Runnable onReadable) {
+    return readyEvents != null && readyEvents.divert(socket, onReadable);
   }
 
   /** Runs cycles until one fails. */
@@ -155,11 +191,12 @@ public final class EventLoop implements Loop, Executor {
 
   @Override
   public RandomGenerator random() {
+    Lane.requireSerial();
     return random;
   }
 
   @Override
-  public Timer schedule(long delayNanos, Runnable task) {
+  public synchronized Timer schedule(long delayNanos, Runnable task) {
     long dueNanos = nanos() + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2);
     var timer = new ScheduledTask(dueNanos, timersMade++, task);
     timers.add(timer);
@@ -167,7 +204,7 @@ public final class EventLoop implements Loop, Executor {
   }
 
   @Override
-  public void atCycleEnd(Runnable task) {
+  public synchronized void atCycleEnd(Runnable task) {
     cycleEnd.add(task);
   }
 
@@ -223,7 +260,9 @@ public final class EventLoop implements Loop, Executor {
 
     @Override
     public void cancel() {
-      timers.remove(this);
+      synchronized (EventLoop.this) {
+        timers.remove(this);
+      }
     }
 
     @Override

@@ -2,13 +2,14 @@ package dev.keelson.node.net;
 
 import dev.keelson.peer.Network;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.LongConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One TCP connection between nodes. A frame is a 32-bit length and that many bytes. */
-final class PeerSocket extends ByteToMessageDecoder implements Network.Connection {
+final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.Connection {
   /** The limit on a caller's frames, until the layer above has found that it is a node. */
   static final int MAX_HANDSHAKE_BYTES = 16 << 10;
 
@@ -30,6 +31,7 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
     }
   }
 
+  private static final int MAX_READ_BYTES = 1 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(PeerSocket.class);
 
   private final EventLoop loop;
@@ -41,6 +43,9 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
   private boolean closed;
   private long arrivedBytes;
 
+  /** The start of a frame, with its length, that the last read ended in. */
+  private ByteBuf partial = Unpooled.EMPTY_BUFFER;
+
   /** {@code caller} is null for a connection that this node opened. */
   PeerSocket(EventLoop loop, Channel channel, RareWarning tlsWarning, @Nullable Caller caller) {
     this.tlsWarning = tlsWarning;
@@ -51,6 +56,10 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
 
   void attach(Network.Handler handler) {
     this.handler = handler;
+    // A frame that spans two reads is copied, so large reads mean few copies.
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2 << 10, MAX_READ_BYTES));
     // This goes through the executor because a send can fail, and close the channel, at once.
     channel.closeFuture().addListener(_ -> loop.execute(this::lost));
     channel.pipeline().addLast(this);
@@ -87,12 +96,29 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-    arrivedBytes += ((ByteBuf) bytes).readableBytes();
-    super.channelRead(context, bytes);
-    if (untrusted != null) {
-      untrusted.meter().accept(internalBuffer().capacity());
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    var in = (ByteBuf) bytes;
+    arrivedBytes += in.readableBytes();
+    while (!closed && channel.isOpen() && in.isReadable()) {
+      if (partial.isReadable() || !deliverWholeFrame(in)) {
+        addToPartial(in);
+      }
     }
+    releaseWhenRead(in);
+    if (untrusted != null) {
+      untrusted.meter().accept(partial.capacity());
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    partial.release();
+    partial = Unpooled.EMPTY_BUFFER;
+  }
+
+  /** Lanes read frames in place, after {@link #deliver} has returned. */
+  private void releaseWhenRead(ByteBuf frames) {
+    loop.lanes().whenEmpty(frames::release);
   }
 
   @Override
@@ -120,25 +146,54 @@ final class PeerSocket extends ByteToMessageDecoder implements Network.Connectio
     channel.flush();
   }
 
-  @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    while (!closed && in.readableBytes() >= Integer.BYTES) {
-      int length = in.getInt(in.readerIndex());
-      if (length < 0
-          || length > (untrusted == null ? Network.MAX_FRAME_BYTES : MAX_HANDSHAKE_BYTES)) {
-        in.skipBytes(in.readableBytes());
-        Wire.abort(channel);
-        return;
-      }
-      if (in.readableBytes() - Integer.BYTES < length) {
-        return;
-      }
-      ByteBuffer frame = in.nioBuffer(in.readerIndex() + Integer.BYTES, length);
-      in.skipBytes(Integer.BYTES + length);
-      deliver(frame);
+  /**
+   * The size of the frame that {@code in} begins with, or of its length if that is not whole. An
+   * impossible frame closes the socket.
+   */
+  private int frameBytes(ByteBuf in) {
+    if (in.readableBytes() < Integer.BYTES) {
+      return Integer.BYTES;
     }
-    if (closed) {
+    int length = in.getInt(in.readerIndex());
+    if (length < 0
+        || length > (untrusted == null ? Network.MAX_FRAME_BYTES : MAX_HANDSHAKE_BYTES)) {
+      Wire.abort(channel);
+      return -1;
+    }
+    return Integer.BYTES + length;
+  }
+
+  private boolean deliverWholeFrame(ByteBuf in) {
+    int bytes = frameBytes(in);
+    if (bytes < 0 || in.readableBytes() < bytes) {
+      return false;
+    }
+    ByteBuffer frame = in.nioBuffer(in.readerIndex() + Integer.BYTES, bytes - Integer.BYTES);
+    in.skipBytes(bytes);
+    deliver(frame);
+    return true;
+  }
+
+  /**
+   * Copies no more than belongs to the partial frame, so that the frames behind it stay in place.
+   */
+  private void addToPartial(ByteBuf in) {
+    int bytes = frameBytes(partial.isReadable() ? partial : in);
+    if (bytes < 0) {
       in.skipBytes(in.readableBytes());
+      return;
+    }
+    if (partial.capacity() < bytes) {
+      ByteBuf larger = channel.alloc().ioBuffer(bytes).writeBytes(partial);
+      partial.release();
+      partial = larger;
+    }
+    partial.writeBytes(in, Math.min(in.readableBytes(), bytes - partial.readableBytes()));
+    if (partial.readableBytes() == frameBytes(partial)) {
+      ByteBuf whole = partial;
+      partial = Unpooled.EMPTY_BUFFER;
+      deliverWholeFrame(whole);
+      releaseWhenRead(whole);
     }
   }
 

@@ -1,0 +1,545 @@
+package dev.keelson.partition.host;
+
+import dev.keelson.loop.Lane;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.fetch.ColdReadThrottle;
+import dev.keelson.partition.fetch.LocalLeader;
+import dev.keelson.partition.leadership.LeaderBalancer;
+import dev.keelson.partition.leadership.Reconfiguration;
+import dev.keelson.partition.produce.LeaderAppender;
+import dev.keelson.partition.produce.ProduceBudget;
+import dev.keelson.partition.produce.ProduceForwarder;
+import dev.keelson.partition.produce.ProduceService;
+import dev.keelson.partition.replica.CommitConflicts;
+import dev.keelson.partition.replica.QuorumHealth;
+import dev.keelson.partition.replica.RaftCodec;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.replication.CatchUpAcks;
+import dev.keelson.partition.replication.DamageRepair;
+import dev.keelson.partition.replication.LiveSender;
+import dev.keelson.partition.replication.Replication;
+import dev.keelson.peer.node.Links;
+import dev.keelson.raft.Membership;
+import dev.keelson.raft.Message;
+import dev.keelson.raft.Progress;
+import dev.keelson.raft.Raft;
+import dev.keelson.store.Store;
+import dev.keelson.store.StoredLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's replicas, and the order in which things happen to them. Publishes, commits and routine
+ * Raft messages are handled in the lane of the partition's {@link Shard}. Ticks, elections and all
+ * that is rare run serially.
+ */
+final class HostedReplicas {
+  /** The node-wide parts that replicas use. */
+  record Shared(
+      Loop loop,
+      Store store,
+      Links links,
+      Directory directory,
+      QuorumHealth quorum,
+      ProduceBudget budget,
+      ProduceForwarder forwarder,
+      ColdReadThrottle coldReads,
+      CatchUpAcks acks,
+      DamageRepair repairs,
+      CommitConflicts conflicts,
+      LeaderBalancer balancer,
+      WantedLinks wantedLinks,
+      Consumer<NodeEvent> events,
+      Consumer<LeaderHandle> onLeadership) {}
+
+  private static final int TICKS_PER_RECONFIGURATION = 8;
+  private static final int TICKS_PER_SETTLED_REPORT = 40;
+  private static final int[] NO_NODES = {};
+
+  private final Shared node;
+  private final List<Hosted> all = new ArrayList<>();
+  private final Long2ObjectHashMap<Hosted> byPartition = new Long2ObjectHashMap<>();
+  private final ActiveReplicas<Hosted> active = new ActiveReplicas<>(all);
+  private final ElectionThrottle<Hosted> elections = new ElectionThrottle<>();
+  private final Replication replication;
+  private final List<Shard> shards = new ArrayList<>();
+  private final List<Replica> toBalance = new ArrayList<>();
+
+  /**
+   * Each change to a link gets the next number. These fields hold the latest number for each peer,
+   * and the latest of all.
+   */
+  private final Long2LongHashMap linkChangeByNode = new Long2LongHashMap(0);
+
+  private long latestLinkChange;
+  private boolean anyFull;
+
+  HostedReplicas(Shared node) {
+    this.node = node;
+    replication = new Replication(node.loop, node.store, node.links, node.acks, node.events);
+    while (shards.size() < node.loop.lanes().count()) {
+      Lane lane = node.loop.lanes().get(shards.size());
+      var produce =
+          new ProduceService(
+              node.loop,
+              lane,
+              node.links,
+              node.directory,
+              node.budget,
+              node.forwarder,
+              this::appenderOf);
+      shards.add(
+          new Shard(
+              lane,
+              produce,
+              new LiveSender(lane, node.links, replication),
+              node.coldReads::published));
+    }
+  }
+
+  private Shard shardOf(long partitionId) {
+    return shards.get(node.loop.lanes().of(partitionId).index());
+  }
+
+  ProduceService produce(long partitionId) {
+    return shardOf(partitionId).produce();
+  }
+
+  @Nullable Replica replica(long partitionId) {
+    Hosted hosted = byPartition.get(partitionId);
+    return hosted == null ? null : hosted.replica;
+  }
+
+  @Nullable LeaderHandle leadership(long partitionId) {
+    Hosted hosted = byPartition.get(partitionId);
+    return hosted == null ? null : hosted.leadership;
+  }
+
+  private @Nullable LeaderAppender appenderOf(long partitionId) {
+    Hosted hosted = byPartition.get(partitionId);
+    return hosted == null ? null : hosted.appender;
+  }
+
+  Replica open(StoredLog log, boolean isNew) {
+    var hosted = new Hosted(log, isNew);
+    byPartition.put(log.id(), hosted);
+    all.add(hosted);
+    hosted.reviewLinks();
+    active.wake(hosted);
+    return hosted.replica;
+  }
+
+  /** Only for a partition that has a replica here. */
+  void assign(Assignment assignment) {
+    Hosted hosted = byPartition.get(assignment.partitionId());
+    hosted.replica.assign(assignment);
+    hosted.reviewLinks();
+  }
+
+  /** Deletes some replicas, and returns their partitions. */
+  List<Long> delete(Predicate<Replica> which) {
+    var deleted = new ArrayList<Long>();
+    for (Hosted hosted : List.copyOf(all)) {
+      if (which.test(hosted.replica)) {
+        long partitionId = hosted.replica.partitionId();
+        byPartition.remove(partitionId);
+        hosted.delete();
+        produce(partitionId).onReplicaDeleted(partitionId);
+        deleted.add(partitionId);
+      }
+    }
+    all.removeIf(hosted -> hosted.replica.isDeleted());
+    return deleted;
+  }
+
+  void receive(int from, RaftCodec.Envelope envelope) {
+    shardOf(envelope.partitionId()).lane().post(() -> receiveInLane(from, envelope));
+    replication.onHeardFrom(from);
+  }
+
+  private void receiveInLane(int from, RaftCodec.Envelope envelope) {
+    Hosted hosted = byPartition.get(envelope.partitionId());
+    if (hosted != null) {
+      hosted.receiveInLane(from, envelope);
+    }
+  }
+
+  /** Called before {@link #onLinkChanged}. */
+  void onLinkDown(int peer) {
+    node.loop.lanes().drain();
+    shards.forEach(shard -> shard.produce().onLinkDown(peer));
+  }
+
+  /** Called just before the cycle's frames are sent. */
+  void sendEntries() {
+    replication.send();
+  }
+
+  /**
+   * Tells the replicas that a link has come up or gone down. Telling tens of thousands at once
+   * would stall this node's loop, and the peer's, for long enough to bring down another link. So
+   * most hear of the change on their next turn, or before their next message. A leader with
+   * uncommitted entries cannot be told later: it must stop counting on what the peer had
+   * acknowledged, before its own disk completes a majority.
+   */
+  void onLinkChanged(int peer) {
+    node.loop
+        .lanes()
+        .drain(); // What came over the old link counts as having come before the change.
+    linkChangeByNode.put(peer, ++latestLinkChange);
+    int told = 0;
+    for (Hosted hosted : all) {
+      Replica replica = hosted.replica;
+      boolean committing =
+          hosted.isAwake()
+              && replica.raft().isLeader()
+              && replica.log().commitIndex() < replica.log().lastIndex();
+      active.wake(hosted);
+      if (committing || replica.isController() || told++ < ActiveReplicas.MAX_PER_TICK) {
+        hosted.catchUpOnLinks();
+      }
+    }
+  }
+
+  /**
+   * Runs the timers of the replicas whose turn it is, and returns the leaders that the balancer may
+   * act on.
+   */
+  List<Replica> beginTick() {
+    elections.review(node.loop.nanos(), Hosted::retryElection);
+    anyFull = node.quorum.isAnyDiskFull();
+    if (anyFull || !node.links.health().fitness().canLead()) {
+      all.forEach(active::wake);
+    }
+    for (int i = 0; i < active.due().size(); i++) {
+      Hosted hosted = active.due().get(i);
+      if (hosted.leadership == null) {
+        hosted.tick();
+      } else {
+        hosted.shard.lane().post(hosted::tickInLane);
+      }
+    }
+    node.loop.lanes().drain();
+    List<Replica> led = toBalance.stream().filter(replica -> replica.raft().isLeader()).toList();
+    toBalance.clear();
+    return led;
+  }
+
+  void endTick(boolean isCutOff) {
+    replication.tick();
+    shards.forEach(shard -> shard.produce().tick(isCutOff));
+    active.endTick();
+  }
+
+  /** The replicas that have a turn in this tick. */
+  List<Replica> activeReplicas() {
+    return active.due().stream().map(Hosted::replica).toList();
+  }
+
+  boolean isIdle() {
+    return active.due().isEmpty();
+  }
+
+  int ticksPerRound() {
+    return active.ticksPerRound();
+  }
+
+  /**
+   * One replica, with the parts that work on it. They report their activity here, so none of them
+   * has to remember to wake it.
+   */
+  private final class Hosted extends ActiveReplicas.Sleeper
+      implements Replica.Listener, LeaderAppender.Listener {
+    private final Replica replica;
+    private final LeaderAppender appender;
+    private final Shard shard;
+    private final LiveSender.Followers followers;
+    private final Runnable notifyWaiters = this::notifyWaiters;
+    private final Runnable settle = this::settle;
+    private @Nullable LocalLeader leadership;
+    private Membership linkedFor = Membership.NONE;
+    private int[] linkedNodes = NO_NODES;
+    private long linkChangeSeen = latestLinkChange;
+    private boolean settleDue;
+    private boolean notifyDue;
+
+    /** Messages that wait for serial code. Later ones must not overtake them. */
+    private int deferredMessages;
+
+    /**
+     * Whether the election under way is a leadership transfer, for which no ELECTED event is
+     * emitted.
+     */
+    private boolean handedLeadership;
+
+    Hosted(StoredLog log, boolean isNew) {
+      shard = shardOf(log.id());
+      replica = new Replica(node.loop, node.links, node.directory, log, isNew, this);
+      appender = new LeaderAppender(node.loop, node.store, node.links.self(), replica, this);
+      followers = shard.sender().followersOf(replica);
+    }
+
+    @Override
+    Replica replica() {
+      return replica;
+    }
+
+    @Override
+    boolean isQuiet() {
+      return replica.raft().isQuiet()
+          && appender.isQuiet()
+          && (!replica.raft().isLeader() || Reconfiguration.isSettled(replica, node.links));
+    }
+
+    @Override
+    void onWake() {
+      appender.onWake();
+    }
+
+    /** A follower that only appends has no use for ticks, so a routine message does not wake it. */
+    void receiveInLane(int from, RaftCodec.Envelope envelope) {
+      if (deferredMessages == 0
+          && linkChangeSeen == latestLinkChange
+          && replica.isRoutine(from, envelope)) {
+        replica.receive(from, envelope);
+        return;
+      }
+      deferredMessages++;
+      shard
+          .lane()
+          .afterRound(
+              () -> {
+                deferredMessages--;
+                if (!replica.isDeleted() && replica.accepts(envelope)) {
+                  receive(from, envelope);
+                }
+              });
+    }
+
+    private void receive(int from, RaftCodec.Envelope envelope) {
+      active.wake(this);
+      catchUpOnLinks();
+      handedLeadership |= envelope.message() instanceof Message.TimeoutNow;
+      if (envelope.message() instanceof Message.PreVoteResponse vote && !vote.granted()) {
+        elections.onRefused(this);
+      }
+      replica.receive(from, envelope);
+    }
+
+    /**
+     * A leader's tick may run in its lane, unless it has news of links, which can start an
+     * election.
+     */
+    void tickInLane() {
+      if (replica.raft().isLeader() && linkChangeSeen == latestLinkChange) {
+        tick();
+      } else {
+        Lane.serially(this::tick);
+      }
+    }
+
+    void tick() {
+      if (replica.isDeleted()) {
+        return;
+      }
+      catchUpOnLinks();
+      replica.raft().tick();
+      appender.tick(leadership);
+      if (replica.raft().isLeader()) {
+        appender.setOutOfSpace(anyFull && node.quorum.isOutOfSpace(replica));
+        if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION)) {
+          Lane.serially(this::reconfigure);
+        }
+        if (node.balancer.mayAct(replica)) {
+          Lane.serially(() -> toBalance.add(replica));
+        }
+      }
+    }
+
+    /**
+     * The {@link ElectionThrottle} has room for this replica. On a tick Raft asks to campaign
+     * again, unless it has found a leader meanwhile.
+     */
+    void retryElection() {
+      catchUpOnLinks();
+      replica.raft().tick();
+    }
+
+    /** Tells Raft of the links that have changed since this replica was last told. */
+    void catchUpOnLinks() {
+      long seen = linkChangeSeen;
+      linkChangeSeen = latestLinkChange;
+      if (seen != linkChangeSeen) {
+        replica.onLinksChanged(peer -> linkChangeByNode.get(peer) > seen);
+      }
+    }
+
+    void reconfigure() {
+      Assignment assignment = replica.assignment();
+      if (replica.raft().isLeader()
+          && Reconfiguration.advance(replica, node.links)
+          && assignment != null
+          && active.hasPeriodEnded(this, TICKS_PER_SETTLED_REPORT)) {
+        node.directory.settled(replica.partitionId(), assignment.version());
+      }
+    }
+
+    /** Asks for links to the other replicas' nodes, in place of those that it asked for before. */
+    void reviewLinks() {
+      int[] wanted = replica.isDeleted() ? NO_NODES : replica.nodes();
+      node.wantedLinks.replace(linkedNodes, wanted);
+      linkedNodes = wanted;
+    }
+
+    void delete() {
+      replica.delete(
+          () -> {
+            endLeadership();
+            appender.close();
+          });
+      reviewLinks();
+    }
+
+    @Override
+    public void onActivity() {
+      shard.lane().requireOwner();
+      active.wake(this);
+    }
+
+    @Override
+    public void onChanged() {
+      active.wake(this);
+      if (!settleDue) {
+        settleDue = true;
+        node.loop.atCycleEnd(settle);
+      }
+    }
+
+    /** Acts on a change of role or membership, once Raft has finished making it. */
+    private void settle() {
+      settleDue = false;
+      if (replica.isDeleted()) {
+        return;
+      }
+      Raft raft = replica.raft();
+      followers.prune();
+      if (!linkedFor.equals(raft.membership())) {
+        linkedFor = raft.membership();
+        reviewLinks();
+      }
+      if (leadership != null && !leadership.continues()) {
+        endLeadership();
+        if (!raft.membership().isMajority(m -> m == raft.self() || replica.isReachable(m))) {
+          emit(NodeEvent.Kind.LOST_QUORUM);
+          appender.giveUpAfter(0);
+        }
+      }
+      if (leadership == null && raft.isEstablished()) {
+        leadership = new LocalLeader(node.loop, replica, appender, shard.produce(), node.coldReads);
+        if (!handedLeadership) {
+          emit(NodeEvent.Kind.ELECTED);
+        }
+        node.onLeadership.accept(leadership);
+      }
+      handedLeadership &= leadership == null && (raft.isLeader() || raft.isCandidate());
+      appender.drain();
+    }
+
+    private void emit(NodeEvent.Kind kind) {
+      node.events.accept(new NodeEvent(kind, replica.partitionId(), -1));
+    }
+
+    private void endLeadership() {
+      LocalLeader ended = leadership;
+      leadership = null;
+      if (ended != null) {
+        ended.end();
+      }
+    }
+
+    @Override
+    public void onEntriesFor(Progress follower, int entryBytes) {
+      followers.onEntriesFor(follower, entryBytes);
+    }
+
+    @Override
+    public void onCommit() {
+      if (leadership != null || appender.isWaiting()) {
+        notifySoon();
+      }
+    }
+
+    @Override
+    public void onReadIndex(long round) {
+      if (leadership != null && leadership.onReadIndexConfirmed(round)) {
+        notifySoon();
+      }
+    }
+
+    /** Waiters are told only after Raft has returned, because they may publish again at once. */
+    @Override
+    public void notifySoon() {
+      if (!notifyDue) {
+        notifyDue = true;
+        shard.lane().post(notifyWaiters);
+      }
+    }
+
+    void notifyWaiters() {
+      notifyDue = false;
+      appender.onCommit();
+      LocalLeader leader = leadership;
+      if (leader != null) {
+        shard.lane().afterRound(leader::notifyWaiting);
+      }
+    }
+
+    @Override
+    public void onEntriesLost(long afterIndex) {
+      appender.giveUpAfter(afterIndex);
+    }
+
+    @Override
+    public void onDamage(long index) {
+      node.repairs.begin(replica, index);
+    }
+
+    @Override
+    public void onConflict(int leaderNode, long index, boolean proven) {
+      node.conflicts.onConflict(replica, leaderNode, index, proven);
+    }
+
+    @Override
+    public long electionDelayNanos() {
+      return node.balancer.electionDelayNanos(replica);
+    }
+
+    @Override
+    public boolean admitElection() {
+      if (Lane.current() != null) {
+        Lane.serially(this::retryElection);
+        return false;
+      }
+      return elections.admit(this, node.loop.nanos());
+    }
+
+    @Override
+    public void onAppending(int payloadBytes) {
+      shard.onAppending(payloadBytes);
+    }
+
+    @Override
+    public void onMayTakeMore() {
+      shard.produce().drain(replica.partitionId());
+    }
+  }
+}
