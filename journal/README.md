@@ -47,13 +47,13 @@ The pages keep the words of their time. [The glossary](../docs/glossary.md) has 
 | `Ledger`; `Producers` | `PartitionState`, or for groups `GroupStateLog`; `ProducerStates` |
 | `Feeder`; `Pace`; `Window`; `Receipts` | `Replicator`; `CatchUpThrottle`; `CatchUpWindow`; `CatchUpAcks` |
 | `Intake`; `Writer`; `Laggards`; `Rota` | `ProduceRouter`; `LeaderAppender`; part of `ProduceBudget`; `ActiveReplicas` |
-| `Replicas`; `Post`; `Holdings`; `LocalCopy` | `ReplicaHost` and `Shard`; `PeerRpc`; `ReplicaReconciler`; `MetadataCache` |
+| `Replicas`; `Post`; `Holdings`; `LocalCopy` | `ReplicaHost` and `HostedReplicas`; `PeerRpc`; `ReplicaReconciler`; `MetadataCache` |
 | confirm; take over; founders (of a partition); receipt | ReadIndex; TimeoutNow; initial voters; catch-up acknowledgment |
-| the threads disk-spill and disk-upkeep | `disk-flush` and `disk-maintenance` |
+| the threads disk-spill and disk-upkeep | `disk-flush0` to `disk-flush3`, and `disk-maintenance` |
 | `Leadership`; `Reading`; `Replays` | `LocalLeader`; `FetchRouter`; `ColdReadThrottle` |
 | `Succession`; `Reseating`; `Ramp` | `LeaderBalancer`; `Reconfiguration`; `HandBackThrottle` |
 | `Takeovers`; `Introductions` | `IdClaims`; `RegistrationForwarder` |
-| `Couriers`; `Turns`; `LongAnswers` | `ResponseWriters`; `RequestThrottle`; `SlowResponses` |
+| `Couriers`; `Turns`; `LongAnswers` | gone, since lanes write the responses; `RequestThrottle`; `SlowResponses` |
 | the simulator's `Majority`; `TENURE_LEAVES_NO_GAP` | `HealthyMajority`; `LEADERSHIP_LEAVES_NO_GAP` |
 | `CrowdTest` (of the cluster) | `MassStartTest` |
 | `FormationTest`; `WitnessTest`; `AbsentWitnessTest` | `BootstrapTest`; `RollbackDetectorTest`; `RollbackWithAbsentPeerTest` |

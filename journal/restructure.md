@@ -48,6 +48,17 @@ more. No test could show that; it was found on review (229e9ce).
 `ArchitectureTest` keeps it so. It orders every package, and allows no cycle of more than six top-level classes outside `raft`, no package of
 more than 20, and no top-level name twice.
 
+## What an independent reading found
+
+A reader who had no part in the restructure followed the architecture page's publish and fetch through the code, just after lanes had
+been added. The steps came in the right order, and most of the names led straight to the code. But that one commit had already made half of
+the publish's twelve steps wrong: they named a deleted class or the wrong method, or gave to `Shard` and `Replicator` what `HostedReplicas` and `LiveSender` now do.
+No test checks the names in the guides. The page also used "tick" without explaining it, left out the package `peer.node`, and did not say how
+an `AppendResponse` reaches the leader. The hardest thing to learn from the code was whether a given method may run in a lane: the rules were spread
+over the comments of several classes, and the package comments said only "runs on the loop". The page now lists the rules, and those comments
+say which parts run in lanes. Three words still have a second meaning in the code: `SegmentFlusher` has a private `Lane` of its own, "round" is
+also used for ReadIndex and for ticks, and the benchmark has `--shard`.
+
 ## What stayed
 
 - The file names `*.seal` and `streamN-M.segment`, because they are the format on disk. "Note" stays too, as `Store`'s word for a small stored value.

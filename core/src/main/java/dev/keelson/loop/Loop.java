@@ -3,8 +3,9 @@ package dev.keelson.loop;
 import java.util.random.RandomGenerator;
 
 /**
- * The one thread that owns a node's state. It works in cycles: read the clock, handle what has
- * arrived, then run the cycle-end tasks, which send and write what that produced as batches.
+ * The event loop that owns a node's state. It works in cycles: read the clock, handle what has
+ * arrived, then run the cycle-end tasks, which send and write what that produced as batches. Its
+ * tasks run on one thread, except those that are posted to its {@link Lanes}.
  */
 public interface Loop {
   /** Monotonic time, read once a cycle. Never negative. */

@@ -42,7 +42,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** Speaks Kafka's protocol on the connections that it is given. Use it only on the loop. */
+/** Speaks Kafka's protocol on the connections that it is given. Only serial code calls it. */
 public final class KafkaListener implements ApiRegistry {
 
   private static final long EVICTION_INTERVAL_NANOS = Nanos.millis(50);

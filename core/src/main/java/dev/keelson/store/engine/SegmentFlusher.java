@@ -41,7 +41,10 @@ final class SegmentFlusher {
   /** In a hurry steps are this much longer, so that less time goes in waiting for the loop. */
   private static final int HURRIED_STEP_FACTOR = 4;
 
-  /** One thread's part in a flush: a chain of steps, which ends when no log is left. */
+  /**
+   * One thread's part in a flush: a chain of steps, which ends when no log is left. It has nothing
+   * to do with the loop's lanes.
+   */
   private final class Lane {
     final DiskWorkers.Worker worker;
     boolean active;

@@ -4,7 +4,8 @@
  * serves reads from memory or from segments, and {@code Scrubber} finds and repairs damage in
  * segments.
  *
- * <p>All state here belongs to the loop. Disk threads are given only immutable segments and copies.
+ * <p>All state here belongs to the loop, and one log's state may also be changed in its partition's
+ * lane. Disk threads are given only immutable segments and copies.
  */
 @NullMarked
 package dev.keelson.store.log;

@@ -9,7 +9,8 @@
  *   <li>{@code RequestThrottle}: how many requests may start in one cycle of the loop.
  * </ul>
  *
- * <p>They know a connection only as a {@code BudgetedConnection}. Runs on the loop.
+ * <p>They know a connection only as a {@code BudgetedConnection}. Lanes charge the three budgets
+ * side by side. Resuming and dropping connections, and the throttle, are serial.
  */
 @NullMarked
 package dev.keelson.kafka.budget;

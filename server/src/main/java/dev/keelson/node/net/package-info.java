@@ -4,7 +4,8 @@
  * connections there are, what they may hold before and after signing in, and the shares of {@code
  * Memory} that those come from.
  *
- * <p>Runs on the loop. Only TLS handshakes and DNS look-ups have threads of their own.
+ * <p>Runs on the loop. {@code LaneThreads} runs the loop's lanes, and {@code ReadyEvents} lets them
+ * read sockets. TLS handshakes and DNS look-ups have threads of their own.
  */
 @NullMarked
 package dev.keelson.node.net;
