@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.Command.AddPartitions;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.sim.SimNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,7 @@ class CompactionTest {
 
   private final long[] sent = new long[PARTITIONS];
   private final long[] acknowledged = new long[PARTITIONS];
+  private final List<CompletableFuture<Void>> outstanding = new ArrayList<>();
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 8));
@@ -55,12 +58,12 @@ class CompactionTest {
       victims.forEach(SimNode::start);
       rig.findCoordinator();
 
-      long atLeastFirst = acknowledged[0];
-      // This one is asked in the instant of the power cut, so it may be refused. No later one may.
-      assertThat(rig.await(consumer.fetch(0)))
-          .satisfiesAnyOf(
-              offset -> assertThat(offset).isEqualTo(ScriptedConsumer.REFUSED),
-              offset -> assertThat(offset).isBetween(atLeastFirst, sent[0]));
+      // Commits that are still being retried can fill the coordinator's backlog, and it then
+      // refuses fetches. Those sent through a node that lost power are never answered.
+      if (!victims.contains(consumer.via)) {
+        outstanding.forEach(rig::await);
+      }
+      outstanding.clear();
       for (int partition = 0; partition < PARTITIONS; partition++) {
         long atLeast = acknowledged[partition];
         assertThat(rig.await(consumer.fetch(partition))).isBetween(atLeast, sent[partition]);
@@ -74,7 +77,7 @@ class CompactionTest {
 
   private void commit(ScriptedConsumer consumer, int partition) {
     long offset = ++sent[partition];
-    var _ =
+    outstanding.add(
         consumer
             .commit(partition, offset, METADATA)
             .thenAccept(
@@ -82,6 +85,6 @@ class CompactionTest {
                   if (error == Errors.NONE) {
                     acknowledged[partition] = Math.max(acknowledged[partition], offset);
                   }
-                });
+                }));
   }
 }
