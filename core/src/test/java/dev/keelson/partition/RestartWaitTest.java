@@ -93,6 +93,45 @@ class RestartWaitTest extends OnePartition {
     assertServesWithin(millis(1_500));
   }
 
+  /** The log's two threads may both be at work, one of them in the middle of a change of file. */
+  @Test
+  void crashAtAnyPointOfABusyLogIsNotTakenForARemount() {
+    cluster.producer("scans").sendSteadily(400, 4_000);
+    suspect.disk().setSyncNanos(millis(10));
+    long mountId = suspect.store().mountId();
+
+    for (int crash = 0; crash < 40; crash++) {
+      cluster.runFor(millis(300 + crash));
+      suspect.restart();
+      assertThat(suspect.store().mountId()).isEqualTo(mountId);
+    }
+  }
+
+  /** To the leader this is the same as a rollback just after the commit, so no check may object. */
+  @Test
+  void pausedLeaderMayCountAnAcknowledgmentFromSeveralStartsBeforeARollback() {
+    stale.host().isolate();
+    cluster.runFor(seconds(2));
+    var backup = suspect.disk().backup();
+    leader.disk().setSyncNanos(millis(50));
+    var publish = cluster.publish(leader, "scans", PARCEL);
+    cluster.runFor(millis(20));
+    leader.pause();
+    leader.host().isolate();
+
+    suspect.cutPower();
+    suspect.start();
+    suspect.restartOnSnapshot(backup);
+    suspect.restart();
+    cluster.runFor(millis(100));
+    leader.resume();
+    cluster.runFor(millis(10));
+
+    assertThat(publish.isSaved()).isTrue();
+    cluster.network().heal();
+    assertThat(cluster.readAll("scans")).containsExactly(PARCEL);
+  }
+
   @Test
   void crashDoesNotCutShortTheWaitThatARemountBegan() {
     rollBackBehindTheStaleNodesBack(SimNode::restartOnSnapshot);
@@ -227,8 +266,9 @@ class RestartWaitTest extends OnePartition {
   }
 
   /** The node's log already has the move's version, and still names the node that was to leave. */
-  @Test
-  void copiedFolderThatStoppedDuringAMoveDoesNotWaitForTheNodeThatHasLeft() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void diskThatStoppedDuringAMoveDoesNotWaitForTheNodeThatHasLeft(boolean isCopy) {
     form(Simulation.setup(5));
     SimNode leaving = stale;
     cluster.runFor(seconds(5));
@@ -242,14 +282,15 @@ class RestartWaitTest extends OnePartition {
     assertThat(cluster.metadata().node(leaving.id())).isNull();
     leaving.cutPower();
 
-    suspect.restartOnCopyOf(suspect.disk().backup());
+    restartOnNewMount(suspect, isCopy);
     cluster.runFor(seconds(20));
 
     assertThat(suspect.core().isWaitingAfterRestart(partitionId())).isFalse();
   }
 
-  @Test
-  void newcomersCopiedFolderDoesNotWaitForAVoterThatTheSameMoveHasReplaced() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newcomerDoesNotWaitForAVoterThatTheSameMoveHasReplaced(boolean isCopy) {
     form(Simulation.setup(5));
     cluster.runFor(seconds(5));
     cluster.submit(leader, new Command.DrainNode(stale.id()));
@@ -265,7 +306,7 @@ class RestartWaitTest extends OnePartition {
     cluster.await("its replica", () -> second.core().raftOf(partitionId()) != null);
     cluster.runFor(millis(20));
 
-    second.restartOnCopyOf(second.disk().backup());
+    restartOnNewMount(second, isCopy);
     cluster.runFor(seconds(20));
 
     assertThat(Objects.requireNonNull(cluster.metadata().placement(partitionId())).isMoving())
@@ -400,6 +441,16 @@ class RestartWaitTest extends OnePartition {
     leader.pause();
     putBack.accept(suspect, backup);
     stale.host().rejoin();
+  }
+
+  /** A copy gets a new incarnation and never waits. Only the reboot reaches the restart wait. */
+  private static void restartOnNewMount(SimNode node, boolean isCopy) {
+    if (isCopy) {
+      node.restartOnCopyOf(node.disk().backup());
+    } else {
+      node.cutPower();
+      node.start();
+    }
   }
 
   private void assertServesWithin(long limitNanos) {

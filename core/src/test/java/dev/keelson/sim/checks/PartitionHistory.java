@@ -31,8 +31,11 @@ import org.jspecify.annotations.Nullable;
  * invariants as it happens.
  */
 public final class PartitionHistory {
-  /** What a process had fsynced, and the next process on its machine did not find. */
-  private record Rollback(long process, WrittenEntry fsynced) {}
+  /** What a member had fsynced when one of its processes ended. */
+  private record EndedProcess(long process, WrittenEntry fsynced) {}
+
+  /** A start that did not find {@code lost}, and the processes that had ended before it. */
+  private record Rollback(WrittenEntry lost, List<EndedProcess> earlier) {}
 
   public final long partitionId;
   public final ResponseChecker answers = new ResponseChecker(this);
@@ -48,8 +51,8 @@ public final class PartitionHistory {
    */
   private final Map<Long, WrittenEntry> durable = new HashMap<>();
 
-  /** For each member whose last start found less than it had fsynced. */
-  private final Map<Long, Rollback> rollbacks = new HashMap<>();
+  private final Map<Long, List<EndedProcess>> endedProcesses = new HashMap<>();
+  private final Map<Long, List<Rollback>> rollbacks = new HashMap<>();
 
   private List<Long> initialVoters = List.of();
   private long recoveryVersion;
@@ -252,10 +255,15 @@ public final class PartitionHistory {
 
   void recovered(long member, WrittenEntry upTo, long previousProcess) {
     WrittenEntry before = durable.put(member, upTo);
-    if (before != null && !upTo.includes(before)) {
-      rollbacks.put(member, new Rollback(previousProcess, before));
-    } else {
-      rollbacks.remove(member);
+    if (before == null) {
+      return;
+    }
+    List<EndedProcess> ended = endedProcesses.computeIfAbsent(member, _ -> new ArrayList<>());
+    ended.add(new EndedProcess(previousProcess, before));
+    if (!upTo.includes(before)) {
+      rollbacks
+          .computeIfAbsent(member, _ -> new ArrayList<>())
+          .add(new Rollback(before, List.copyOf(ended)));
     }
   }
 
@@ -310,10 +318,11 @@ public final class PartitionHistory {
    * rollback just after the commit.
    */
   private boolean acknowledgedBeforeRollback(long member, WrittenEntry entry, SimNode leader) {
-    Rollback rollback = rollbacks.get(member);
-    return rollback != null
-        && rollback.fsynced.includes(entry)
-        && leader.isLinkedToProcess(rollback.process);
+    return rollbacks.getOrDefault(member, List.of()).stream()
+        .filter(rollback -> rollback.lost.includes(entry))
+        .flatMap(rollback -> rollback.earlier.stream())
+        .anyMatch(
+            ended -> ended.fsynced.includes(entry) && leader.isLinkedToProcess(ended.process));
   }
 
   private boolean holds(long member, WrittenEntry entry) {

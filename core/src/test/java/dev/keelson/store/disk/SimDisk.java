@@ -3,6 +3,7 @@ package dev.keelson.store.disk;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoreSettings;
+import dev.keelson.store.segment.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -55,6 +56,7 @@ public final class SimDisk implements Disk {
   private long capacityBytes = 1L << 40;
   private boolean failNextSync;
   private long callsUntilInterrupt = -1;
+  private long segmentSyncNanos;
   private long filesMade;
   private long mounts = 1;
 
@@ -91,6 +93,11 @@ public final class SimDisk implements Disk {
   /** As above, asking for each sync. */
   public void setSyncNanos(LongSupplier nanos) {
     syncNanos = nanos;
+  }
+
+  /** Makes each sync of segment files take at least so long. The write-ahead log stays as quick. */
+  public void setSegmentSyncNanos(long nanos) {
+    segmentSyncNanos = nanos;
   }
 
   /** How long the jobs under way have left. They go on at the speed at which they began. */
@@ -339,6 +346,9 @@ public final class SimDisk implements Disk {
 
   @Override
   public void syncTogether(List<String> names) throws IOException {
+    if (names.stream().anyMatch(Segment::isFileName)) {
+      queues.spend(segmentSyncNanos);
+    }
     sync(names.stream().filter(visible::containsKey).map(this::file).toList());
   }
 
@@ -395,6 +405,10 @@ public final class SimDisk implements Disk {
 
     @Override
     public void write(ByteBuffer from, long position) throws IOException {
+      // Jobs run all at once, so none ever waits for a lock. One that overwrites what another job
+      // has yet to write must wait here, or a crash could keep the later write and undo the
+      // earlier.
+      queues.waitUntil(file.lastWrittenNanos(position));
       long growth = position + from.remaining() - file.size();
       if (growth > 0 && capacityBytes < 1L << 40 && usedBytes() + growth > capacityBytes) {
         long fits = from.remaining() - growth + Math.max(0, capacityBytes - usedBytes());

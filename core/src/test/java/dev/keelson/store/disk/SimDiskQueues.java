@@ -37,6 +37,13 @@ final class SimDiskQueues {
     return jobNanos;
   }
 
+  /** Holds up the job that is running, if any, until that time. */
+  void waitUntil(long nanos) {
+    if (jobNanos >= 0) {
+      jobNanos = Math.max(jobNanos, nanos);
+    }
+  }
+
   void freeze() {
     if (frozenSinceNanos < 0) {
       frozenSinceNanos = world.nanos();

@@ -83,6 +83,11 @@ public final class SimFile {
     visible.put(write);
   }
 
+  /** When the latest write takes effect, if it began at {@code position}; otherwise 0. */
+  long lastWrittenNanos(long position) {
+    return cached.isEmpty() || cached.getLast().position != position ? 0 : cached.getLast().atNanos;
+  }
+
   void sync(long startNanos, long endNanos) {
     for (Write write : cached) {
       if (write.atNanos <= startNanos && !write.dropped) {
