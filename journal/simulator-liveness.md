@@ -31,6 +31,16 @@ again only when a committed membership names its new incarnation, or it has kept
 A majority whose only up-to-date voter is unhealthy gets nothing extra. Every committed entry is on some member of any majority, so the
 healthy voters need only that the unhealthy one gets out of their way.
 
+## The excuse for an overloaded disk
+
+A node with no fault stops counting as healthy while its simulated disk has more than 500 ms of work under way. The check does not ask
+who caused that backlog, so a bug that made needless work for the disk would excuse its own stall. `bin/simulate` therefore prints in how
+many runs this happens, and the trace says `IS EXCUSED`. It was 7 of the first 2,000 seeds.
+
+In the three runs that were read (761, 840 and 875), the work was one group commit of the write-ahead log. Those runs have log files of
+4 or 8 KB, and 256 or 512 KB of memory. A burst, such as the refill of a wiped node, then crosses dozens of files in one write, and with no
+spare file ready each costs three syncs of 5 ms. That comes from the simulator's tiny files, not from needless work.
+
 ## Making it bite
 
 Faults change every 60 ms to 3 s, and each change starts the clock again, so a stall could outlive the run and never be judged. Longer
@@ -57,9 +67,24 @@ and did not answer for that voter, as after a wipe. And a node with no replica w
 ## Rollbacks among other faults
 
 A copied folder must always be safe, so `Rollbacks` copies one back at any time. In some runs it does so even where no majority is left,
-and then asks for safety alone. A volume that is rolled back can be told only by a peer, so a snapshot is used only if each of the node's
+and then asks for safety alone. One kind of copy is left out there: where the loss is not survivable, a copy from before the cluster was
+bootstrapped is never restored. Seeds that have all forgotten their cluster found a second one, which the checks could not follow.
+A volume that is rolled back can be told only by a peer, so a snapshot is used only if each of the node's
 partitions has another voter that was healthy and connected to it for 3 s, ending at least 1.5 s after the snapshot was out of date. Those
 witnesses may then be away for up to 20 s of the node's 30 s wait.
+
+## Two mistakes of the simulator's own
+
+Both showed in a search of 100,000 seeds, and each has a story in `RestartWaitTest`.
+
+- **A commit that seemed not to be durable.** A follower fsynced an entry and acknowledged it. The leader was paused, and the follower
+  restarted twice before its volume was rolled back. On waking, the leader finished its own fsync and counted the acknowledgment. No leader can
+  tell that from a rollback just after the commit, and the check allowed it, but it remembered only the one process before the rollback. It
+  now remembers what each process had fsynced. The entry must still have been lost by a rollback, and the leader must still be linked to a
+  process that had fsynced it.
+- **A crash that was taken for a remount** (four seeds). The log's two threads write under one lock, but a simulated job runs all at once and
+  never waits for a lock. So a crash could keep the second job's write of `wal-end` and undo the first job's frames, which no real crash can
+  do. The node rightly concluded that an older log had been put back, and waited 30 s. A job that overwrites another's write now waits for it.
 
 ## Wrong guesses
 

@@ -22,7 +22,8 @@ final class SeededRun {
       int faults,
       long elections,
       long entries,
-      Liveness.Tally probes) {}
+      Liveness.Tally probes,
+      boolean excusedAnOverloadedDisk) {}
 
   private static final int AUDITS_AT_COMMITS = 6;
 
@@ -66,7 +67,8 @@ final class SeededRun {
         nemesis.inflicted(),
         partitions.stream().mapToLong(PartitionHistory::elections).sum(),
         partitions.stream().mapToLong(partition -> partition.lastCommitted().index).sum(),
-        liveness.tally());
+        liveness.tally(),
+        nemesis.faults.hasExcusedAnOverloadedDisk());
   }
 
   /**

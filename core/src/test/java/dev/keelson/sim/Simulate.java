@@ -47,6 +47,7 @@ public final class Simulate implements Callable<Integer> {
   private long elections;
   private long entries;
   private long failures;
+  private long runsWithAnOverloadedDisk;
 
   public static void main(String[] args) {
     System.exit(new CommandLine(new Simulate()).execute(args));
@@ -103,6 +104,9 @@ public final class Simulate implements Callable<Integer> {
     System.out.printf(
         "They saved %d publishes that were owed: %d during faults, and %d of those after a wait.%n",
         probes.probes(), probes.duringFaults(), probes.late());
+    System.out.printf(
+        "In %d of them a node was excused for a while, because load alone had put its disk behind.%n",
+        runsWithAnOverloadedDisk);
     System.out.printf("The digest of their histories is %016x.%n", digest);
     return failures == 0 && passed == count ? 0 : 1;
   }
@@ -125,6 +129,7 @@ public final class Simulate implements Callable<Integer> {
     simulatedNanos.accept(summary.simulatedNanos());
     probes = probes.plus(summary.probes());
     faults += summary.faults();
+    runsWithAnOverloadedDisk += summary.excusedAnOverloadedDisk() ? 1 : 0;
     elections += summary.elections();
     entries += summary.entries();
     digest += summary.fingerprint();

@@ -2,6 +2,7 @@ package dev.keelson.sim.faults;
 
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
+import static dev.keelson.loop.Nanos.toMillis;
 
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -82,6 +83,7 @@ public final class FaultsInForce {
   private final List<Machine> machines = new ArrayList<>();
   private long changedAtNanos;
   private long mendedAtNanos;
+  private boolean excusedAnOverloadedDisk;
 
   FaultsInForce(Simulation simulation) {
     this.simulation = simulation;
@@ -126,6 +128,11 @@ public final class FaultsInForce {
   /** When a fault last ended, or a process last started. */
   public long mendedAtNanos() {
     return mendedAtNanos;
+  }
+
+  /** Whether a node with no fault has ever stopped counting as healthy, for its disk's backlog. */
+  public boolean hasExcusedAnOverloadedDisk() {
+    return excusedAnOverloadedDisk;
   }
 
   public boolean isHealthy(SimNode node) {
@@ -199,13 +206,20 @@ public final class FaultsInForce {
     if (node.disk().busyForNanos() <= LONGEST_USUAL_JOB_NANOS) {
       machine.ailments.remove(Ailment.SLOW_JOBS);
     }
-    boolean healthy =
+    boolean faultless =
         node.isRunning()
             && !node.loop().isPaused()
             && !node.disk().isFrozen()
-            && node.disk().busyForNanos() <= OVERLOADED_NANOS
             && node.host().lagNanos() == 0
             && machine.ailments.isEmpty();
+    boolean healthy = faultless && node.disk().busyForNanos() <= OVERLOADED_NANOS;
+    if (faultless && !healthy && machine.healthy) {
+      excusedAnOverloadedDisk = true;
+      node.trace(
+          () ->
+              "IS EXCUSED: its disk is busy for %d ms"
+                  .formatted(toMillis(node.disk().busyForNanos())));
+    }
     boolean restarted = machine.process != node.processId();
     if (restarted || healthy != machine.healthy) {
       changedAtNanos = simulation.nanos();
