@@ -144,7 +144,8 @@ final class Election {
     raft.host.sawTerm(request.term());
     int theirLog = compareWithOwnLog(request.lastTerm(), request.lastIndex());
     boolean free = mayGrantPreVote();
-    boolean prefersItself = theirLog < 0 || (theirLog == 0 && winsTieWith(from));
+    boolean prefersItself =
+        theirLog < 0 || (theirLog == 0 && (winsTieWith(from) || awaitsVotersAbove(request.term())));
     boolean granted =
         free
             && !prefersItself
@@ -179,6 +180,16 @@ final class Election {
     return raft.role() instanceof PreCandidate asking
         && raft.self() < rival
         && !asking.hasAnswerFrom(rival);
+  }
+
+  /**
+   * Whether this replica has a majority for a higher term, and only waits for the remaining voters.
+   * A rival in the lower term could not be followed by the voters that have restarted.
+   */
+  private boolean awaitsVotersAbove(long rivalTerm) {
+    return awaitAllVotersUntilNanos != NOT_YET
+        && raft.host.nanos() < awaitAllVotersUntilNanos
+        && rivalTerm < nextTerm();
   }
 
   private int compareWithOwnLog(long lastTerm, long lastIndex) {

@@ -147,6 +147,25 @@ class ElectionTest {
     assertThat(third.terms()).containsExactly(1L, 1L, 1_001L);
   }
 
+  /** Members 1 and 5 reach only each other and member 2, and their ceilings are too low. */
+  @Test
+  void memberThatAwaitsVotersInAHighTermDoesNotGiveWayToARivalInALowOne() {
+    var five = new TestGroup(5);
+    five.runMillis(500);
+    five.member(1).ceiling = five.member(5).ceiling = 100;
+    five.cut(1, 2, 3, 4, 5);
+    five.cut(5, 3, 4);
+    five.member(3).restart(1_000);
+    five.member(4).restart(1_000);
+    five.member(2).raft.election.preVote();
+    five.runMillis(100);
+
+    five.mend(1, 2, 5);
+    five.runMillis(600);
+
+    assertThat(five.member(2).terms()).containsExactly(1L, 1_001L);
+  }
+
   @Test
   void learnerWithTheNewestLogBreaksADeadlockAndThenStepsDown() {
     TestMember learner = deadlockThatOnlyALearnerCanBreak();

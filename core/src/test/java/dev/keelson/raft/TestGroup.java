@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
- * Members 1, 2 and 3, and any that are added. Only the test moves their messages and their time.
+ * Voters numbered from 1, usually three, and any members that are added. Only the test moves their
+ * messages and their time.
  */
 final class TestGroup {
   private static final long TICK_NANOS = 25_000_000;
@@ -22,8 +24,12 @@ final class TestGroup {
   private long nanos;
 
   TestGroup() {
-    while (members.size() < 3) {
-      add(Membership.initial(List.of(1L, 2L, 3L)));
+    this(3);
+  }
+
+  TestGroup(int voters) {
+    while (members.size() < voters) {
+      add(Membership.initial(LongStream.rangeClosed(1, voters).boxed().toList()));
     }
   }
 
