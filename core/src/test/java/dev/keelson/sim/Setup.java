@@ -136,7 +136,7 @@ public final class Setup {
         exit);
   }
 
-  static Address peerAddress(int machine) {
+  public static Address peerAddress(int machine) {
     return new Address("n" + machine, 9093);
   }
 }

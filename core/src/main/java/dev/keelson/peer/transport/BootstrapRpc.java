@@ -28,6 +28,7 @@ public final class BootstrapRpc {
 
   private final Loop loop;
   private final Network network;
+  private final MalformedWarnings warnings;
   private final int self;
   private final SequencedMap<FrameChannel, Loop.Timer> callers = new LinkedHashMap<>();
   private Responder<ByteBuffer> responder = (_, _, _) -> {};
@@ -36,6 +37,7 @@ public final class BootstrapRpc {
   public BootstrapRpc(Loop loop, Network network, int self) {
     this.loop = loop;
     this.network = network;
+    this.warnings = new MalformedWarnings(loop);
     this.self = self;
   }
 
@@ -77,7 +79,7 @@ public final class BootstrapRpc {
       long timeoutNanos,
       Function<ByteBuffer, T> decoder,
       Consumer<@Nullable T> done) {
-    FrameChannel channel = FrameChannel.dial(network, address);
+    FrameChannel channel = FrameChannel.dial(network, address, warnings);
     Runnable fail =
         () -> {
           channel.close();

@@ -6,25 +6,26 @@ import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One connection to another node. Its reader is replaced as it goes from handshake to link. */
 final class FrameChannel implements Network.Handler {
-  private static final Logger LOG = LoggerFactory.getLogger(FrameChannel.class);
-
+  private final MalformedWarnings warnings;
   private Network.@Nullable Connection connection;
   private Consumer<ByteBuffer> reader = _ -> {};
   private Runnable onClosed = () -> {};
 
-  static FrameChannel accepted(Network.Connection connection) {
-    var channel = new FrameChannel();
+  private FrameChannel(MalformedWarnings warnings) {
+    this.warnings = warnings;
+  }
+
+  static FrameChannel accepted(Network.Connection connection, MalformedWarnings warnings) {
+    var channel = new FrameChannel(warnings);
     channel.connection = connection;
     return channel;
   }
 
-  static FrameChannel dial(Network network, Address address) {
-    var channel = new FrameChannel();
+  static FrameChannel dial(Network network, Address address, MalformedWarnings warnings) {
+    var channel = new FrameChannel(warnings);
     channel.connection = network.dial(address, channel);
     return channel;
   }
@@ -81,7 +82,7 @@ final class FrameChannel implements Network.Handler {
     try {
       reader.accept(frame);
     } catch (MalformedException e) {
-      LOG.warn("closing a peer connection over a malformed message: {}", e.getMessage());
+      warnings.onClosing(e);
       close();
       onClosed.run();
     }

@@ -32,12 +32,17 @@ final class Handshaker {
   }
 
   private static final long TIMEOUT_NANOS = Nanos.seconds(2);
+
+  /** A node that has been linked before is not slow from starting, and a partition may need it. */
+  private static final long RELINK_TIMEOUT_NANOS = Nanos.seconds(1);
+
   private static final long OWN_DIAL_PRIORITY_NANOS = Nanos.millis(500);
   private static final int MAX_PENDING = 4096;
   private static final int UNKNOWN = -1;
 
   private final Loop loop;
   private final Network network;
+  private final MalformedWarnings warnings;
   private final int self;
   private final HandshakePolicy policy;
   private final BootstrapRpc bootstrapRpc;
@@ -47,7 +52,11 @@ final class Handshaker {
   /** The nodes whose last link ended in a stall. */
   private final Set<Integer> stalled = new HashSet<>();
 
-  /** In order of their last progress, so that the first is the next to time out. */
+  private final Set<Integer> linkedBefore = new HashSet<>();
+
+  /**
+   * In order of their last progress, so that the first is the one to drop when there are too many.
+   */
   private final List<Handshake> pending = new ArrayList<>();
 
   private final class Handshake {
@@ -79,6 +88,11 @@ final class Handshaker {
       on.send(new Attach(session, firstHeartbeat.get(), trials).encode());
     }
 
+    boolean hasTimedOut() {
+      return loop.nanos() - startedNanos
+          > (linkedBefore.contains(node) ? RELINK_TIMEOUT_NANOS : TIMEOUT_NANOS);
+    }
+
     int trialsWanted() {
       return !sentTrials && stalled.contains(node) ? Attach.TRIALS_AFTER_A_STALL : 0;
     }
@@ -103,6 +117,7 @@ final class Handshaker {
       Listener listener) {
     this.loop = loop;
     this.network = network;
+    this.warnings = new MalformedWarnings(loop);
     this.self = self;
     this.policy = policy;
     this.bootstrapRpc = bootstrapRpc;
@@ -124,7 +139,7 @@ final class Handshaker {
   }
 
   void dial(int node, Address address) {
-    var handshake = new Handshake(true, node, FrameChannel.dial(network, address));
+    var handshake = new Handshake(true, node, FrameChannel.dial(network, address, warnings));
     long session = loop.random().nextLong() | 1;
     handshake.control.readWith(
         frame -> (Hello) HandshakeMessage.decode(frame),
@@ -139,7 +154,7 @@ final class Handshaker {
       return;
     }
     handshake.control.readNothing(() -> {}, handshake::abandon);
-    FrameChannel data = FrameChannel.dial(network, address);
+    FrameChannel data = FrameChannel.dial(network, address, warnings);
     handshake.data = data;
     data.readWith(
         frame -> (Attach) HandshakeMessage.decode(frame),
@@ -158,7 +173,7 @@ final class Handshaker {
     if (pending.size() >= MAX_PENDING) {
       pending.getFirst().abandon();
     }
-    var handshake = new Handshake(false, UNKNOWN, FrameChannel.accepted(connection));
+    var handshake = new Handshake(false, UNKNOWN, FrameChannel.accepted(connection, warnings));
     handshake.control.readWith(
         HandshakeMessage::decode,
         message -> {
@@ -245,12 +260,13 @@ final class Handshaker {
     handshake.control.trust();
     data.trust();
     stalled.remove(hello.node());
+    linkedBefore.add(hello.node());
     listener.established(hello, handshake.control, data, attach.heartbeat());
   }
 
   void expire() {
-    while (!pending.isEmpty() && loop.nanos() - pending.getFirst().startedNanos > TIMEOUT_NANOS) {
-      pending.getFirst().abandon();
+    if (!pending.isEmpty()) {
+      pending.stream().filter(Handshake::hasTimedOut).toList().forEach(Handshake::abandon);
     }
   }
 
