@@ -64,3 +64,18 @@ A first search of 70,000 seeds then failed 40, and the next of 100,000 failed 9.
 
 Four kinds of failure were the check's own. It expected a relay through a node that the entrance had never heard of. It took a node to have heard a peer with which
 it shared nothing. It called a disk healthy that the load alone had put a second behind. And it restored all seeds to before their cluster was founded.
+
+## The last stalls
+
+The next search of 100,000 seeds had six more stalls that were the system's. Each history was replayed with only its own rule switched on,
+stayed the same up to the stall, and passed. The stories are in `HealthyMajorityTest` and `ElectionTest`.
+
+14. A frozen leader that reached only one quick peer was never declared slow, and so stayed in the way for 2 s rather than 1 s (two seeds). It
+    now also compares its disk with the partition's followers. My first rule, any disk that takes over 500 ms, deposed leaders under plain overload.
+15. A slow leader handed off again and again to the preferred leader, which could reach no majority. A follower that has failed to take over
+    now goes last. The test for this showed another fault: the 5 s pause after a failed hand-back also held up an urgent hand-off.
+16. A leader's syncs were quick again, but one crawling job held all its memory. It appended nothing, so it looked neither stuck nor slow. Half a
+    second with no room now counts toward the verdict on the disk. Reporting it to peers as latency was not kept: they refuse publishes on that figure.
+17. After a restart, a replica with a majority for a high term waited for the remaining voters, and gave way meanwhile to a rival in a low term that
+    the restarted voters could not follow. While it waits, it now gives way only to a longer log or to a term as high as its own.
+18. A stall struck the handshake that followed another stall, and the handshake took 2 s to time out. For a node that has been linked before, it takes 1 s.

@@ -289,6 +289,7 @@ final class Leader implements Role {
     commitAtTick = log.commitIndex();
     lastIndexAtTick = log.lastIndex();
     if (transfer != null && transfer.hasFailed(nowNanos)) {
+      transfer.successor.failedTransfers++;
       transfer = null;
       host.changed();
     }

@@ -17,6 +17,7 @@ public final class Progress {
   long durable;
 
   long commitSent;
+  int failedTransfers;
   long readIndexRound;
   private boolean streaming;
   private boolean caughtUp;
@@ -43,6 +44,11 @@ public final class Progress {
 
   public long durableIndex() {
     return durable;
+  }
+
+  /** How often this leader has handed over to the follower, and the follower has not taken over. */
+  public int failedTransfers() {
+    return failedTransfers;
   }
 
   /** Whether the point where the logs agree is known, so that entries are sent without waiting. */

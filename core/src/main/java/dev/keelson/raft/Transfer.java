@@ -9,8 +9,8 @@ import dev.keelson.raft.Message.TimeoutNow;
 final class Transfer {
   private static final long TIMEOUT_NANOS = 60_000_000;
 
+  final Progress successor;
   private final Raft raft;
-  private final Progress successor;
   private final long deadlineNanos;
   private boolean ordered;
 

@@ -62,6 +62,72 @@ class HealthyMajorityTest {
     assertThat(cluster.leaderOf("scans")).isIn(followers);
   }
 
+  /** Beside its two peers the leader's disk does not count as slow, since one is frozen too. */
+  @Test
+  void frozenLeaderThatReachesOneFollowerAndOneFrozenNodeGetsOutOfTheWay() {
+    cluster = Simulation.ofNodes(4).withStream("scans").withStream("other", 4);
+    SimNode leader = cluster.leaderOf("scans");
+    List<SimNode> replicas = cluster.replicasOf("scans");
+    List<SimNode> followers = cluster.followersOf("scans");
+    SimProducer producer = writeThrough(followers.getFirst());
+
+    leader.cutFrom(followers.getLast());
+    leader.disk().freeze();
+    cluster.nodes().stream()
+        .filter(node -> !replicas.contains(node))
+        .forEach(node -> node.disk().freeze());
+
+    assertThatWritesGoOn(producer);
+  }
+
+  @Test
+  void slowLeaderTriesAnotherSuccessorWhenThePreferredOneCannotWin() {
+    cluster = Simulation.ofNodes(5).withStream("scans", 5);
+    SimNode preferred = cluster.leaderOf("scans");
+    preferred.crash();
+    cluster.runFor(seconds(1));
+    SimNode leader = cluster.leaderOf("scans");
+    preferred.start();
+    cluster.runFor(seconds(2));
+    cluster.nodes().stream()
+        .filter(node -> node != leader && node != preferred)
+        .forEach(preferred::cutFrom);
+    cluster.runFor(seconds(15));
+
+    leader.disk().freeze();
+    cluster.runFor(seconds(3));
+
+    assertThat(cluster.leaderOf("scans")).isNotIn(leader, preferred);
+  }
+
+  /** The log's syncs are quick again, but the job that frees the leader's memory still crawls. */
+  @Test
+  void leaderWhoseMemoryIsHeldByOneSlowDiskJobHandsOff() {
+    SimNode leader = cluster.leaderOf("scans");
+    SimProducer producer = writeThrough(cluster.followersOf("scans").getFirst());
+    cluster.producer("scans").sendSteadily(100, MESSAGE_BYTES);
+
+    leader.disk().setSegmentSyncNanos(seconds(100));
+
+    assertThatWritesGoOn(producer);
+  }
+
+  @Test
+  void linkComesBackSoonWhenTheHandshakeAfterAStallStallsToo() {
+    SimNode leader = cluster.leaderOf("scans");
+    SimNode follower = cluster.followersOf("scans").getFirst();
+    writeThrough(leader);
+    leader.blockDataConnections();
+    cluster.await("the stall", () -> !leader.core().peers().isUp(follower.id()));
+    cluster.runFor(millis(200));
+
+    leader.host().unblockNewConnections();
+    follower.host().unblockNewConnections();
+    cluster.runFor(seconds(1));
+
+    assertThat(leader.core().peers().isUp(follower.id())).isTrue();
+  }
+
   @Test
   void followerThatIsCutOnlyFromTheLeaderTakesWrites() {
     SimNode follower = cluster.followersOf("scans").getFirst();

@@ -74,6 +74,7 @@ public final class LeaderBalancer {
    */
   private final Map<Long, Long> handOffAfterNanos = new HashMap<>();
 
+  private boolean couldLead;
   private long couldLeadAtNanos;
 
   public LeaderBalancer(Loop loop, Links links, Directory directory, Consumer<NodeEvent> events) {
@@ -119,7 +120,10 @@ public final class LeaderBalancer {
     if (own.canLead()) {
       handedTo.clear();
       couldLeadAtNanos = loop.nanos();
+    } else if (couldLead) {
+      handOffAfterNanos.clear(); // A hand-back that has failed must not delay the escape.
     }
+    couldLead = own.canLead();
     var movable = new ArrayList<Replica>(0);
     for (Replica replica : led) {
       if (blocksHealthyMajority(replica) || yieldsToOthersOutOfReach(replica)) {
@@ -170,9 +174,22 @@ public final class LeaderBalancer {
    */
   private boolean blocksHealthyMajority(Replica replica) {
     long stuckNanos = replica.raft().stuckNanos();
-    return stuckNanos > (links.health().fitness() == Fitness.SLOW ? STUCK_NANOS / 2 : STUCK_NANOS)
+    return stuckNanos > STUCK_NANOS / 2
+        && (stuckNanos > STUCK_NANOS || hasSlowDisk(replica))
         && (stuckNanos > STUCK_WHILE_BUSY_NANOS || !seemsOnlyBusy(replica))
         && replica.raft().membership().isMajority(m -> m != replica.raft().self() && mayBeWell(m));
+  }
+
+  /**
+   * A frozen disk is not declared slow while fewer than two quick peers are within reach, so it is
+   * also compared with this partition's followers.
+   */
+  private boolean hasSlowDisk(Replica replica) {
+    DiskReport own = links.health().report();
+    return own.fitness() == Fitness.SLOW
+        || replica.raft().followers().stream()
+            .map(follower -> links.diskOf(nodeOf(follower.member())))
+            .anyMatch(theirs -> theirs != null && own.isFarBehind(theirs.latencyNanos()));
   }
 
   /**
@@ -260,7 +277,8 @@ public final class LeaderBalancer {
 
   /**
    * The fittest follower that is caught up. Among equals, the preferred leader, and then the node
-   * that has been handed the fewest partitions.
+   * that has been handed the fewest partitions. A follower that has failed to take over goes last,
+   * since it may be unable to reach a majority.
    */
   private @Nullable Progress bestSuccessor(Replica replica, Fitness own) {
     List<Integer> assigned = preferenceOrder(replica);
@@ -269,7 +287,8 @@ public final class LeaderBalancer {
         .filter(f -> isFitterThan(own, f))
         .filter(f -> !own.canLead() || assigned.contains(nodeOf(f.member())))
         .min(
-            Comparator.comparing(this::fitnessOf)
+            Comparator.comparingInt(Progress::failedTransfers)
+                .thenComparing(this::fitnessOf)
                 .thenComparing(f -> !assigned.contains(nodeOf(f.member())))
                 .thenComparing(f -> assigned.indexOf(nodeOf(f.member())) != 0)
                 .thenComparing(f -> handedTo.getOrDefault(nodeOf(f.member()), 0)))

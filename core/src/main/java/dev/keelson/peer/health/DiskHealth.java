@@ -19,6 +19,7 @@ public final class DiskHealth {
   private static final long PROBE_WHEN_HEALTHY_NANOS = Nanos.millis(1_500);
   private static final long PROBE_WHEN_IN_DOUBT_NANOS = Nanos.millis(50);
   private static final int SPEED_UP_WHEN_MEMORY_IS_SHORT = 4;
+  private static final long LONGEST_BURST_NANOS = Nanos.millis(500);
 
   private final Loop loop;
   private final Store store;
@@ -28,6 +29,7 @@ public final class DiskHealth {
   private boolean leaving;
   private long lastSyncNanos;
   private long syncedAtNanos;
+  private long ticksWithoutRoom;
   private long typicalNanos;
   private long peersNanos;
   private long secondQuickestPeerNanos;
@@ -91,8 +93,9 @@ public final class DiskHealth {
     peersNanos = theirs.length == 0 ? latencyNanos : theirs[theirs.length / 2];
     secondQuickestPeerNanos = theirs.length < 2 ? peersNanos : theirs[1];
     int speedUp = isMemoryShort() ? SPEED_UP_WHEN_MEMORY_IS_SHORT : 1;
-    boolean behind = isFarBehindPeers(latencyNanos);
-    detector.observe(tickNanos * (behind ? speedUp : 1), latencyNanos, secondQuickestPeerNanos);
+    long waitNanos = Math.max(latencyNanos, outOfMemoryNanos());
+    boolean behind = isFarBehindPeers(waitNanos);
+    detector.observe(tickNanos * (behind ? speedUp : 1), waitNanos, secondQuickestPeerNanos);
 
     // An idle disk gets a test write, to notice if it fails and to give a slow peer a fair
     // comparison.
@@ -104,7 +107,17 @@ public final class DiskHealth {
     if (idleNanos > (inDoubt ? PROBE_WHEN_IN_DOUBT_NANOS : PROBE_WHEN_HEALTHY_NANOS)) {
       store.probe();
     }
-    return announce(latencyNanos);
+    return announce(waitNanos);
+  }
+
+  /**
+   * How long the store has had no room for a write, once that is too long for a burst of load. The
+   * log's syncs can be quick while the one job that would free its memory is stuck.
+   */
+  private long outOfMemoryNanos() {
+    ticksWithoutRoom = store.roomBytes() > 0 ? 0 : ticksWithoutRoom + 1;
+    long nanos = ticksWithoutRoom * tickNanos;
+    return nanos < LONGEST_BURST_NANOS ? 0 : nanos;
   }
 
   private boolean announce(long latencyNanos) {

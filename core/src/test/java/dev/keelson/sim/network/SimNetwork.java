@@ -169,6 +169,15 @@ public final class SimNetwork {
       losesLargePacketsTo.add(other);
     }
 
+    /** New data connections work again. Those that have stalled stay so. */
+    public void unblockNewConnections() {
+      sockets.forEach(
+          socket ->
+              socket.stalled |=
+                  dataBlockedTo.stream().anyMatch(socket::leadsTo) && socket.carriesData());
+      dataBlockedTo.clear();
+    }
+
     /** Ends every cut, stall and loss of packets on the way from here to {@code other}. */
     public void mendTo(Host other) {
       cutFrom.remove(other);
