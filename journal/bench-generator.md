@@ -39,7 +39,34 @@ CPU-seconds, and in a second run 3.9, 3.9, 3.9 and 3.7. The machine was overload
 this shows only that there is no large gain. ZGC stays, because its pauses cannot reach a p99.
 
 Later its threads were made to work in rounds of 250 µs, deaf to their sockets in between, which took a third off
-its cost ([the bottlenecks](node-bottlenecks.md), item 7). A thread now gets 20,000 a second.
+its cost ([the bottlenecks](node-bottlenecks.md), item 7). A thread then got 20,000 a second.
+
+## Frames by hand, on bare sockets
+
+For the whole peak on one machine, 39 µs a message would take 14 of its 32 cores. A new profile (10,000 connections)
+had 64% in the kernel, with 44% under `sendto`, which on loopback also does the receiver's TCP work. The Java third
+was mostly the self time of short methods that touch a connection's objects, which I read as cache misses.
+
+Two generators loaded one node at the same time, with 4,500 or 6,000 connections and one thread each, on four cores
+that had other work. So the figures are rough, and only those in one row compare.
+
+| CPU a message, in µs | a second, each | first | second |
+|---|---|---|---|
+| before; now * | 10,000 | 41.1 | 32.5 |
+| before; now * | 15,000 | 32.5 | 26.4 |
+| before; now * | 20,000 | 32.1 | 26.2 |
+| frames by hand and sent past the channel, but read through it; now | 10,000 | 36.0 | 32.3 |
+| now, with ZGC; with Shenandoah, huge pages and compact headers * | 15,000 | 21.7 | 21.5 |
+
+\* The node was overloaded, which both generators saw alike.
+
+That is a fifth less, and it is a gain in the tool, not in Keelson. `ProduceFrames` writes the request and reads the usual
+answer, and a test holds it to the bytes of Kafka's classes. `EpollFrameSocket` gives a bare socket to Netty's event loop,
+with no channel. I had hoped for half, but the kernel's share does not move. Huge pages again gave nothing. The bytes of
+messages (2% of the time) and the rounds of 250 µs stay as they were, so no check or wait has changed. A thread now gets 25,000 a second.
+
+One stream's producers were already spread over all threads, but one thread reads the stream, on top of its share of them.
+Producers now go to the least busy thread, with eight reads counted as one publish.
 
 ## The generator's work is not the server's delay
 
