@@ -36,7 +36,7 @@ import org.HdrHistogram.Histogram;
  * Loads one store on real files as a node would, reads some of it back, then abandons it and times
  * the next start. Arguments: an empty folder, logs, entries a second, seconds, milliseconds added
  * to each sync. The properties {@code entryBytes} (1024), {@code memoryMb} (160), {@code
- * warmUpSeconds} (5) and {@code zipf} (false) change the rest.
+ * warmUpSeconds} (5), {@code retainBytes} (of each log; no limit) and {@code zipf} (false) change the rest.
  */
 public final class StoreBenchmark {
   private static final long TICK_NANOS = Nanos.micros(250);
@@ -113,6 +113,7 @@ public final class StoreBenchmark {
       replicas.add(new Replica(store.create(id, 1)));
     }
     replicas.forEach(replica -> replica.log.attach(replica));
+    replicas.forEach(replica -> replica.log.retain(-1, Long.getLong("retainBytes", -1), -1));
     store.onSync(_ -> walSyncs++);
     // The loop's clock stands still within a cycle, and recovery has taken a while.
     driver.runUntil(() -> store.durablePosition() == store.appendedPosition());
@@ -180,7 +181,8 @@ public final class StoreBenchmark {
       return;
     }
     StoredLog log = replicas.get(replica).log;
-    if (offset >= log.commitIndex()) {
+    if (offset < log.base().offset()) { read(replica, log.base().offset(), untilNanos, done); return; }
+if (offset >= log.commitIndex()) {
       read(replica + 8, 0, untilNanos, done);
       return;
     }
@@ -189,7 +191,7 @@ public final class StoreBenchmark {
         READ_BYTES,
         Priority.BACKGROUND,
         read -> {
-          int count = ((Read.Entries) read).entries().size();
+          int count = read instanceof Read.Entries found ? found.entries().size() : 0;
           readBytes += (long) count * ENTRY_BYTES;
           read(replica, offset + count, untilNanos, done);
         });
