@@ -63,7 +63,7 @@ public final class Checkpointer {
   private static final int DISTANCE_PER_COST = 16;
 
   private static final int MAX_DISTANCE_FACTOR = 8;
-  private static final int LOG_PER_UNFLUSHED = 8;
+  private static final int LOG_PER_UNFLUSHED = 16;
 
   /** Checkpoints that are this far apart in time are cheap enough, whatever each costs. */
   private static final int RECENT_FLUSH_INTERVALS = 2;
@@ -103,6 +103,10 @@ public final class Checkpointer {
   private long committedPosition;
   private long dueNanos;
   private long distanceBytes;
+
+/** The longest recent distance. It falls slowly, so that log files are not deleted and made again. */
+private long longestDistanceBytes;
+
   private long retentionCheckedNanos;
 
   public Checkpointer(
@@ -158,8 +162,7 @@ public final class Checkpointer {
    * log either grows or stops adding to the backlog.
    */
   public boolean shouldWait(long unflushedBytes) {
-    return unflushedBytes
-        > Math.max(settings.checkpointBytes(), wal.end() - cutPosition) / LOG_PER_UNFLUSHED;
+    return unflushedBytes > Math.max(2 * settings.checkpointBytes(), wal.end() - cutPosition) / LOG_PER_UNFLUSHED;
   }
 
   public void request(Runnable whenDurable) {
@@ -201,7 +204,7 @@ public final class Checkpointer {
   }
 
   private boolean isFallingBehind() {
-    return running && wal.end() - cutPosition > distanceBytes / 2;
+    return (running && wal.end() - cutPosition > distanceBytes / 2) || roomBytes() < settings.memoryBytes() + settings.checkpointBytes();
   }
 
   /**
@@ -368,17 +371,14 @@ public final class Checkpointer {
   }
 
   private void finish(Pending pending, Runnable whenOver) {
-    running = false;
-    committedPosition = pending.position();
+    running = false; long lastDistanceBytes = pending.position() - committedPosition; committedPosition = pending.position();
     distanceBytes =
         Math.clamp(
             DISTANCE_PER_COST * pending.costBytes(),
             settings.checkpointBytes(),
             MAX_DISTANCE_FACTOR * settings.checkpointBytes());
-    wal.files()
-        .recycleBefore(
-            pending.replayFrom().file(),
-            space.isFull() ? settings.checkpointBytes() : distanceBytes + distanceBytes / 2);
+    longestDistanceBytes = Math.max(Math.max(distanceBytes, lastDistanceBytes), longestDistanceBytes * 7 / 8);
+wal.files().recycleBefore(pending.replayFrom().file(), space.isFull() ? settings.checkpointBytes() : longestDistanceBytes * 3 / 2);
     delete(pending.discarded());
     pending.waiters().forEach(Runnable::run);
     whenOver.run();
