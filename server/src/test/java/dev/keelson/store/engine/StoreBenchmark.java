@@ -45,9 +45,8 @@ public final class StoreBenchmark {
   private static final boolean ZIPF = Boolean.getBoolean("zipf");
   private static final int MAX_BYTES_PER_TICK = 2 << 20;
   private static final int READ_BYTES = 1 << 20;
-  /** Above 1, the logs and the memory are divided among that many stores on the one loop. */
-private static final int STORES = Integer.getInteger("stores", 1);
-private static final StoreSettings SETTINGS = StoreSettings.of(1, (Long.getLong("memoryMb", 160) << 20) / STORES);
+  private static final StoreSettings SETTINGS =
+      StoreSettings.of(1, Long.getLong("memoryMb", 160) << 20);
 
   private final DrivenLoop driver = new DrivenLoop();
   private final Loop loop = driver.loop();
@@ -69,7 +68,8 @@ private static final StoreSettings SETTINGS = StoreSettings.of(1, (Long.getLong(
     try (FileDisk files = FileDisk.lock(folder)) {
       new StoreBenchmark()
           .load(
-              new FaultyDisk(files, addedNanos), folder, addedNanos, Integer.parseInt(args[1]),
+              new FaultyDisk(files, addedNanos),
+              Integer.parseInt(args[1]),
               Long.parseLong(args[2]),
               Nanos.seconds(Long.parseLong(args[3])));
       new StoreBenchmark().restart(new FaultyDisk(files, addedNanos));
@@ -106,20 +106,19 @@ private static final StoreSettings SETTINGS = StoreSettings.of(1, (Long.getLong(
             });
   }
 
-  private void load(Disk disk, Path folder, long addedNanos, int logs, long rate, long measuredNanos)
+  private void load(Disk disk, int logs, long rate, long measuredNanos)
       throws IOException, InterruptedException {
-    List<DiskStore> stores = new ArrayList<>(List.of(open(disk)));
-while (stores.size() < STORES) { stores.add(open(new FaultyDisk(FileDisk.lock(folder.resolve("store" + stores.size())), addedNanos))); }
-for (int id = 0; id < logs; id++) {
-      replicas.add(new Replica(stores.get(id % STORES).create(id, 1)));
+    DiskStore store = open(disk);
+    for (int id = 0; id < logs; id++) {
+      replicas.add(new Replica(store.create(id, 1)));
     }
     replicas.forEach(replica -> replica.log.attach(replica));
     replicas.forEach(replica -> replica.log.retain(-1, Long.getLong("retainBytes", -1), -1));
-    stores.forEach(store -> store.onSync(_ -> walSyncs++));
+    store.onSync(_ -> walSyncs++);
     // The loop's clock stands still within a cycle, and recovery has taken a while.
-    driver.runUntil(() -> stores.stream().allMatch(store -> store.durablePosition() == store.appendedPosition()));
+    driver.runUntil(() -> store.durablePosition() == store.appendedPosition());
     long startNanos = loop.nanos();
-    loop.every(TICK_NANOS, () -> appendWhatIsDue(stores, startNanos, rate));
+    loop.every(TICK_NANOS, () -> appendWhatIsDue(store, startNanos, rate));
     driver.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS);
     waitMicros.reset();
     leastRoomBytes = Long.MAX_VALUE;
@@ -144,9 +143,9 @@ for (int id = 0; id < logs; id++) {
   }
 
   /** A wait counts from when the entry was due, which the entry carries in place of its time. */
-  private void appendWhatIsDue(List<DiskStore> stores, long startNanos, long rate) {
+  private void appendWhatIsDue(Store store, long startNanos, long rate) {
     for (int bytes = 0;
-        loading && bytes < MAX_BYTES_PER_TICK && roomBytes(stores) > 0;
+        loading && bytes < MAX_BYTES_PER_TICK && store.roomBytes() > 0;
         bytes += ENTRY_BYTES) {
       long dueNanos = startNanos + appended * Nanos.seconds(1) / rate;
       if (dueNanos > loop.nanos()) {
@@ -160,12 +159,10 @@ for (int id = 0; id < logs; id++) {
       log.append(new Entry(log.lastIndex() + 1, 1, Entry.Kind.DATA, 1, dueNanos, payload));
       appended++;
     }
-    leastRoomBytes = Math.min(leastRoomBytes, roomBytes(stores));
+    leastRoomBytes = Math.min(leastRoomBytes, store.roomBytes());
   }
 
-  private static long roomBytes(List<DiskStore> stores) { long least = Long.MAX_VALUE; for (Store store : stores) { least = Math.min(least, store.roomBytes()); } return least; }
-
-/** Reads the logs from their starts, eight at a time, for a second at most. */
+  /** Reads the logs from their starts, eight at a time, for a second at most. */
   private void readBack() throws IOException, InterruptedException {
     Map<String, Long> before = counters();
     long startNanos = System.nanoTime();
