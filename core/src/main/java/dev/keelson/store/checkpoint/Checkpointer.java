@@ -104,8 +104,10 @@ public final class Checkpointer {
   private long dueNanos;
   private long distanceBytes;
 
-/** The longest recent distance. It falls slowly, so that log files are not deleted and made again. */
-private long longestDistanceBytes;
+  /**
+   * The longest recent distance. It falls slowly, so that log files are not deleted and made again.
+   */
+  private long longestDistanceBytes;
 
   private long retentionCheckedNanos;
 
@@ -162,7 +164,8 @@ private long longestDistanceBytes;
    * log either grows or stops adding to the backlog.
    */
   public boolean shouldWait(long unflushedBytes) {
-    return unflushedBytes > Math.max(2 * settings.checkpointBytes(), wal.end() - cutPosition) / LOG_PER_UNFLUSHED;
+    return unflushedBytes
+        > Math.max(2 * settings.checkpointBytes(), wal.end() - cutPosition) / LOG_PER_UNFLUSHED;
   }
 
   public void request(Runnable whenDurable) {
@@ -204,7 +207,8 @@ private long longestDistanceBytes;
   }
 
   private boolean isFallingBehind() {
-    return (running && wal.end() - cutPosition > distanceBytes / 2) || roomBytes() < settings.memoryBytes() + settings.checkpointBytes();
+    return (running && wal.end() - cutPosition > distanceBytes / 2)
+        || roomBytes() < settings.memoryBytes() + settings.checkpointBytes();
   }
 
   /**
@@ -371,14 +375,20 @@ private long longestDistanceBytes;
   }
 
   private void finish(Pending pending, Runnable whenOver) {
-    running = false; long lastDistanceBytes = pending.position() - committedPosition; committedPosition = pending.position();
+    running = false;
+    long lastDistanceBytes = pending.position() - committedPosition;
+    committedPosition = pending.position();
     distanceBytes =
         Math.clamp(
             DISTANCE_PER_COST * pending.costBytes(),
             settings.checkpointBytes(),
             MAX_DISTANCE_FACTOR * settings.checkpointBytes());
-    longestDistanceBytes = Math.max(Math.max(distanceBytes, lastDistanceBytes), longestDistanceBytes * 7 / 8);
-wal.files().recycleBefore(pending.replayFrom().file(), space.isFull() ? settings.checkpointBytes() : longestDistanceBytes * 3 / 2);
+    longestDistanceBytes =
+        Math.max(Math.max(distanceBytes, lastDistanceBytes), longestDistanceBytes * 7 / 8);
+    wal.files()
+        .recycleBefore(
+            pending.replayFrom().file(),
+            space.isFull() ? settings.checkpointBytes() : longestDistanceBytes * 3 / 2);
     delete(pending.discarded());
     pending.waiters().forEach(Runnable::run);
     whenOver.run();

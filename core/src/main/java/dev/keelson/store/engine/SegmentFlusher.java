@@ -309,11 +309,14 @@ final class SegmentFlusher {
 
   private void onReleased() {
     flushedPosition = targetPosition;
-    if (!checkpointer.shouldWait(wal.end() - flushedPosition)) { checkpointIfDue(); }
-else if (wal.durable().position() > flushedPosition) { finish(); }
-else {
-// Another flush would find nothing new. The next sync starts one.
-running = false; }
+    if (!checkpointer.shouldWait(wal.end() - flushedPosition)) {
+      checkpointIfDue();
+    } else if (wal.durable().position() > flushedPosition) {
+      finish();
+    } else {
+      // Another flush would find nothing new. The next sync starts one.
+      running = false;
+    }
   }
 
   /** Entries that are appended during the walk lie beyond the position that is released. */

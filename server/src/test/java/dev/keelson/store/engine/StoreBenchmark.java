@@ -36,7 +36,8 @@ import org.HdrHistogram.Histogram;
  * Loads one store on real files as a node would, reads some of it back, then abandons it and times
  * the next start. Arguments: an empty folder, logs, entries a second, seconds, milliseconds added
  * to each sync. The properties {@code entryBytes} (1024), {@code memoryMb} (160), {@code
- * warmUpSeconds} (5), {@code retainBytes} (of each log; no limit) and {@code zipf} (false) change the rest.
+ * warmUpSeconds} (5), {@code retainBytes} (of each log; no limit) and {@code zipf} (false) change
+ * the rest.
  */
 public final class StoreBenchmark {
   private static final long TICK_NANOS = Nanos.micros(250);
@@ -181,8 +182,11 @@ public final class StoreBenchmark {
       return;
     }
     StoredLog log = replicas.get(replica).log;
-    if (offset < log.base().offset()) { read(replica, log.base().offset(), untilNanos, done); return; }
-if (offset >= log.commitIndex()) {
+    if (offset < log.base().offset()) {
+      read(replica, log.base().offset(), untilNanos, done);
+      return;
+    }
+    if (offset >= log.commitIndex()) {
       read(replica + 8, 0, untilNanos, done);
       return;
     }
