@@ -44,7 +44,7 @@ One run before, and the range of the runs after. CPU is for the whole process an
 | bytes written, and bytes of garbage, for each KB | 3,060; 926 | 2,250; 400 |
 | syncs of segments for each 1,000 entries | 5.4 | 4.2 |
 | CPU for each entry (µs), and of which the loop | 5.3; 1.3 | 3.5; 0.9 in the next run, up to 6.1; 2.0 on a busier machine |
-| 128 KB over 48 logs, saturated: taken (MB/s) | 562 | 1,350 to 1,760; 1,420 for the last build, on a machine with a load of 40 |
+| 128 KB over 48 logs, saturated: taken (MB/s) | 562 | 1,350 to 1,760; the last build took 1,750 on a machine with a load of 16, and 1,420 at 40 |
 | bytes written, and bytes of garbage, for each KB | 2,987; 1,016 | 2,130 to 2,370; 80 |
 | reading those back: bytes read, and of garbage, for each KB | 2,044; 2,052 | 1,040; 1,047 |
 
