@@ -12,6 +12,11 @@ public interface LeaderHandle {
   /** The end of a leader epoch, as Kafka's OffsetForLeaderEpoch defines it. */
   record EpochEnd(int epoch, long endOffset) {}
 
+  /** Is told where batches lie in memory. */
+  interface BatchSink {
+    void add(ByteBuffer memory, int position, int length);
+  }
+
   long partitionId();
 
   /** Kafka's leader epoch: it counts changes of leader, from 1. */
@@ -31,6 +36,14 @@ public interface LeaderHandle {
    * maxBytes}. Recent messages are in memory, and for those {@code done} runs at once.
    */
   void read(long offset, int maxBytes, Consumer<ReadResult> done);
+
+  /**
+   * As {@link #read}, but only if the batch that holds {@code offset} is in memory. Nothing is
+   * copied, and the bytes stay valid only until the loop turns to other work.
+   *
+   * @return the offset after the last batch given to {@code sink}; {@code offset} if there was none
+   */
+  long readRecent(long offset, int maxBytes, BatchSink sink);
 
   /** Reads the first batch that has a timestamp of {@code timeMillis} or later, if there is one. */
   void findByTime(long timeMillis, Consumer<ReadResult> done);

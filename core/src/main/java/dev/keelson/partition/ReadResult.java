@@ -7,11 +7,16 @@ import java.util.List;
 public sealed interface ReadResult {
   /**
    * Whole, saved Kafka record batches with their offsets and leader epochs stamped. The first holds
-   * the offset asked for; there are none at the partition's end. The buffers are valid only until
-   * the callback returns.
+   * the offset asked for; there are none at the partition's end.
+   *
+   * @param mayKeep whether the buffers stay valid after the callback has returned
    */
-  record Batches(List<ByteBuffer> batches, long startOffset, long endOffset)
-      implements ReadResult {}
+  record Batches(List<ByteBuffer> batches, long startOffset, long endOffset, boolean mayKeep)
+      implements ReadResult {
+    public Batches(List<ByteBuffer> batches, long startOffset, long endOffset) {
+      this(batches, startOffset, endOffset, false);
+    }
+  }
 
   /** The offset is certainly not in the partition. */
   record OutOfRange(long startOffset, long endOffset) implements ReadResult {}

@@ -137,6 +137,26 @@ final class MemoryPartitions implements Partitions {
         done.accept(new ReadResult.OutOfRange(startOffset, endOffset));
         return;
       }
+      List<ByteBuffer> found = find(offset, maxBytes);
+      var result = new ReadResult.Batches(found, startOffset, endOffset, onDisk);
+      if (onDisk) {
+        diskReads.add(() -> done.accept(result));
+      } else {
+        done.accept(result);
+      }
+    }
+
+    @Override
+    public long readRecent(long offset, int maxBytes, BatchSink sink) {
+      if (onDisk || offset < startOffset || offset >= endOffset) {
+        return offset;
+      }
+      List<ByteBuffer> found = find(offset, maxBytes);
+      found.forEach(batch -> sink.add(batch, batch.position(), batch.remaining()));
+      return RecordBatches.offsetAfter(found.getLast());
+    }
+
+    private List<ByteBuffer> find(long offset, int maxBytes) {
       var found = new ArrayList<ByteBuffer>();
       long bytes = 0;
       for (ByteBuffer batch : batches) {
@@ -147,12 +167,7 @@ final class MemoryPartitions implements Partitions {
           }
         }
       }
-      Runnable answer = () -> done.accept(new ReadResult.Batches(found, startOffset, endOffset));
-      if (onDisk) {
-        diskReads.add(answer);
-      } else {
-        answer.run();
-      }
+      return found;
     }
 
     @Override

@@ -152,7 +152,7 @@ public final class FetchRouter {
 
   private static ByteBuffer encode(ReadResult result) {
     return switch (result) {
-      case Batches(var batches, long start, long end) -> {
+      case Batches(var batches, long start, long end, _) -> {
         int bytes = batches.stream().mapToInt(batch -> 4 + batch.remaining()).sum();
         var out = ByteBuffer.allocate(17 + bytes).put((byte) 0).putLong(start).putLong(end);
         batches.forEach(batch -> out.putInt(batch.remaining()).put(batch.duplicate()));

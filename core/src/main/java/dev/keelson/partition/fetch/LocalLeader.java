@@ -12,6 +12,7 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
@@ -101,11 +102,12 @@ public final class LocalLeader implements LeaderHandle {
     } else if (offset > endOffset()) {
       readIndex(confirmed -> readBeyondEnd(confirmed, offset, maxBytes, done));
     } else if (offset == endOffset()) {
-      done.accept(batches(List.of()));
+      done.accept(new ReadResult.Batches(List.of(), startOffset(), endOffset()));
     } else {
-      long index = replica.log().cachedIndexOf(offset);
-      if (index >= 0) {
-        done.accept(batches(replica.cached(index, replica.log().commitIndex(), maxBytes)));
+      var recent = new ArrayList<ByteBuffer>();
+      BatchSink sink = (memory, position, length) -> recent.add(memory.slice(position, length));
+      if (readRecent(offset, maxBytes, sink) > offset) {
+        done.accept(new ReadResult.Batches(recent, startOffset(), endOffset()));
       } else {
         fromDisk(
             maxBytes,
@@ -113,6 +115,39 @@ public final class LocalLeader implements LeaderHandle {
             done);
       }
     }
+  }
+
+  @Override
+  public long readRecent(long offset, int maxBytes, BatchSink sink) {
+    try {
+      return over || offset < startOffset() ? offset : visitCached(offset, maxBytes, sink);
+    } catch (RuntimeException | Error failure) {
+      loop.fail(failure); // As Loop.runOrFail does, without a lambda for each read.
+      throw failure;
+    }
+  }
+
+  private long visitCached(long offset, int maxBytes, BatchSink sink) {
+    StoredLog log = replica.log();
+    long endOffset = endOffset();
+    long index = offset < endOffset ? log.cachedIndexOf(offset) : -1;
+    long next = offset;
+    long bytes = 0;
+    for (Entry entry;
+        index >= 0 && next < endOffset && (entry = log.cached(index)) != null;
+        index++) {
+      if (entry.kind() == Entry.Kind.DATA) {
+        ByteBuffer payload = entry.payload();
+        int length = payload.remaining() - Payload.BATCH;
+        bytes += length;
+        if (bytes > maxBytes && next > offset) {
+          break;
+        }
+        sink.add(payload, payload.position() + Payload.BATCH, length);
+        next = Payload.baseOffset(payload) + entry.records();
+      }
+    }
+    return next;
   }
 
   /**
@@ -171,7 +206,7 @@ public final class LocalLeader implements LeaderHandle {
         batches.add(Payload.batch(entry.payload()));
       }
     }
-    return new ReadResult.Batches(batches, startOffset(), endOffset());
+    return new ReadResult.Batches(batches, startOffset(), endOffset(), true);
   }
 
   @Override

@@ -8,7 +8,9 @@ import java.nio.ByteBuffer;
  * lie outside its checksum.
  */
 public final class Payload {
-  private static final int BATCH = 8;
+  /** Where the batch begins. */
+  public static final int BATCH = 8;
+
   private static final int BASE_OFFSET = BATCH;
   private static final int LEADER_EPOCH = BATCH + 12;
   private static final int LAST_OFFSET_DELTA = BATCH + 23;
@@ -53,6 +55,10 @@ public final class Payload {
 
   public static long producerKey(ByteBuffer payload) {
     return payload.getLong(payload.position());
+  }
+
+  public static long baseOffset(ByteBuffer payload) {
+    return payload.getLong(payload.position() + BASE_OFFSET);
   }
 
   static short producerEpoch(ByteBuffer payload) {

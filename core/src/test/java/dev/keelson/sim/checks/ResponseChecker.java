@@ -218,7 +218,7 @@ public final class ResponseChecker {
   /** {@code endAtCall} is where the partition ended when the read was asked for. */
   public void checkRead(long offset, long endAtCall, ReadResult result) {
     switch (result) {
-      case ReadResult.Batches(var batches, long startOffset, long endOffset) -> {
+      case ReadResult.Batches(var batches, long startOffset, long endOffset, _) -> {
         checkRange(startOffset, endOffset);
         long nextOffset = offset;
         for (ByteBuffer batch : batches) {
@@ -239,7 +239,7 @@ public final class ResponseChecker {
 
   /** A search by time must skip no batch that is late enough and still kept. */
   public void checkSearch(long timeMillis, long endAtCall, ReadResult result) {
-    if (result instanceof ReadResult.Batches(var batches, long startOffset, _)) {
+    if (result instanceof ReadResult.Batches(var batches, long startOffset, _, _)) {
       long found = batches.isEmpty() ? endAtCall : SimBatches.offsetOf(batches.getFirst());
       checkRead(found, endAtCall, result);
       for (long offset = startOffset;

@@ -9,14 +9,13 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import io.netty.util.AttributeKey;
-import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Serves consumers. Each connection has one {@link FetchSession}, whether or not its client asks
  * for one, so there is no cache of sessions to search or evict from.
  */
-public final class FetchApi implements Api<FetchRequestData> {
+public final class FetchApi implements Api<FetchRequest> {
   private static final AttributeKey<FetchSession> SESSION = AttributeKey.valueOf("fetchSession");
 
   private final FetchContext context;
@@ -27,16 +26,25 @@ public final class FetchApi implements Api<FetchRequestData> {
       MetadataWaiters metadataWaiters,
       ResponseBudget responseBudget,
       HeapAccount.Share sessions) {
-    this.context = new FetchContext(loop, routing, metadataWaiters, responseBudget, sessions);
+    this.context =
+        new FetchContext(
+            loop,
+            routing,
+            metadataWaiters,
+            responseBudget,
+            sessions,
+            new BorrowedBatches(),
+            new ResponsePace(loop));
   }
 
   @Override
-  public Signature<FetchRequestData> signature() {
-    return new Signature<>(ApiKeys.FETCH, 4, 18, FetchRequestData::new);
+  public Signature<FetchRequest> signature() {
+    return new Signature<>(
+        ApiKeys.FETCH, FetchVersions.OLDEST, FetchVersions.NEWEST, FetchRequest::decode);
   }
 
   @Override
-  public void handle(Call call, FetchRequestData request) {
+  public void handle(Call call, FetchRequest request) {
     // The session keeps what it needs of the request, and has a budget of its own.
     call.forgetRequest();
     ClientContext client = call.client();

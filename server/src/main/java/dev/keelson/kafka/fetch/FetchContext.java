@@ -17,4 +17,6 @@ record FetchContext(
     Routing routing,
     MetadataWaiters metadataWaiters,
     ResponseBudget responseBudget,
-    HeapAccount.Share heap) {}
+    HeapAccount.Share heap,
+    BorrowedBatches borrowed,
+    ResponsePace pace) {}

@@ -11,10 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +21,30 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchCursor {
   /** A partition as the client names it: by the topic's name, or by its ID. */
-  record Key(String topic, Uuid topicId, int partition) {}
+  record Key(String topic, long idHigh, long idLow, int partition) {
+    boolean is(String topic, long idHigh, long idLow, int partition) {
+      return this.partition == partition
+          && this.idHigh == idHigh
+          && this.idLow == idLow
+          && this.topic.equals(topic);
+    }
+
+    boolean hasTopicOf(Key other) {
+      return is(other.topic, other.idHigh, other.idLow, partition);
+    }
+
+    Uuid topicId() {
+      return new Uuid(idHigh, idLow);
+    }
+  }
 
   private static final long SERVED = -1;
-  private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
   final Key key;
+
+  /** Belongs to the session's {@link CursorTable}. */
+  @Nullable FetchCursor nextInBucket;
+
   private final LongPoll poll;
   private final FetchContext context;
   private final Runnable watcher = this::partitionChanged;
@@ -45,12 +60,23 @@ final class FetchCursor {
   private boolean closed;
 
   /**
-   * The batches that are read and not yet sent, from {@link #clientOffset} up to {@link
-   * #nextOffset}. They lie before the buffer's position.
+   * The batches that are read and not yet sent are <i>staged</i>. They run from this offset to
+   * {@link #nextOffset}. It is {@link #clientOffset}, except between a response and the next fetch,
+   * when it is where the client is expected to move.
    */
-  private ByteBuffer staged = NOTHING;
+  private long stagedOffset = -1;
 
   private long nextOffset = -1;
+  private int stagedBytes;
+
+  // The staged batches are those that are kept, and then a run of the node's BorrowedBatches.
+  private @Nullable KeptBatches kept;
+  private int firstBorrowed;
+  private int borrowedBatches;
+
+  /** Whether the staged batches go in the response that is being written. */
+  private boolean sending;
+
   private boolean reading;
 
   /**
@@ -111,17 +137,20 @@ final class FetchCursor {
     awaitsReport = false;
   }
 
-  void moveTo(FetchPartition asked) {
-    maxBytes = asked.partitionMaxBytes();
-    if (asked.fetchOffset() != clientOffset
-        || asked.currentLeaderEpoch() != clientEpoch
-        || leadership == null) {
-      if (asked.fetchOffset() != clientOffset) {
-        clientOffset = asked.fetchOffset();
-        unstage();
-      }
-      clientEpoch = asked.currentLeaderEpoch();
+  void moveTo(long offset, int leaderEpoch, int partitionMaxBytes) {
+    maxBytes = partitionMaxBytes;
+    clientOffset = offset;
+    followClient();
+    if (leaderEpoch != clientEpoch || leadership == null) {
+      clientEpoch = leaderEpoch;
       poll.revisit(this);
+    }
+  }
+
+  /** A client that has not moved past the batches that it was sent gets them again. */
+  void followClient() {
+    if (stagedOffset != clientOffset) {
+      unstage();
     }
   }
 
@@ -134,12 +163,28 @@ final class FetchCursor {
       partitionId = -1;
       unstage();
       unwatch();
-      poll.revisit(this);
     }
   }
 
   int stagedBytes() {
-    return staged.position();
+    return stagedBytes;
+  }
+
+  /** Whether the partition has more than has been read. */
+  boolean isBehind() {
+    return nextOffset < endOffset;
+  }
+
+  long startOffset() {
+    return startOffset;
+  }
+
+  long endOffset() {
+    return endOffset;
+  }
+
+  Errors error() {
+    return error;
   }
 
   /** Whether the last read had to wait, for the disk or for memory. */
@@ -172,10 +217,13 @@ final class FetchCursor {
     if (nextOffset == endOffset) {
       unservedSinceNanos = SERVED;
       cold = false;
-    } else if (stagedBytes() > 0 && stagedBytes() >= maxBytes) {
+    } else if (stagedBytes > 0 && stagedBytes >= maxBytes) {
       poll.revisit(this);
     } else {
-      read(serving, Math.clamp(maxBytes - (long) stagedBytes(), 1, roomBytes));
+      int bytes = Math.clamp(maxBytes - (long) stagedBytes, 1, roomBytes);
+      if (!borrow(serving, bytes)) {
+        read(serving, bytes);
+      }
     }
   }
 
@@ -234,12 +282,57 @@ final class FetchCursor {
    * they are sent first, and the error is found again by a later fetch.
    */
   private void fail(Errors failure) {
-    if (stagedBytes() == 0) {
+    if (stagedBytes == 0) {
       error = failure;
       unservedSinceNanos = SERVED;
       poll.report(this);
     }
+    poll.revisit(this);
     poll.answerSoon();
+  }
+
+  /** Stages recent batches in place. False if there are none, or if they need a reservation. */
+  private boolean borrow(LeaderHandle serving, int mostBytes) {
+    BorrowedBatches borrowed = context.borrowed();
+    int first = borrowed.size();
+    long after = serving.readRecent(nextOffset, mostBytes, borrowed);
+    int bytes = borrowed.bytesFrom(first);
+    if (bytes == 0 || bytes > LongPoll.ANSWER_BYTES) {
+      borrowed.truncate(first);
+      return false;
+    }
+    firstBorrowed = first;
+    borrowedBatches = borrowed.size() - first;
+    context.responseBudget().charge(bytes);
+    cold = false;
+    unservedSinceNanos = SERVED;
+    staged(bytes, after);
+    if (isBehind()) {
+      poll.revisit(this);
+    }
+    return true;
+  }
+
+  /** Copies the batches that were borrowed and not sent, before the log can reuse their memory. */
+  void keepBorrowed() {
+    if (borrowedBatches > 0) {
+      var copy = ByteBuffer.allocate(borrowedBytes());
+      copyBorrowed(copy);
+      long before = chargedBytes();
+      borrowedBatches = 0;
+      kept = kept == null ? new KeptBatches() : kept;
+      kept.addCopy(copy.flip());
+      context.responseBudget().charge(chargedBytes() - before);
+    }
+  }
+
+  private int borrowedBytes() {
+    return stagedBytes - (kept == null ? 0 : kept.bytes());
+  }
+
+  /** What the staged batches are charged: their memory, or their room in the response. */
+  private long chargedBytes() {
+    return borrowedBytes() + (kept == null ? 0 : kept.memoryBytes());
   }
 
   private void read(LeaderHandle serving, int bytes) {
@@ -311,63 +404,76 @@ final class FetchCursor {
         unservedSinceNanos = SERVED;
         startOffset = read.startOffset();
         endOffset = Math.max(endOffset, read.endOffset());
-        stage(read.batches());
+        keep(read);
       }
       case ReadResult.OutOfRange _ -> fail(Errors.OFFSET_OUT_OF_RANGE);
       case ReadResult.Unavailable _ -> holdOrFail(Errors.NOT_LEADER_OR_FOLLOWER);
     }
   }
 
-  private void stage(List<ByteBuffer> batches) {
-    int bytes = sizeOf(batches);
-    if (bytes == 0) {
-      return;
+  private void keep(ReadResult.Batches read) {
+    int bytes = sizeOf(read.batches());
+    if (bytes > 0) {
+      long before = chargedBytes();
+      kept = kept == null ? new KeptBatches() : kept;
+      kept.add(read.batches(), bytes, read.mayKeep());
+      staged(bytes, RecordBatches.offsetAfter(read.batches().getLast()));
+      context.responseBudget().charge(chargedBytes() - before);
     }
-    if (bytes > staged.remaining()) {
-      staged = ByteBuffer.allocate(stagedBytes() + stagedBytes() / 2 + bytes).put(staged.flip());
-    }
-    for (ByteBuffer batch : batches) {
-      staged.put(staged.position(), batch, batch.position(), batch.remaining());
-      staged.position(staged.position() + batch.remaining());
-    }
-    nextOffset = RecordBatches.offsetAfter(batches.getLast());
+  }
+
+  private void staged(int bytes, long offsetAfter) {
+    stagedBytes += bytes;
+    nextOffset = offsetAfter;
     poll.staged(bytes);
     poll.report(this);
   }
 
-  /** This partition's part of an answer. Whatever it leaves unfinished is visited again. */
-  PartitionData answer(boolean withBatches) {
-    var answer =
-        new PartitionData()
-            .setPartitionIndex(key.partition())
-            .setErrorCode(error.code())
-            .setHighWatermark(-1)
-            .setRecords(MemoryRecords.EMPTY);
-    if (error == Errors.NONE || error == Errors.OFFSET_OUT_OF_RANGE) {
-      answer
-          .setHighWatermark(endOffset)
-          .setLastStableOffset(endOffset)
-          .setLogStartOffset(startOffset);
-    }
-    if (error != Errors.NONE || stagedBytes() > 0) {
-      poll.revisit(this);
-    }
-    if (withBatches && stagedBytes() > 0) {
-      answer.setRecords(MemoryRecords.readableRecords(staged.slice(0, stagedBytes())));
-      // The client moves the cursor. If it does not, it gets the same batches again.
-      unstage();
+  /** Puts the staged batches in the response that is about to be written. */
+  void send() {
+    sending = true;
+  }
+
+  int sendingBytes() {
+    return sending ? stagedBytes : 0;
+  }
+
+  @Nullable KeptBatches kept() {
+    return kept;
+  }
+
+  void copyBorrowed(ByteBuffer out) {
+    context.borrowed().copy(firstBorrowed, borrowedBatches, out);
+  }
+
+  /** Called once a response that lists this partition has been written. */
+  void answered() {
+    if (sending) {
+      sending = false;
+      releaseStaged();
+      stagedOffset = nextOffset;
     }
     error = Errors.NONE;
     hint = null;
-    return answer;
   }
 
-  /** Forgets what has been read, and any error in reading it. */
+  /** Forgets what has been read, and any error in reading it, and goes back to the client. */
   void unstage() {
-    poll.staged(-stagedBytes());
-    staged = NOTHING;
+    releaseStaged();
+    stagedOffset = clientOffset;
     nextOffset = clientOffset;
     error = Errors.NONE;
+    if (!closed) {
+      poll.revisit(this);
+    }
+  }
+
+  private void releaseStaged() {
+    context.responseBudget().charge(-chargedBytes());
+    poll.staged(-stagedBytes);
+    stagedBytes = 0;
+    kept = null;
+    borrowedBatches = 0;
   }
 
   void close() {

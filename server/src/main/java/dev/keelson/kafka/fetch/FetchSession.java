@@ -1,12 +1,10 @@
 package dev.keelson.kafka.fetch;
 
+import dev.keelson.kafka.fetch.FetchRequest.PartitionList;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.ClientContext;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchMetadata;
@@ -28,12 +26,11 @@ final class FetchSession {
    */
   private static final int TINY_SESSION_CURSORS = 4;
 
-  private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
   private static final int MAX_TOPIC_NAME_LENGTH = 249;
 
   private final FetchContext context;
   private final LongPoll poll;
-  private final Map<FetchCursor.Key, FetchCursor> cursors = new HashMap<>();
+  private final CursorTable cursors;
 
   private int id = FetchMetadata.INVALID_SESSION_ID;
   private int nextEpoch;
@@ -50,6 +47,7 @@ final class FetchSession {
   private FetchSession(FetchContext context) {
     this.context = context;
     this.poll = new LongPoll(context);
+    this.cursors = new CursorTable(context.loop().random().nextLong());
   }
 
   static FetchSession open(FetchContext context, ClientContext client) {
@@ -58,14 +56,14 @@ final class FetchSession {
     return session;
   }
 
-  void fetch(Call call, FetchRequestData request) {
+  void fetch(Call call, FetchRequest request) {
     if (closed) {
       call.finishSilently();
       return;
     }
     int epoch = request.sessionEpoch();
     boolean full = epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH;
-    boolean byId = call.version() >= FIRST_VERSION_WITH_TOPIC_IDS;
+    boolean byId = call.version() >= FetchVersions.TOPIC_IDS;
     Errors error = full ? restart(epoch, byId) : advance(request.sessionId(), epoch, byId);
     if (error != Errors.NONE) {
       call.reply(new FetchResponseData().setErrorCode(error.code()));
@@ -110,31 +108,32 @@ final class FetchSession {
   }
 
   /** Returns the cursors that the request lists, or null if the session would be too large. */
-  private @Nullable List<FetchCursor> update(FetchRequestData request, boolean full) {
+  private @Nullable List<FetchCursor> update(FetchRequest request, boolean full) {
     fetches++;
     boolean anyClosed = false;
-    for (var topic : request.forgottenTopicsData()) {
-      for (int partition : topic.partitions()) {
-        var key = new FetchCursor.Key(topic.topic(), topic.topicId(), partition);
-        anyClosed |= forget(cursors.remove(key));
+    for (int i = 0; i < request.forgotten().size(); i++) {
+      FetchCursor cursor = cursors.find(request.forgotten(), i);
+      if (cursor != null) {
+        forget(cursor);
+        anyClosed = true;
       }
     }
-    List<FetchCursor> listed = new ArrayList<>();
-    for (var topic : request.topics()) {
-      for (var asked : topic.partitions()) {
-        FetchCursor cursor =
-            cursorFor(new FetchCursor.Key(topic.topic(), topic.topicId(), asked.partition()));
-        if (cursor == null) {
-          return null;
-        }
-        if (cursor.markListedIn(fetches)) {
-          cursor.moveTo(asked);
-          listed.add(cursor);
-        }
+    PartitionList wanted = request.wanted();
+    List<FetchCursor> listed = new ArrayList<>(wanted.size());
+    for (int i = 0; i < wanted.size(); i++) {
+      FetchCursor cursor = cursors.find(wanted, i);
+      cursor = cursor != null ? cursor : addCursor(wanted, i);
+      if (cursor == null) {
+        return null;
+      }
+      if (cursor.markListedIn(fetches)) {
+        cursor.moveTo(wanted.offset(i), wanted.leaderEpoch(i), wanted.maxBytes(i));
+        listed.add(cursor);
       }
     }
     if (full && cursors.size() > listed.size()) {
-      anyClosed |= cursors.values().removeIf(c -> !c.isListedIn(fetches) && forget(c));
+      cursors.toList().stream().filter(c -> !c.isListedIn(fetches)).forEach(this::forget);
+      anyClosed = true;
     }
     if (anyClosed) {
       poll.dropClosedCursors();
@@ -146,19 +145,22 @@ final class FetchSession {
     long deletedNow = context.routing().metadata().deletedPartitions();
     if (deletedPartitions != deletedNow) {
       deletedPartitions = deletedNow;
-      cursors.values().forEach(FetchCursor::leaveIfDeleted);
+      cursors.toList().forEach(FetchCursor::leaveIfDeleted);
     }
   }
 
-  private @Nullable FetchCursor cursorFor(FetchCursor.Key key) {
-    FetchCursor cursor = cursors.get(key);
-    if (cursor == null && key.topic().length() <= MAX_TOPIC_NAME_LENGTH && hasRoomFor(key)) {
-      cursor = new FetchCursor(key, poll, context);
-      cursors.put(key, cursor);
-      weight += weightOf(key);
-      context.heap().charge((long) CURSOR_BYTES * Math.max(0, weight - chargedWeight));
-      chargedWeight = Math.max(chargedWeight, weight);
+  private @Nullable FetchCursor addCursor(PartitionList wanted, int i) {
+    var key =
+        new FetchCursor.Key(
+            wanted.topic(i), wanted.topicIdHigh(i), wanted.topicIdLow(i), wanted.partition(i));
+    if (key.topic().length() > MAX_TOPIC_NAME_LENGTH || !hasRoomFor(key)) {
+      return null;
     }
+    var cursor = new FetchCursor(key, poll, context);
+    cursors.add(cursor);
+    weight += weightOf(key);
+    context.heap().charge((long) CURSOR_BYTES * Math.max(0, weight - chargedWeight));
+    chargedWeight = Math.max(chargedWeight, weight);
     return cursor;
   }
 
@@ -180,19 +182,16 @@ final class FetchSession {
         || wanted <= (held >= most ? TINY_SESSION_CURSORS : SMALL_SESSION_CURSORS);
   }
 
-  private boolean forget(@Nullable FetchCursor cursor) {
-    if (cursor != null) {
-      cursor.close();
-      weight -= weightOf(cursor.key);
-    }
-    return cursor != null;
+  private void forget(FetchCursor cursor) {
+    cursors.remove(cursor);
+    cursor.close();
+    weight -= weightOf(cursor.key);
   }
 
   private void close() {
     closed = true;
     poll.close();
-    cursors.values().forEach(this::forget);
-    cursors.clear();
+    cursors.toList().forEach(this::forget);
     context.heap().charge((long) -CURSOR_BYTES * chargedWeight);
     chargedWeight = 0;
     poll.dropClosedCursors();

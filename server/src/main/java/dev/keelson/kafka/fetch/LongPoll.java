@@ -4,19 +4,24 @@ import dev.keelson.kafka.budget.Alarm;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import org.apache.kafka.common.message.FetchRequestData;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves a session's fetches, one after another. A fetch visits only the cursors to which something
  * has happened, in turn, so that none is starved. A read that must wait for the disk does not hold
- * up the rest: its batches go in a later answer.
+ * up the rest: its batches go in a later answer. A consumer that replays has its next batches read
+ * while it works on the last.
  */
 final class LongPoll {
+  private static final Logger log = LoggerFactory.getLogger(LongPoll.class);
+
   /** Copying and sending more at once would show in the latency of publishes. */
   static final int ANSWER_BYTES = 1 << 20;
 
@@ -26,11 +31,8 @@ final class LongPoll {
   private static final long MAX_DISK_WAIT_NANOS = Nanos.millis(500);
   private static final long UNCLAIMED_NANOS = Nanos.seconds(1);
 
-  /**
-   * The least time between two responses that carry changes. It bounds what a busy consumer costs:
-   * a longer interval puts more messages in each response.
-   */
-  private static final long INTERVAL_NANOS = Nanos.millis(2);
+  /** What is read ahead for a client that takes longer to come back might be let go unclaimed. */
+  private static final long PROMPT_NANOS = UNCLAIMED_NANOS / 2;
 
   /** Beyond this many reads from disk, only cursors that have been keeping up try a small one. */
   private static final int LARGE_DISK_READS = 2;
@@ -54,7 +56,10 @@ final class LongPoll {
   private final Alarm pace;
   private final Runnable serve = this::serve;
   private final Runnable answer = this::answer;
-  private List<FetchCursor> toReport = new ArrayList<>();
+  private final List<FetchCursor> toReport = new ArrayList<>();
+
+  /** The cursors whose batches were in the last response, until the next fetch. */
+  private final List<FetchCursor> sent = new ArrayList<>();
 
   private @Nullable Fetch fetch;
   private long notBeforeNanos;
@@ -71,9 +76,8 @@ final class LongPoll {
     this.pace = new Alarm(loop, serve);
   }
 
-  void begin(
-      Call call, FetchRequestData request, int sessionId, @Nullable List<FetchCursor> listed) {
-    long waitNanos = Math.min(Nanos.millis(request.maxWaitMs()), MAX_WAIT_NANOS);
+  void begin(Call call, FetchRequest request, int sessionId, @Nullable List<FetchCursor> listed) {
+    long waitNanos = Math.min(Nanos.millis(request.maxWaitMillis()), MAX_WAIT_NANOS);
     fetch =
         new Fetch(
             call,
@@ -83,6 +87,8 @@ final class LongPoll {
             loop.nanos(),
             loop.nanos() + waitNanos,
             listed);
+    sent.forEach(FetchCursor::followClient);
+    sent.clear();
     call.holdLaterRequests();
     call.onInterrupt(answer);
     serve();
@@ -107,8 +113,26 @@ final class LongPoll {
       pace.ringBy(notBeforeNanos);
       return;
     }
-    int roomBytes = context.responseBudget().isHalfFull() ? SMALL_ANSWER_BYTES : ANSWER_BYTES;
-    visitCursors(current.call(), Math.clamp(current.maxBytes(), 1, roomBytes));
+    try {
+      visitCursors(current);
+      answerOrWait(current);
+    } finally {
+      keepBorrowed();
+    }
+  }
+
+  private int roomBytes() {
+    return context.responseBudget().isHalfFull() ? SMALL_ANSWER_BYTES : ANSWER_BYTES;
+  }
+
+  private void keepBorrowed() {
+    if (context.borrowed().size() > 0) {
+      toReport.forEach(FetchCursor::keepBorrowed);
+      context.borrowed().truncate(0);
+    }
+  }
+
+  private void answerOrWait(Fetch current) {
     long dueNanos =
         diskReads > 0 && stagedBytes == 0
             ? Math.max(current.deadlineNanos(), current.startNanos() + MAX_DISK_WAIT_NANOS)
@@ -116,7 +140,8 @@ final class LongPoll {
     // When memory is wanted, no fetch may sit on what it has read while it waits for more.
     boolean enough =
         stagedBytes
-                >= Math.min(current.minBytes(), context.responseBudget().isWanted() ? 1 : roomBytes)
+                >= Math.min(
+                    current.minBytes(), context.responseBudget().isWanted() ? 1 : roomBytes())
             && (stagedBytes > 0 || diskReads == 0);
     if (urgent || enough || loop.nanos() >= dueNanos) {
       answer();
@@ -126,7 +151,9 @@ final class LongPoll {
     }
   }
 
-  private void visitCursors(Call call, int roomBytes) {
+  private void visitCursors(Fetch current) {
+    Call call = current.call();
+    int roomBytes = Math.clamp(current.maxBytes(), 1, roomBytes());
     for (int left = toVisit.size(); left > 0 && stagedBytes < roomBytes; left--) {
       if (context.responseBudget().isFull()) {
         awaitMetadata();
@@ -151,23 +178,77 @@ final class LongPoll {
     }
     fetch = null;
     urgent = false;
+    List<FetchCursor> listed = current.listed() == null ? toReport : current.listed();
+    boolean prompt = current.startNanos() - notBeforeNanos < PROMPT_NANOS;
+    boolean replays = chooseBatches(listed, current.maxBytes());
     if (!toReport.isEmpty()) {
-      notBeforeNanos = loop.nanos() + INTERVAL_NANOS;
+      notBeforeNanos = loop.nanos() + intervalNanos(replays);
     }
-    List<FetchCursor> reported = toReport;
-    toReport = new ArrayList<>();
-    reported.forEach(FetchCursor::unmarkForReport);
-    var built =
-        new FetchResponseBuilder(
-            context.routing(), current.call().version(), current.sessionId(), current.maxBytes());
-    (current.listed() == null ? reported : current.listed()).forEach(built::add);
-    for (FetchCursor cursor : reported) {
-      if (cursor.stagedBytes() > 0) {
-        report(cursor);
+    ByteBuf frame =
+        new FetchResponseWriter(context, current.call(), listed).write(current.sessionId());
+    listed.forEach(FetchCursor::answered);
+    keepUnsentForReport();
+    keepBorrowed();
+    if (replays && prompt && !context.responseBudget().isWanted()) {
+      visitCursors(current);
+      keepBorrowed();
+    }
+    reply(current.call(), frame);
+    expectFetch();
+  }
+
+  /** Chooses the batches that go in a response, and says whether any came from the disk. */
+  private boolean chooseBatches(List<FetchCursor> listed, int maxBytes) {
+    long bytes = 0;
+    boolean replays = false;
+    for (FetchCursor cursor : listed) {
+      // The first batches go whatever their size, or a consumer could be stuck behind a large one.
+      if (cursor.stagedBytes() > 0 && (bytes == 0 || bytes + cursor.stagedBytes() <= maxBytes)) {
+        bytes += cursor.stagedBytes();
+        replays |= cursor.isCold();
+        cursor.send();
+        sent.add(cursor);
       }
     }
-    current.call().reply(built.response());
-    expectFetch();
+    return replays;
+  }
+
+  /**
+   * A consumer that has more waiting gains nothing from a longer interval. A large replay needs
+   * none at all, since {@code ColdReadThrottle} paces it for the sake of publishes.
+   */
+  private long intervalNanos(boolean replays) {
+    long keepingUpNanos = context.pace().intervalAfter(context.borrowed().size());
+    if (replays && stagedBytes >= ANSWER_BYTES / 2) {
+      return 0;
+    }
+    return replays || !toVisit.isEmpty() ? ResponsePace.SHORTEST_NANOS : keepingUpNanos;
+  }
+
+  private void keepUnsentForReport() {
+    int unsent = 0;
+    for (int i = 0; i < toReport.size(); i++) {
+      FetchCursor cursor = toReport.get(i);
+      if (cursor.stagedBytes() > 0) {
+        toReport.set(unsent++, cursor);
+        revisit(cursor);
+      } else {
+        cursor.unmarkForReport();
+      }
+    }
+    toReport.subList(unsent, toReport.size()).clear();
+  }
+
+  private void reply(Call call, ByteBuf frame) {
+    if (context.responseBudget().mayEncode(frame.readableBytes())) {
+      call.reply(frame);
+    } else {
+      log.info(
+          "Dropping the connection from {}: there was no room for a large answer",
+          call.client().host());
+      frame.release();
+      call.disconnect();
+    }
   }
 
   /** Batches that wait for the next fetch are let go if it does not come. */
@@ -200,6 +281,7 @@ final class LongPoll {
   void dropClosedCursors() {
     toVisit.removeIf(FetchCursor::isClosed);
     toReport.removeIf(FetchCursor::isClosed);
+    sent.removeIf(FetchCursor::isClosed);
   }
 
   void revisit(FetchCursor cursor) {
@@ -238,7 +320,6 @@ final class LongPoll {
 
   void staged(int bytes) {
     stagedBytes += bytes;
-    context.responseBudget().charge(bytes);
   }
 
   void diskReadBegan() {
