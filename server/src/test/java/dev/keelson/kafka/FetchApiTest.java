@@ -99,6 +99,63 @@ class FetchApiTest {
   }
 
   @Test
+  void batchesThatWaitDoNotDependOnTheLogsMemory() {
+    consumer.send(12, fetch("scans", 0).setMinBytes(100));
+    first.save(batch("a"));
+    assertThat(consumer.hasAnswer()).isFalse();
+    first.reuseMemory();
+    first.save(batch("b"));
+    assertThat(consumer.hasAnswer()).isTrue();
+    first.reuseMemory();
+    assertThat(answeredValues()).containsExactly("a", "b");
+  }
+
+  @Test
+  void replayIsReadAheadWhileTheConsumerWorks() {
+    replayFirstOfThree();
+    consumer.send(12, next(at(0, 1).setPartitionMaxBytes(1)));
+    assertThat(answeredValues()).containsExactly("b");
+  }
+
+  @Test
+  void whatWasReadAheadIsNotSentToAConsumerThatStaysWhereItWas() {
+    replayFirstOfThree();
+    consumer.send(12, next());
+    first.finishDiskReads();
+    assertThat(answeredValues()).containsExactly("a");
+  }
+
+  @Test
+  void whatWasReadAheadIsNotSentToAConsumerThatSeeks() {
+    replayFirstOfThree();
+    consumer.send(12, next(at(0, 2)));
+    first.finishDiskReads();
+    assertThat(answeredValues()).containsExactly("c");
+  }
+
+  @Test
+  void consumerThatComesBackAfterItsReadAheadWasLetGoLosesNothing() {
+    replayFirstOfThree();
+    node.runMillis(3_000);
+    assertThat(node.listener.stats().responseBytes()).isZero();
+    consumer.send(12, next(at(0, 1)));
+    first.finishDiskReads();
+    assertThat(answeredValues()).containsExactly("b", "c");
+  }
+
+  private void replayFirstOfThree() {
+    openSession();
+    List.of("a", "b", "c").forEach(value -> first.save(batch(value)));
+    first.onDisk = true;
+    consumer.send(12, next(at(0, 0).setPartitionMaxBytes(1)));
+    first.finishDiskReads();
+    assertThat(answeredValues()).containsExactly("a");
+    assertThat(first.diskReads).hasSize(1);
+    first.finishDiskReads();
+    node.runMillis(2);
+  }
+
+  @Test
   void returnsTheWholeBatchAroundAnOffsetHoweverSmallTheLimit() {
     first.save(batch("a", "b", "c"));
     first.save(batch("d"));

@@ -82,6 +82,7 @@ final class MemoryPartitions implements Partitions {
     private final long partitionId;
     private final int epoch;
     private final List<ByteBuffer> batches = new ArrayList<>();
+    private final List<ByteBuffer> lent = new ArrayList<>();
     private long startOffset;
     private long endOffset;
 
@@ -97,6 +98,12 @@ final class MemoryPartitions implements Partitions {
     void end() {
       leaderships.remove(partitionId);
       List.copyOf(watchers).forEach(Runnable::run);
+    }
+
+    /** Overwrites what recent reads were shown, as a log may once the loop has moved on. */
+    void reuseMemory() {
+      lent.forEach(memory -> memory.put(0, new byte[memory.capacity()]));
+      lent.clear();
     }
 
     void finishDiskReads() {
@@ -152,7 +159,10 @@ final class MemoryPartitions implements Partitions {
         return offset;
       }
       List<ByteBuffer> found = find(offset, maxBytes);
-      found.forEach(batch -> sink.add(batch, batch.position(), batch.remaining()));
+      for (ByteBuffer batch : found) {
+        lent.add(ByteBuffer.allocate(3 + batch.remaining()).position(3).put(batch.duplicate()));
+        sink.add(lent.getLast(), 3, batch.remaining());
+      }
       return RecordBatches.offsetAfter(found.getLast());
     }
 
