@@ -116,6 +116,11 @@ public final class ResponseBudget {
     }
   }
 
+  /** Whether batches may be read before anyone has asked for them. */
+  public boolean hasRoomToSpare() {
+    return heldBytes.get() <= limitBytes / 4 && waitingToReserve.isEmpty();
+  }
+
   /** From here on fetches get small answers, so that slow readers seldom have to be dropped. */
   public boolean isHalfFull() {
     return heldBytes.get() > limitBytes / 2;

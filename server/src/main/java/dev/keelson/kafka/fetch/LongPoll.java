@@ -25,6 +25,15 @@ final class LongPoll {
   /** Copying and sending more at once would show in the latency of publishes. */
   static final int ANSWER_BYTES = 1 << 20;
 
+  /**
+   * The most that a response holds, when reads from disk have gathered. A smaller one leaves a
+   * consumer waiting for the next, and a larger one falls out of its processor's cache.
+   */
+  private static final int REPLAY_ANSWER_BYTES = 2 * ANSWER_BYTES;
+
+  /** A replay starts no further read while it has this many answers' worth staged. */
+  private static final int READ_AHEAD_ANSWERS = 4;
+
   private static final int SMALL_ANSWER_BYTES = 32 << 10;
   private static final int MAX_MIN_BYTES = ANSWER_BYTES / 4;
   private static final long MAX_WAIT_NANOS = Nanos.seconds(30);
@@ -37,6 +46,7 @@ final class LongPoll {
   /** Beyond this many reads from disk, only cursors that have been keeping up try a small one. */
   private static final int LARGE_DISK_READS = 2;
 
+  private static final int LARGE_READS_AHEAD = 3;
   private static final int MAX_DISK_READS = 32;
 
   /** A fetch in progress. {@code listed} is null if its answer need list only what has changed. */
@@ -65,6 +75,10 @@ final class LongPoll {
   private long notBeforeNanos;
   private int stagedBytes;
   private int diskReads;
+
+  /** Whether the last response came from the disk, for a client that had been prompt to ask. */
+  private boolean replaying;
+
   private boolean urgent;
   private boolean woken;
   private boolean awaitsMetadata;
@@ -151,9 +165,17 @@ final class LongPoll {
     }
   }
 
+  private boolean mayReadAhead() {
+    return replaying && context.responseBudget().hasRoomToSpare();
+  }
+
   private void visitCursors(Fetch current) {
     Call call = current.call();
-    int roomBytes = Math.clamp(current.maxBytes(), 1, roomBytes());
+    int passBytes = Math.clamp(current.maxBytes(), 1, roomBytes());
+    boolean ahead = mayReadAhead();
+    int roomBytes =
+        ahead ? Math.min(stagedBytes + passBytes, READ_AHEAD_ANSWERS * passBytes) : passBytes;
+    int largeReads = ahead ? LARGE_READS_AHEAD : LARGE_DISK_READS;
     for (int left = toVisit.size(); left > 0 && stagedBytes < roomBytes; left--) {
       if (context.responseBudget().isFull()) {
         awaitMetadata();
@@ -161,7 +183,7 @@ final class LongPoll {
       }
       FetchCursor cursor = toVisit.remove();
       cursor.unmarkForVisit();
-      if (diskReads < LARGE_DISK_READS) {
+      if (diskReads < largeReads) {
         cursor.visit(call, roomBytes - stagedBytes);
       } else if (diskReads < MAX_DISK_READS && !cursor.isCold()) {
         cursor.visit(call, Math.min(roomBytes - stagedBytes, SMALL_ANSWER_BYTES));
@@ -180,7 +202,8 @@ final class LongPoll {
     urgent = false;
     List<FetchCursor> listed = current.listed() == null ? toReport : current.listed();
     boolean prompt = current.startNanos() - notBeforeNanos < PROMPT_NANOS;
-    boolean replays = chooseBatches(listed, current.maxBytes());
+    boolean replays = chooseBatches(Math.min(current.maxBytes(), REPLAY_ANSWER_BYTES));
+    replaying = replays && prompt;
     if (!toReport.isEmpty()) {
       notBeforeNanos = loop.nanos() + intervalNanos(replays);
     }
@@ -189,7 +212,7 @@ final class LongPoll {
     listed.forEach(FetchCursor::answered);
     keepUnsentForReport();
     keepBorrowed();
-    if (replays && prompt && !context.responseBudget().isWanted()) {
+    if (mayReadAhead()) {
       visitCursors(current);
       keepBorrowed();
     }
@@ -197,11 +220,14 @@ final class LongPoll {
     expectFetch();
   }
 
-  /** Chooses the batches that go in a response, and says whether any came from the disk. */
-  private boolean chooseBatches(List<FetchCursor> listed, int maxBytes) {
+  /**
+   * Chooses the batches that go in a response, oldest first, and says whether any came from the
+   * disk.
+   */
+  private boolean chooseBatches(int maxBytes) {
     long bytes = 0;
     boolean replays = false;
-    for (FetchCursor cursor : listed) {
+    for (FetchCursor cursor : toReport) {
       // The first batches go whatever their size, or a consumer could be stuck behind a large one.
       if (cursor.stagedBytes() > 0 && (bytes == 0 || bytes + cursor.stagedBytes() <= maxBytes)) {
         bytes += cursor.stagedBytes();
