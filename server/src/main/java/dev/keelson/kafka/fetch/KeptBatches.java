@@ -3,6 +3,7 @@ package dev.keelson.kafka.fetch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Batches that a cursor holds from one cycle to the next: those that came from the disk, and those
@@ -56,14 +57,14 @@ final class KeptBatches {
 
   private static long pinnedBytes(List<ByteBuffer> batches) {
     long pinned = (long) PIECE_BYTES * batches.size();
-    byte[] last = null;
+    Object last = null;
     for (ByteBuffer batch : batches) {
       if (!batch.hasArray()) {
         return Long.MAX_VALUE;
       }
       @SuppressWarnings("ByteBufferBackingArray") // Only its identity and its length are used.
       byte[] array = batch.array();
-      pinned += array == last ? 0 : array.length;
+      pinned += Objects.equals(last, array) ? 0 : array.length;
       last = array;
     }
     return pinned;
