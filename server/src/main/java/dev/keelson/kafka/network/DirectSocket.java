@@ -1,6 +1,7 @@
 package dev.keelson.kafka.network;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
@@ -69,6 +70,13 @@ public final class DirectSocket {
   }
 
   private long send(List<ByteBuf> answers) throws IOException {
+    for (ByteBuf answer : answers) {
+      // A replay's parts are on the heap. Unless they are copied here, the loop's thread must do
+      // it.
+      if (answer instanceof CompositeByteBuf parts && !parts.isDirect()) {
+        parts.consolidate();
+      }
+    }
     ByteBuf first = answers.getFirst();
     if (answers.size() == 1 && first.hasMemoryAddress()) {
       return socket.sendAddress(first.memoryAddress(), first.readerIndex(), first.writerIndex());

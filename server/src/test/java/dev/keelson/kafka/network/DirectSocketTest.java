@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
@@ -46,6 +48,17 @@ class DirectSocketTest {
 
     assertThat(buffers).noneMatch(ByteBuf::isReadable);
     assertThat(client.getInputStream().readNBytes(2)).containsExactly(1, 2);
+  }
+
+  @Test
+  void answerWithPartsOnTheHeapIsWrittenWithoutTheChannel() throws IOException {
+    CompositeByteBuf answer = ByteBufAllocator.DEFAULT.compositeDirectBuffer();
+    buffers.add(answer);
+    answer.addComponent(true, ByteBufAllocator.DEFAULT.directBuffer().writeByte(1));
+    answer.addComponent(true, Unpooled.wrappedBuffer(new byte[] {2, 3}));
+    new DirectSocket(socket).write(List.of(answer));
+    assertThat(answer.isReadable()).isFalse();
+    assertThat(client.getInputStream().readNBytes(3)).containsExactly(1, 2, 3);
   }
 
   @Test
