@@ -55,7 +55,7 @@ public final class Wal {
   private final WalFiles files;
   private final WalWriter writer;
   private final long salt;
-  private final Supplier<ByteBuffer> headers;
+  
   private final Runnable publish = this::publish;
   private final Deque<PendingSync> pendingSyncs = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
@@ -77,10 +77,7 @@ public final class Wal {
   public Wal(
       Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, long salt, Place start) {
     this.loop = loop;
-    this.headers =
-        loop.lanes()
-            .local(
-                () -> ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES));
+    
     while (watchers.size() <= loop.lanes().count()) {
       watchers.add(new ArrayList<>());
     }
@@ -115,9 +112,9 @@ public final class Wal {
 
   /** Returns the position of the entry's body. Lanes may append side by side. */
   public long append(long log, long commitIndex, Entry entry, long offset) {
-    ByteBuffer header = headers.get();
+    ByteBuffer header = ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
     int bodyBytes = EntryBody.length(entry);
-    WalRecord.Append.putPrefix(header.clear(), log, commitIndex, bodyBytes);
+    WalRecord.Append.putPrefix(header, log, commitIndex, bodyBytes);
     long position = memory.reserve(WalRecord.APPEND_PREFIX_BYTES + bodyBytes);
     memory.put(position, EntryBody.putHeader(header, entry, offset).flip());
     memory.put(position + header.limit(), entry.payload());
