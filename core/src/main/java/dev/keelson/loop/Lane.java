@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Lane {
   static final ThreadLocal<@Nullable Lane> CURRENT = new ThreadLocal<>();
 
-  private final int index;
+  private static final int PARTITIONS_PER_TASK = 4;
+
+private final int index;
   private final Runnable onQueued;
   private final Runnable drainAll;
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
@@ -22,7 +24,7 @@ public final class Lane {
   private final List<List<Runnable>> outboxes = new ArrayList<>();
 
   private final List<Runnable> handOvers = new ArrayList<>();
-  private final List<Runnable> serialTasks = new ArrayList<>();
+  private final List<Runnable> serialTasks = new ArrayList<>(); private int extraTasks;
 
   Lane(int index, int count, Runnable onQueued, Runnable drainAll) {
     this.index = index;
@@ -83,7 +85,10 @@ public final class Lane {
     }
   }
 
-  /** Runs {@code task} as serial code once this round has ended. Only for this lane's tasks. */
+  /** As {@link #post}, for a task that walks many partitions. It counts as several when threads are woken. Only for serial code. */
+public void postWalk(int partitions, Runnable task) { requireSerial(); post(task); extraTasks += partitions / PARTITIONS_PER_TASK; }
+
+/** Runs {@code task} as serial code once this round has ended. Only for this lane's tasks. */
   public void afterRound(Runnable task) {
     serialTasks.add(task);
   }
@@ -102,7 +107,7 @@ public final class Lane {
   }
 
   int queued() {
-    return queue.size();
+    return queue.isEmpty() ? 0 : queue.size() + extraTasks;
   }
 
   /** Runs the lane's part of a round, on whichever thread has taken it. */
@@ -119,7 +124,7 @@ public final class Lane {
 
   void endRound(List<Lane> lanes, ArrayDeque<Runnable> serial) {
     handOvers.forEach(Runnable::run);
-    handOvers.clear();
+    handOvers.clear(); extraTasks = 0;
     for (Lane other : lanes) {
       List<Runnable> outbox = outboxes.get(other.index);
       outbox.forEach(other.queue::addLast);

@@ -158,7 +158,7 @@ public final class ProduceService {
     if (!dueForTick.isEmpty()) {
       List<ProduceRouter> due = List.copyOf(dueForTick);
       dueForTick.clear();
-      lane.post(() -> due.forEach(router -> tickInLane(router, isCutOff)));
+      lane.postWalk(due.size(), () -> due.forEach(router -> tickInLane(router, isCutOff)));
     }
   }
 

@@ -223,7 +223,7 @@ public final class Wal {
     for (int i = 0; i < loop.lanes().count(); i++) {
       List<Watcher> logs = watchers.get(i);
       if (!logs.isEmpty()) {
-        loop.lanes().get(i).post(() -> advance(logs, position));
+        loop.lanes().get(i).postWalk(logs.size(), () -> advance(logs, position));
       }
     }
     advance(watchers.getLast(), position);
