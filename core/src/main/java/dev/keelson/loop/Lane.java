@@ -15,7 +15,7 @@ public final class Lane {
 
   private static final int PARTITIONS_PER_TASK = 4;
 
-private final int index;
+  private final int index;
   private final Runnable onQueued;
   private final Runnable drainAll;
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
@@ -24,7 +24,8 @@ private final int index;
   private final List<List<Runnable>> outboxes = new ArrayList<>();
 
   private final List<Runnable> handOvers = new ArrayList<>();
-  private final List<Runnable> serialTasks = new ArrayList<>(); private int extraTasks;
+  private final List<Runnable> serialTasks = new ArrayList<>();
+  private int extraTasks;
 
   Lane(int index, int count, Runnable onQueued, Runnable drainAll) {
     this.index = index;
@@ -85,10 +86,17 @@ private final int index;
     }
   }
 
-  /** As {@link #post}, for a task that walks many partitions. It counts as several when threads are woken. Only for serial code. */
-public void postWalk(int partitions, Runnable task) { requireSerial(); post(task); extraTasks += partitions / PARTITIONS_PER_TASK; }
+  /**
+   * As {@link #post}, for a task that walks many partitions. It counts as several when threads are
+   * woken. Only for serial code.
+   */
+  public void postWalk(int partitions, Runnable task) {
+    requireSerial();
+    post(task);
+    extraTasks += partitions / PARTITIONS_PER_TASK;
+  }
 
-/** Runs {@code task} as serial code once this round has ended. Only for this lane's tasks. */
+  /** Runs {@code task} as serial code once this round has ended. Only for this lane's tasks. */
   public void afterRound(Runnable task) {
     serialTasks.add(task);
   }
@@ -124,7 +132,8 @@ public void postWalk(int partitions, Runnable task) { requireSerial(); post(task
 
   void endRound(List<Lane> lanes, ArrayDeque<Runnable> serial) {
     handOvers.forEach(Runnable::run);
-    handOvers.clear(); extraTasks = 0;
+    handOvers.clear();
+    extraTasks = 0;
     for (Lane other : lanes) {
       List<Runnable> outbox = outboxes.get(other.index);
       outbox.forEach(other.queue::addLast);

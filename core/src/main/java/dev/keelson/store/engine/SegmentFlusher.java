@@ -41,18 +41,15 @@ final class SegmentFlusher {
   /** In a hurry steps are this much longer, so that less time goes in waiting for the loop. */
   private static final int HURRIED_STEP_FACTOR = 4;
 
-  /**
-   * One thread's part in a flush: a chain of steps, which ends when no log is left. It has nothing
-   * to do with the loop's lanes.
-   */
-  private final class Lane {
+  /** One thread's part in a flush: a chain of steps, which ends when no log is left. */
+  private final class Chain {
     final DiskWorkers.Worker worker;
     boolean active;
 
-    /** Made and used by the lane's thread alone. */
+    /** Made and used by the chain's thread alone. */
     private @Nullable ByteBuffer buffer;
 
-    Lane(DiskWorkers.Worker worker) {
+    Chain(DiskWorkers.Worker worker) {
       this.worker = worker;
     }
 
@@ -80,7 +77,7 @@ final class SegmentFlusher {
   private final Loop loop;
   private final StoreSettings settings;
   private final Disk disk;
-  private final List<Lane> lanes;
+  private final List<Chain> chains;
   private final Wal wal;
   private final StoreContents contents;
   private final SegmentFiles files;
@@ -107,7 +104,7 @@ final class SegmentFlusher {
     this.loop = loop;
     this.settings = settings;
     this.disk = disk;
-    this.lanes = workers.stream().map(Lane::new).toList();
+    this.chains = workers.stream().map(Chain::new).toList();
     this.wal = wal;
     this.contents = contents;
     this.space = space;
@@ -165,7 +162,7 @@ final class SegmentFlusher {
       targetPosition = wal.durable().position();
       left.addAll(contents.logs());
       outOfSpace = false;
-      space.refresh(() -> step(lanes.getFirst()));
+      space.refresh(() -> step(chains.getFirst()));
     }
   }
 
@@ -178,36 +175,36 @@ final class SegmentFlusher {
     return backlog() > 1.25 || roomBytes() < settings.memoryBytes() / 2 || checkpointer.isUrgent();
   }
 
-  private void step(Lane lane) {
-    lane.active = true;
+  private void step(Chain chain) {
+    chain.active = true;
     List<Write> writes = outOfSpace ? List.of() : planStep(isHurried() ? HURRIED_STEP_FACTOR : 1);
     outOfSpace |=
         !writes.isEmpty() && !space.claim(writes.stream().mapToLong(Write::diskBytes).sum());
     if (outOfSpace || (writes.isEmpty() && left.isEmpty())) {
-      end(lane);
+      end(chain);
     } else if (writes.isEmpty()) {
-      loop.schedule(0, () -> step(lane));
+      loop.schedule(0, () -> step(chain));
     } else {
       long nowMillis = contents.serviceMillis();
-      lane.worker.call(
-          () -> lane.write(writes, nowMillis), grown -> onWritten(lane, writes, grown));
-      addLaneIfBehind();
+      chain.worker.call(
+          () -> chain.write(writes, nowMillis), grown -> onWritten(chain, writes, grown));
+      addChainIfBehind();
     }
   }
 
-  /** The second lane joins at a backlog of 1.5, and another at each half beyond that. */
-  private void addLaneIfBehind() {
-    for (int i = 0; i < lanes.size() && i <= 2 * (backlog() - 1) && !left.isEmpty(); i++) {
-      if (!lanes.get(i).active) {
-        step(lanes.get(i));
+  /** The second chain joins at a backlog of 1.5, and another at each half beyond that. */
+  private void addChainIfBehind() {
+    for (int i = 0; i < chains.size() && i <= 2 * (backlog() - 1) && !left.isEmpty(); i++) {
+      if (!chains.get(i).active) {
+        step(chains.get(i));
         return;
       }
     }
   }
 
-  private void end(Lane lane) {
-    lane.active = false;
-    if (lanes.stream().anyMatch(other -> other.active)) {
+  private void end(Chain chain) {
+    chain.active = false;
+    if (chains.stream().anyMatch(other -> other.active)) {
       return;
     }
     left.clear();
@@ -222,7 +219,7 @@ final class SegmentFlusher {
     checkpointer.beginIfDue(this::finish, this::flushIfNeeded);
   }
 
-  /** A log is out of {@link #left} while it is being written, so no two lanes write one log. */
+  /** A log is out of {@link #left} while it is being written, so no two chains write one log. */
   private List<Write> planStep(int factor) {
     List<Write> writes = new ArrayList<>();
     long budgetBytes = (long) factor * CHUNKS_PER_STEP * settings.chunkBytes();
@@ -268,7 +265,7 @@ final class SegmentFlusher {
     return state.nextSegment(contents.takeSegmentSerial(), nowMillis);
   }
 
-  private void onWritten(Lane lane, List<Write> writes, List<Segment> grown) {
+  private void onWritten(Chain chain, List<Write> writes, List<Segment> grown) {
     for (int i = 0; i < writes.size(); i++) {
       Write write = writes.get(i);
       Segment segment = grown.get(i);
@@ -284,7 +281,7 @@ final class SegmentFlusher {
     }
     loop.schedule(
         isHurried() || left.isEmpty() ? 0 : settings.flushIntervalNanos() / PAUSES_PER_INTERVAL,
-        () -> step(lane));
+        () -> step(chain));
   }
 
   /**

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The write-ahead log as the loop sees it: records go in, and are durable some time later. */
@@ -55,7 +54,7 @@ public final class Wal {
   private final WalFiles files;
   private final WalWriter writer;
   private final long salt;
-  
+
   private final Runnable publish = this::publish;
   private final Deque<PendingSync> pendingSyncs = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
@@ -77,7 +76,7 @@ public final class Wal {
   public Wal(
       Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, long salt, Place start) {
     this.loop = loop;
-    
+
     while (watchers.size() <= loop.lanes().count()) {
       watchers.add(new ArrayList<>());
     }

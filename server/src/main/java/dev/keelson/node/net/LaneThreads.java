@@ -64,19 +64,34 @@ final class LaneThreads implements Lanes.Runner {
     unfinished.set(Long.bitCount(busyLanes));
     free.set(busyLanes);
     int first = Long.numberOfTrailingZeros(busyLanes);
-    int wanted = (int) (total * recentNanos / recentTasks / MIN_NANOS_PER_THREAD);
+    boolean helped = wakeFor(total * recentNanos / recentTasks, busyLanes & ~(1L << first));
+    // The estimate fails when tasks differ in size, so it is corrected by what the first lanes
+    // take.
+    long startNanos = System.nanoTime();
+    for (int done = 1; runOne(first); done++) {
+      long left = free.get();
+      helped =
+          helped
+              || wakeFor(
+                  (System.nanoTime() - startNanos) / (double) done * Long.bitCount(left), left);
+    }
+    toWake.set(0);
+    awaitOthers();
+    recentNanos += workedNanos.getAndSet(0) - recentNanos / 16;
+    recentTasks += total - recentTasks / 16;
+  }
+
+  /** Wakes the threads of as many of these lanes as that much work is worth. False if none. */
+  private boolean wakeFor(double workNanos, long candidates) {
     long helpers = 0;
-    for (long left = busyLanes & ~(1L << first); left != 0 && wanted > 1; wanted--) {
+    long left = candidates;
+    for (int wanted = (int) (workNanos / MIN_NANOS_PER_THREAD); left != 0 && wanted > 1; wanted--) {
       helpers |= Long.highestOneBit(left);
       left &= ~helpers;
     }
     toWake.set(helpers);
     wakeAnother();
-    work(first);
-    toWake.set(0);
-    awaitOthers();
-    recentNanos += workedNanos.getAndSet(0) - recentNanos / 16;
-    recentTasks += total - recentTasks / 16;
+    return helpers != 0;
   }
 
   /** The loop wakes one thread, and each that wakes wakes two more, so that they share the cost. */
@@ -106,7 +121,7 @@ final class LaneThreads implements Lanes.Runner {
       while (true) {
         wakeAnother();
         wakeAnother();
-        work(lane);
+        while (runOne(lane)) {}
         LockSupport.park();
       }
     } catch (Throwable failure) {
@@ -114,7 +129,8 @@ final class LaneThreads implements Lanes.Runner {
     }
   }
 
-  private void work(int ownLane) {
+  /** Takes a free lane and runs it. False if there was none. */
+  private boolean runOne(int ownLane) {
     for (long left; (left = free.get()) != 0; ) {
       int lane = (left & 1L << ownLane) != 0 ? ownLane : Long.numberOfTrailingZeros(left);
       if (free.compareAndSet(left, left & ~(1L << lane))) {
@@ -124,8 +140,10 @@ final class LaneThreads implements Lanes.Runner {
         if (unfinished.decrementAndGet() == 0 && loopIsParked) {
           LockSupport.unpark(loopThread);
         }
+        return true;
       }
     }
+    return false;
   }
 
   /** Spins only briefly, since the awaited thread may need this very core. */
