@@ -58,3 +58,6 @@ To choose the size of a response we used a consumer that replays the same data s
 
 Small responses stay in the consumer's cache but leave it waiting, and large ones do the opposite. At 2 MB a warm consumer is level with
 Kafka, within the noise. The old code was not measured with this consumer.
+
+A last run of the finished code, with three replays in a row of a freshly written topic, gave 458, 722 and 764 MB/s in `ConsumerPerformance`,
+and Kafka gave 1,206, 1,307 and 1,293. So the ratio is still about 0.6. The publishers' p99 during a replay was not measured again.
