@@ -17,7 +17,6 @@ public final class Lane {
 
   private final int index;
   private final Runnable onQueued;
-  private final Runnable drainAll;
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
 
   /** What this lane's tasks have posted to each other lane in the present round. */
@@ -27,10 +26,9 @@ public final class Lane {
   private final List<Runnable> serialTasks = new ArrayList<>();
   private int extraTasks;
 
-  Lane(int index, int count, Runnable onQueued, Runnable drainAll) {
+  Lane(int index, int count, Runnable onQueued) {
     this.index = index;
     this.onQueued = onQueued;
-    this.drainAll = drainAll;
     while (outboxes.size() < count) {
       outboxes.add(new ArrayList<>());
     }
@@ -107,11 +105,6 @@ public final class Lane {
    */
   public void handOver(Runnable task) {
     handOvers.add(task);
-  }
-
-  /** See {@link Lanes#drain}. */
-  public void drainAll() {
-    drainAll.run();
   }
 
   int queued() {

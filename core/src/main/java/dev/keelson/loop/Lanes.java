@@ -42,7 +42,7 @@ public final class Lanes {
     this.runner = runner;
     this.tasks = new int[count];
     while (lanes.size() < count) {
-      var lane = new Lane(lanes.size(), count, this::drainSoon, this::drain);
+      var lane = new Lane(lanes.size(), count, this::drainSoon);
       lanes.add(lane);
       bodies.add(lane::run);
     }
@@ -87,8 +87,6 @@ public final class Lanes {
       } else if (countTasks() > 0) {
         runner.run(bodies, tasks);
         lanes.forEach(lane -> lane.endRound(lanes, serial));
-      } else if (!whenEmpty.isEmpty()) {
-        whenEmpty.removeFirst().run();
       } else {
         return;
       }
@@ -119,6 +117,11 @@ public final class Lanes {
 
   private void drainAtCycleEnd() {
     drain();
+    // Not in drain(), whose caller may be a task that still needs what these let go of.
+    while (!stopped && !whenEmpty.isEmpty()) {
+      whenEmpty.removeFirst().run();
+      drain();
+    }
     drainDue = false;
   }
 }

@@ -109,7 +109,7 @@ public final class ProduceForwarder {
                     done.accept(reply.outcome, reply.leader);
                   }
                 });
-    Lane.serially(
+    Runnable call =
         () ->
             links
                 .rpc()
@@ -119,7 +119,12 @@ public final class ProduceForwarder {
                     request,
                     ProduceRouter.ANSWER_WITHIN_NANOS,
                     Reply::decode,
-                    onReply));
+                    onReply);
+    if (Lane.current() == null) {
+      call.run();
+    } else {
+      lane.handOver(call); // Before any serial task, which could forward a later publish.
+    }
   }
 
   private void receive(int from, Request request, Consumer<ByteBuffer> reply) {

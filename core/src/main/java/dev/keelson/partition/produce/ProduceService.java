@@ -31,8 +31,11 @@ public final class ProduceService {
   private final List<ProduceRouter> dueForTick = new ArrayList<>();
   private final ProduceForwarder.SentBack sentBack = new ProduceForwarder.SentBack();
 
-  /** Publishes that serial code has posted to the lane. The lane's own must not overtake them. */
-  private int postedSerially;
+  /**
+   * Publishes that serial code or the lane itself has posted. The lane's next must not overtake
+   * them.
+   */
+  private int queuedPublishes;
 
   /** {@code appenders} has one for each partition with a replica here, whether or not it leads. */
   public ProduceService(
@@ -67,18 +70,19 @@ public final class ProduceService {
   /** As {@link #publish}, from any lane. {@code done} may be called in this one. */
   public void publishInLane(long partitionId, ByteBuffer payload, Consumer<Outcome> done) {
     Lane from = Lane.current();
-    if (from == lane && postedSerially == 0) {
+    if (from == lane && queuedPublishes == 0) {
       publish(partitionId, payload, done);
       return;
     }
     int bytes = payload.remaining();
     budget.charge(bytes);
-    if (from == null) {
-      postedSerially++;
+    int counted = from == null || from == lane ? 1 : 0; // Other lanes may not touch the count.
+    if (counted > 0) {
+      queuedPublishes++;
     }
     lane.post(
         () -> {
-          postedSerially -= from == null ? 1 : 0;
+          queuedPublishes -= counted;
           budget.charge(-bytes);
           publish(partitionId, payload, done);
         });

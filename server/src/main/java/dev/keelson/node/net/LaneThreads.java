@@ -26,6 +26,7 @@ final class LaneThreads implements Lanes.Runner {
   private static final long SPIN_NANOS = Nanos.micros(20);
 
   private final Thread loopThread = Thread.currentThread();
+  private final long minNanosPerThread;
   private final Consumer<Throwable> onFailure;
   private final AtomicReferenceArray<@Nullable Thread> threads;
 
@@ -48,6 +49,11 @@ final class LaneThreads implements Lanes.Runner {
   private double recentTasks = 1;
 
   LaneThreads(int count, Consumer<Throwable> onFailure) {
+    this(count, MIN_NANOS_PER_THREAD, onFailure);
+  }
+
+  LaneThreads(int count, long minNanosPerThread, Consumer<Throwable> onFailure) {
+    this.minNanosPerThread = minNanosPerThread;
     this.threads = new AtomicReferenceArray<>(count);
     this.onFailure = onFailure;
   }
@@ -85,7 +91,7 @@ final class LaneThreads implements Lanes.Runner {
   private boolean wakeFor(double workNanos, long candidates) {
     long helpers = 0;
     long left = candidates;
-    for (int wanted = (int) (workNanos / MIN_NANOS_PER_THREAD); left != 0 && wanted > 1; wanted--) {
+    for (int wanted = (int) (workNanos / minNanosPerThread); left != 0 && wanted > 1; wanted--) {
       helpers |= Long.highestOneBit(left);
       left &= ~helpers;
     }

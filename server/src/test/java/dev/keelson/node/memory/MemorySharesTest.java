@@ -80,6 +80,8 @@ class MemorySharesTest {
     long kafkaAnswerBytes = memory.kafkaListenerBytes() * 3 / 2 + largestBytes;
     long httpAnswerBytes = memory.httpListenerBytes() * 3 / 2 + 2 * largestBytes;
     long linkBytes = 2 * Peers.MAX_QUEUED_BYTES;
+    // Each of eight lanes has a read buffer, and may keep one read more than the budget allows.
+    long laneBytes = 8 * 2 * (256 << 10);
 
     assertThat(
             memory.storeBytes()
@@ -87,7 +89,8 @@ class MemorySharesTest {
                 + kafkaAnswerBytes
                 + httpAnswerBytes
                 + memory.connectionBufferBytes()
-                + linkBytes)
+                + linkBytes
+                + laneBytes)
         .isLessThan(memory.heapBytes() * 9 / 8 + (256 << 20));
   }
 
