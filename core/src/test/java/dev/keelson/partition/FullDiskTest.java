@@ -41,6 +41,24 @@ class FullDiskTest {
     assertThat(producer.timings()).allMatch(timing -> timing.waitNanos() < millis(20));
   }
 
+  /** A disk that has recovered still counts as slow for some seconds. */
+  @Test
+  void fullLeaderHandsOffToAFollowerWhoseDiskWasSlowAMomentAgo() {
+    Simulation five = Simulation.ofNodes(5).withStream("scans").withStreams("other", 10);
+    SimNode leader = five.leaderOf("scans");
+    List<SimNode> followers = five.followersOf("scans");
+    followers.forEach(node -> node.disk().freeze());
+    five.await("slow disks", () -> followers.stream().allMatch(n -> fitnessOf(n) == Fitness.SLOW));
+    followers.forEach(node -> node.disk().thaw());
+
+    leader.disk().setCapacityBytes(leader.disk().usedBytes() + (1 << 20));
+    five.await("a full disk", () -> fitnessOf(leader) == Fitness.FULL);
+    five.runFor(seconds(1));
+
+    assertThat(followers).allMatch(node -> fitnessOf(node) == Fitness.SLOW);
+    assertThat(five.leaderOf("scans")).isIn(followers);
+  }
+
   @Test
   void fullClusterRefusesWritesServesReadsAndRecoversWhenATopicIsDeleted() {
     int saved = fillUp();

@@ -305,13 +305,14 @@ public final class LeaderBalancer {
 
   /**
    * A disk counts as slow for some seconds after it has recovered. It is still the better choice
-   * when this node is running out of memory to write into.
+   * when this node's disk is full, or when this node is running out of memory to write into.
    */
   private boolean isFitterThan(Fitness own, Progress follower) {
     Fitness theirs = fitnessOf(follower);
     DiskReport disk = links.diskOf(nodeOf(follower.member()));
     return theirs.canLead()
         || (own == Fitness.LEAVING && theirs != own)
+        || (own == Fitness.FULL && theirs == Fitness.SLOW && disk != null && isWell(disk))
         || (theirs == Fitness.SLOW
             && disk != null
             && links.health().isMemoryShort()
