@@ -58,6 +58,10 @@ public final class LeaderAppender {
   private final ArrayDeque<PendingProduce> inbox = new ArrayDeque<>(0);
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
   private final List<Parked> parked = new ArrayList<>(0);
+
+  /** When the first publish arrived that waits in the {@link ProduceRouter} for room here. */
+  private long routerWaitsSinceNanos = Long.MAX_VALUE;
+
   private long ledAtNanos;
   private long leaderKnownAtNanos;
   private boolean awaitingReadIndex;
@@ -99,6 +103,14 @@ public final class LeaderAppender {
     drainInbox();
   }
 
+  /**
+   * A publish waits in the {@link ProduceRouter} because this appender could not take it. When
+   * there is room, the queue with the older publish goes first, so that neither starves the other.
+   */
+  void keepTurnFor(PendingProduce publish) {
+    routerWaitsSinceNanos = publish.arrivedNanos;
+  }
+
   /** Something has changed that may let publishes move. */
   public void drain() {
     drainInbox();
@@ -111,7 +123,12 @@ public final class LeaderAppender {
       sendAllBack(leader);
     }
     while (!inbox.isEmpty() && canTake()) {
-      take(inbox.removeFirst());
+      if (routerWaitsSinceNanos < inbox.getFirst().arrivedNanos) {
+        routerWaitsSinceNanos = Long.MAX_VALUE;
+        listener.onMayTakeMore();
+      } else {
+        take(inbox.removeFirst());
+      }
     }
   }
 

@@ -268,6 +268,7 @@ final class ProduceRouter implements PendingProduce.Owner {
     }
     if (appender != null && leader == links.self()) {
       if (!appender.canTake()) {
+        appender.keepTurnFor(queue.getFirst());
         return false;
       }
       appender.take(queue.removeFirst());
