@@ -85,6 +85,23 @@ Both showed in a search of 100,000 seeds, and each has a story in `RestartWaitTe
 - **A crash that was taken for a remount** (four seeds). The log's two threads write under one lock, but a simulated job runs all at once and
   never waits for a lock. So a crash could keep the second job's write of `wal-end` and undo the first job's frames, which no real crash can
   do. The node rightly concluded that an older log had been put back, and waited 30 s. A job that overwrites another's write now waits for it.
+  This is only a part of the lock: the second job waits at `wal-end`, so its frames may still land before the first job's, which is harsher
+  than a real crash. And the rule holds for every file, so it would hide two jobs that overwrote the same place with no lock.
+
+## Three stalls in 100,000 seeds
+
+These seeds fail at d6bac0a. The first two causes are fixed, and the third is not.
+
+- **A full leader with followers that had been slow** (18676). Their disks had thawed, but counted as slow for some seconds more. A leader
+  handed off to such a follower only if its own writes were far slower, and a full disk is quick. So it led on, with no memory to write into.
+  A full leader now hands off to a slow follower whose disk is well at present (`FullDiskTest`).
+- **A leader's own clients starved** (68691). The leader was short of memory for seconds, and committed all the while. Whenever there was room
+  it took forwarded publishes first, and there were always more. Now the queue with the older publish goes first (`OverloadedLeaderTest`).
+- **A new partition that waits for a node that is down** (97889, not fixed). Node 3 was remounted, and the controller then had no leader for
+  12 s. Node 3 shared no partition with node 6, and had not heard it when it crashed. The new controller at once placed a partition on nodes
+  6, 3 and 7. A replica skips the restart wait only if it is newer than the controller's first reply to its process, and this one was not
+  known to be. So it waited for node 6, which is safe and lasts 30 s at most. The check expects a remounted node to have heard every node
+  that it could have reached for 3 s. Linking to every node during the wait should meet that, at the cost of those links; it has not been tried.
 
 ## Wrong guesses
 
