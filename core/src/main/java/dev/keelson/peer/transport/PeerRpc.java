@@ -58,7 +58,7 @@ public final class PeerRpc {
     this.loop = loop;
     this.table = table;
     this.dialer = dialer;
-    relays = new Relays(loop, table, dialer, this);
+    loop.lanes().afterEachRound(this::sendFrames); relays = new Relays(loop, table, dialer, this);
   }
 
   public <T> void receive(Service service, Function<ByteBuffer, T> decoder, Receiver<T> receiver) {
@@ -212,8 +212,9 @@ public final class PeerRpc {
   private void flush() {
     loop.lanes().drain();
     beforeFlush.run();
-    flushScheduled = false;
-    for (Peer peer : dueForFlush) {
+    flushScheduled = false; sendFrames(); }
+
+private void sendFrames() { for (Peer peer : dueForFlush) {
       peer.flush();
     }
     dueForFlush.clear();

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LaneThreads implements Lanes.Runner {
   /** Waking a thread costs about a tenth of this in CPU time, and a third of it in delay. */
   private static final long MIN_NANOS_PER_THREAD =
-      Long.getLong("keelson.minShare", Nanos.micros(200));
+      Long.getLong("keelson.minShare", Nanos.micros(300));
 
   private static final long SPIN_NANOS = Nanos.micros(20);
 
