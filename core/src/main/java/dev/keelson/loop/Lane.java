@@ -94,10 +94,19 @@ public final class Lane {
     extraTasks += partitions / PARTITIONS_PER_TASK;
   }
 
-  /** As {@link #post}, but never in the present round, so that it does not delay what that round sends. */
-public void postForNextRound(Runnable task) { if (current() == this) { outboxes.get(index).add(task); } else { post(task); } }
+  /**
+   * As {@link #post}, but never in the present round, so that it does not delay what that round
+   * sends.
+   */
+  public void postForNextRound(Runnable task) {
+    if (current() == this) {
+      outboxes.get(index).add(task);
+    } else {
+      post(task);
+    }
+  }
 
-/** Runs {@code task} as serial code once this round has ended. Only for this lane's tasks. */
+  /** Runs {@code task} as serial code once this round has ended. Only for this lane's tasks. */
   public void afterRound(Runnable task) {
     serialTasks.add(task);
   }

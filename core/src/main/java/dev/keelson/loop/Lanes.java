@@ -30,7 +30,8 @@ public final class Lanes {
   private final Runner runner;
   private final List<Lane> lanes = new ArrayList<>();
   private final List<Runnable> bodies = new ArrayList<>();
-  private final List<Runnable> afterEachRound = new ArrayList<>(); private final int[] tasks;
+  private final List<Runnable> afterEachRound = new ArrayList<>();
+  private final int[] tasks;
   private final ArrayDeque<Runnable> serial = new ArrayDeque<>();
   private final ArrayDeque<Runnable> whenEmpty = new ArrayDeque<>();
   private final Runnable drainAtCycleEnd = this::drainAtCycleEnd;
@@ -78,10 +79,15 @@ public final class Lanes {
     drainSoon();
   }
 
-  /** For sending and writing what a round has produced, before the serial tasks that it has left. {@code task} must call back into nothing. */
-public void afterEachRound(Runnable task) { afterEachRound.add(task); }
+  /**
+   * For sending and writing what a round has produced, before the serial tasks that it has left.
+   * {@code task} must call back into nothing.
+   */
+  public void afterEachRound(Runnable task) {
+    afterEachRound.add(task);
+  }
 
-/** Runs all that has been posted, now. It is for serial code that must come after that work. */
+  /** Runs all that has been posted, now. It is for serial code that must come after that work. */
   public void drain() {
     Lane.requireSerial();
     while (!stopped) {
@@ -89,7 +95,8 @@ public void afterEachRound(Runnable task) { afterEachRound.add(task); }
         serial.removeFirst().run();
       } else if (countTasks() > 0) {
         runner.run(bodies, tasks);
-        lanes.forEach(lane -> lane.endRound(lanes, serial)); afterEachRound.forEach(Runnable::run);
+        lanes.forEach(lane -> lane.endRound(lanes, serial));
+        afterEachRound.forEach(Runnable::run);
       } else {
         return;
       }

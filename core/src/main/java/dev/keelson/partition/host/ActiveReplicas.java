@@ -70,7 +70,7 @@ final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
   }
 
   /** How many ticks it takes for every awake replica to have a turn. At least 1. */
-  int ticksPerRound() {
+  int ticksPerRotation() {
     return 1 + Math.ceilDiv(queued.size(), MAX_PER_TICK);
   }
 

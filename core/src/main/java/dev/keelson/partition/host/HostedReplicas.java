@@ -249,8 +249,8 @@ final class HostedReplicas {
     return active.due().isEmpty();
   }
 
-  int ticksPerRound() {
-    return active.ticksPerRound();
+  int ticksPerRotation() {
+    return active.ticksPerRotation();
   }
 
   /**

@@ -143,7 +143,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     hearPeers();
     List<Replica> led = hosted.beginTick();
     eviction.tick(!hosted.isIdle());
-    balancer.tick(led, hosted.ticksPerRound());
+    balancer.tick(led, hosted.ticksPerRotation());
     conflicts.tick();
     budget.tick();
     cutOff = links.isInMinority() && all.stream().noneMatch(replica -> replica.raft().isLeader());

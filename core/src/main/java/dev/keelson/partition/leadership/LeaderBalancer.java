@@ -114,7 +114,7 @@ public final class LeaderBalancer {
    * Starts the hand-offs that are due. Each pauses one partition for a round trip, so they are
    * paced.
    */
-  public void tick(List<Replica> led, int ticksPerRound) {
+  public void tick(List<Replica> led, int ticksPerRotation) {
     handOffAfterNanos.values().removeIf(atNanos -> atNanos <= loop.nanos());
     Fitness own = links.health().fitness();
     if (own.canLead()) {
@@ -137,8 +137,8 @@ public final class LeaderBalancer {
     movable.sort(QUIETEST_FIRST);
     long allowance =
         own.canLead()
-            ? 1 + (long) movable.size() * ticksPerRound / WAITING_PER_HAND_BACK
-            : Math.ceilDiv((long) led.size() * ticksPerRound, ticksLeftToHandOff());
+            ? 1 + (long) movable.size() * ticksPerRotation / WAITING_PER_HAND_BACK
+            : Math.ceilDiv((long) led.size() * ticksPerRotation, ticksLeftToHandOff());
     allowance = Math.min(allowance, MAX_ELECTIONS_AT_ONCE);
     for (int i = 0; i < movable.size() && allowance > 0; i++) {
       allowance -= tryTransfer(movable.get(i), own) ? 1 : 0;

@@ -44,9 +44,9 @@ final class Bootstrap {
   private static final long SOLE_SEED_WAIT_NANOS = Nanos.seconds(3);
 
   /** The first seed that is tried may be on a dead machine, and would take seconds to time out. */
-private static final long SECOND_SEED_AFTER_NANOS = Nanos.millis(200);
+  private static final long SECOND_SEED_AFTER_NANOS = Nanos.millis(200);
 
-private final Loop loop;
+  private final Loop loop;
   private final BootstrapRpc bootstrapRpc;
   private final Store store;
   private final PeerSettings settings;
@@ -84,7 +84,10 @@ private final Loop loop;
    * cluster.
    */
   void start() {
-    if (founding == null) { waitOnASeed(); loop.schedule(SECOND_SEED_AFTER_NANOS, this::askSecondSeed); } else {
+    if (founding == null) {
+      waitOnASeed();
+      loop.schedule(SECOND_SEED_AFTER_NANOS, this::askSecondSeed);
+    } else {
       announce(founding);
       new SeedPoll().begin();
     }
@@ -162,11 +165,24 @@ private final Loop loop;
         });
   }
 
-  /** If that seed is the one to answer, it goes first, so that the node registers through it too. */
-private void askSecondSeed() { if (founding == null && seedOrder.size() > 1) { Address second = seedOrder.get(1);
- sendHello(second, ANY_MEMBER, answer -> { if (!durable && answer != null && answer.founding() != null) { Collections.rotate(seedOrder, -seedOrder.indexOf(second)); } }); } }
+  /**
+   * If that seed is the one to answer, it goes first, so that the node registers through it too.
+   */
+  private void askSecondSeed() {
+    if (founding == null && seedOrder.size() > 1) {
+      Address second = seedOrder.get(1);
+      sendHello(
+          second,
+          ANY_MEMBER,
+          answer -> {
+            if (!durable && answer != null && answer.founding() != null) {
+              Collections.rotate(seedOrder, -seedOrder.indexOf(second));
+            }
+          });
+    }
+  }
 
-private void pollSeedsIfEmpty() {
+  private void pollSeedsIfEmpty() {
     if (founding == null && !proposing) {
       new SeedPoll().begin();
     }

@@ -17,7 +17,7 @@ final class FrameBuilder {
 
   private static final int MESSAGE_HEADER_BYTES = 10;
   private static final int FIRST_CAPACITY = 256;
-  private static final int RETAINED_CAPACITY = 1 << 20;
+  static final int RETAINED_CAPACITY = 1 << 20;
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final List<Service> SERVICES = List.of(Service.values());
 
@@ -49,6 +49,17 @@ final class FrameBuilder {
 
   private ByteBuffer buffer = ByteBuffer.allocate(FIRST_CAPACITY).position(FRAME_HEADER_BYTES);
 
+  private final int retainedBytes;
+
+  FrameBuilder() {
+    this(RETAINED_CAPACITY);
+  }
+
+  /** A buffer that has grown beyond {@code retainedBytes} is given up after use. */
+  FrameBuilder(int retainedBytes) {
+    this.retainedBytes = retainedBytes;
+  }
+
   /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
   ByteBuffer add(Kind kind, Service service, int call, int length) {
     makeRoom(MESSAGE_HEADER_BYTES + length);
@@ -70,7 +81,7 @@ final class FrameBuilder {
   }
 
   void clear() {
-    if (buffer.capacity() > RETAINED_CAPACITY) {
+    if (buffer.capacity() > retainedBytes) {
       buffer = ByteBuffer.allocate(FIRST_CAPACITY);
     }
     buffer.clear().position(FRAME_HEADER_BYTES);

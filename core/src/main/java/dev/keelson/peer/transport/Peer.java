@@ -41,7 +41,8 @@ final class Peer {
     this.loop = loop;
     this.node = node;
     fromLanes = new FrameBuilder[loop.lanes().count()];
-    Arrays.setAll(fromLanes, _ -> new FrameBuilder());
+    Arrays.setAll(
+        fromLanes, _ -> new FrameBuilder(FrameBuilder.RETAINED_CAPACITY / fromLanes.length));
     redialBackoff = new Backoff(loop, FIRST_REDIAL_NANOS, MAX_REDIAL_NANOS);
   }
 

@@ -58,7 +58,8 @@ public final class PeerRpc {
     this.loop = loop;
     this.table = table;
     this.dialer = dialer;
-    loop.lanes().afterEachRound(this::sendFrames); relays = new Relays(loop, table, dialer, this);
+    loop.lanes().afterEachRound(this::sendFrames);
+    relays = new Relays(loop, table, dialer, this);
   }
 
   public <T> void receive(Service service, Function<ByteBuffer, T> decoder, Receiver<T> receiver) {
@@ -212,9 +213,12 @@ public final class PeerRpc {
   private void flush() {
     loop.lanes().drain();
     beforeFlush.run();
-    flushScheduled = false; sendFrames(); }
+    flushScheduled = false;
+    sendFrames();
+  }
 
-private void sendFrames() { for (Peer peer : dueForFlush) {
+  private void sendFrames() {
+    for (Peer peer : dueForFlush) {
       peer.flush();
     }
     dueForFlush.clear();

@@ -75,7 +75,8 @@ public final class Wal {
   /** The log goes on at {@code start}, and marks its frames with {@code salt}. */
   public Wal(
       Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, long salt, Place start) {
-    this.loop = loop; loop.lanes().afterEachRound(publish);
+    this.loop = loop;
+    loop.lanes().afterEachRound(publish);
 
     while (watchers.size() <= loop.lanes().count()) {
       watchers.add(new ArrayList<>());

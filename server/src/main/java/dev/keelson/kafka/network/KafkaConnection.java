@@ -139,7 +139,12 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   private void post(Runnable task) {
     if (lane == null) {
       loop.atCycleEnd(task);
-    } else { lane.postForNextRound(task); } } /** Runs {@code task} where it may touch this connection: now, if the caller's lane may. */
+    } else {
+      lane.postForNextRound(task);
+    }
+  }
+
+  /** Runs {@code task} where it may touch this connection: now, if the caller's lane may. */
   void execute(Runnable task) {
     Lane current = Lane.current();
     if (current == null || current == lane) {

@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
  * then any lane that is still free. So the loop never waits for a thread that has yet to wake up.
  */
 final class LaneThreads implements Lanes.Runner {
-  /** Waking a thread costs about a tenth of this in CPU time, and a third of it in delay. */
+  /**
+   * Waking a thread costs CPU time and delay, so each must have this much to do. Tests lower it.
+   */
   private static final long MIN_NANOS_PER_THREAD =
-      Long.getLong("keelson.minShare", Nanos.micros(300));
+      Long.getLong("keelson.laneShareNanos", Nanos.micros(300));
 
   private static final long SPIN_NANOS = Nanos.micros(20);
 

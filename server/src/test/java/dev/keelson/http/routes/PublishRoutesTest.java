@@ -172,11 +172,17 @@ class PublishRoutesTest {
     cluster.nodes().forEach(node -> node.disk().setCapacityBytes(8 << 20));
     int sequence = 0;
     ReceivedResponse last = scan(device, sequence, "a");
-// A checkpoint can give some room back, so the disks are filled until they stay full.
-do { while (last.status() == 200) { sequence++; last = scan(device, sequence, "x".repeat(8000)); }
- assertThat(last.status()).isEqualTo(507); cluster.runFor(seconds(2));
- last = scan(device, sequence, "x".repeat(8000)); } while (last.status() == 200);
-assertThat(last.status()).isEqualTo(507);
+    // A checkpoint can give some room back, so the disks are filled until they stay full.
+    do {
+      while (last.status() == 200) {
+        sequence++;
+        last = scan(device, sequence, "x".repeat(8000));
+      }
+      assertThat(last.status()).isEqualTo(507);
+      cluster.runFor(seconds(2));
+      last = scan(device, sequence, "x".repeat(8000));
+    } while (last.status() == 200);
+    assertThat(last.status()).isEqualTo(507);
     ReceivedResponse status = device.get("/v1/status");
     assertThat(status.text("/health")).isEqualTo("unavailable");
     assertThat(status.text("/reason")).contains("no room for messages", "full disk");
