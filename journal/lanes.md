@@ -48,6 +48,12 @@ Single runs with no fault, `--memory 1500m` and the old fetch path:
 
 So lanes buy rate with CPU: **a message costs nearly twice as much on eight threads as on one.** They also cost a light load something.
 With stock clients at 17,500 a second the p99 was 8.0, 8.2 and 7.8 ms, against 7.2, 7.0 and 7.0.
+Sending a round's frames before answering clients, and asking 300 µs of work for each thread instead of 200, did not mend that: 8.1 ms.
+With threads never woken it was 7.8 ms, and with one lane 7.6 (one short run each), so about half of the loss is not the threads'. The rest is not found yet.
+
+Two other loads, one run each at 65fe2d6. Eight batching Java producers wrote 773,000 messages a second, at 95,000 a CPU-second, and a consumer
+replayed them at 1,198 MB/s. Stock clients that each write to 300 partitions at 60,000 a second had a p99 of 239 ms, and 1 s with a slow disk.
+The machine was short of CPU in that run, and it has not been profiled.
 
 ## The bottlenecks, in the order found
 
