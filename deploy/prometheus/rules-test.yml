@@ -191,3 +191,35 @@ tests:
         eval_time: 0m
         exp_samples:
           - {labels: 'group_stream:keelson_consumer_lag:sum{job="keelson", group="dispatch", stream="scans"}', value: 30}
+
+  - name: a certificate is a ticket for its last 30 days and a page for its last 3, until it is renewed
+    interval: 1m
+    input_series:
+      # The test's clock starts at 0. These expire 30 days and 3 days after its tenth minute.
+      - {series: 'keelson_certificate_expiry_timestamp_seconds{job="keelson", instance="n1"}', values: 2592600x20 71000000x10}
+      - {series: 'keelson_certificate_expiry_timestamp_seconds{job="keelson", instance="n2"}', values: 259800x20 71000000x10}
+      - {series: 'keelson_certificate_expiry_timestamp_seconds{job="keelson", instance="insecure"}', values: Inf Inf Inf Inf Inf Inf}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KeelsonCertificateExpiresSoon", severity="ticket"}', value: 1}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeelsonCertificateExpiresSoon", severity="ticket"}', value: 2}
+          - {labels: '{alertname="KeelsonCertificateIsAboutToExpire", severity="page"}', value: 1}
+      - expr: *firing
+        eval_time: 25m
+        exp_samples: []
+
+  - name: certificates that stay refused are a ticket, and a slow copy is not
+    interval: 1m
+    input_series:
+      - {series: 'keelson_certificate_reload_refused{job="keelson", instance="n1"}', values: 0 1x10}
+      - {series: 'keelson_certificate_reload_refused{job="keelson", instance="n2"}', values: 0x8 1 1 0}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="KeelsonRefusedNewCertificates", severity="ticket"}', value: 1}

@@ -128,6 +128,22 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} ignored a leader that differs on a committed entry. See its log."
+      - alert: KeelsonCertificateExpiresSoon
+        expr: keelson_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Renew it with `keelson secure`."
+      - alert: KeelsonCertificateIsAboutToExpire
+        expr: keelson_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "Within three days, no client or node will be able to connect to {{ $labels.instance }}. Renew its certificate."
+      - alert: KeelsonRefusedNewCertificates
+        expr: keelson_certificate_reload_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the files in its --security folder, and would not start again. See its log."
       - alert: KeelsonBufferIsFull
         expr: keelson_buffer_used_bytes / keelson_buffer_capacity_bytes > 0.9
         for: 5m

@@ -28,6 +28,7 @@ public final class NodeMetrics {
     disk(metrics, monitor);
     partitions(metrics, monitor);
     racks(metrics, monitor);
+    certificate(metrics, monitor);
     events(metrics, monitor.timeline());
   }
 
@@ -103,6 +104,23 @@ public final class NodeMetrics {
         "Saved entries of partitions led here that are not yet durable on a follower.",
         "follower",
         () -> monitor.status().lagByFollower());
+  }
+
+  private static void certificate(Metrics metrics, NodeMonitor monitor) {
+    metrics.gauge(
+        "certificate_expiry_timestamp_seconds",
+        "When the certificate in use, or its authority's, expires. Infinite without --security.",
+        () -> {
+          var certificate = monitor.status().certificate();
+          return certificate == null ? Double.POSITIVE_INFINITY : certificate.expiryMillis() / 1e3;
+        });
+    metrics.gauge(
+        "certificate_reload_refused",
+        "1 while the --security folder holds certificates that this node cannot use.",
+        () -> {
+          var certificate = monitor.status().certificate();
+          return certificate != null && certificate.reloadRefused() ? 1 : 0;
+        });
   }
 
   private static void racks(Metrics metrics, NodeMonitor monitor) {

@@ -20,6 +20,7 @@ import dev.keelson.node.net.ConnectionBudget;
 import dev.keelson.node.net.EventLoop;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.security.Accounts;
+import dev.keelson.security.CertificateWatcher;
 import dev.keelson.security.Passwords;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.store.Store;
@@ -38,6 +39,7 @@ final class Listeners {
   private final HttpListener http;
   private final Metrics metrics = new Metrics();
   private final HttpAuthorizer authorizer;
+  private final NodeMonitor monitor;
 
   /** {@code accounts} is null on a node that asks nobody to sign in. */
   Listeners(
@@ -87,7 +89,7 @@ final class Listeners {
           new PasswordAuthorizer(
               accounts, new Passwords(accounts, threads("keelson-hash-", 1), loop));
     }
-    var monitor =
+    monitor =
         new NodeMonitor(loop, store, core.partitions(), core.replicaManager(), core.cluster());
     var parts =
         new HttpListener.Parts(
@@ -174,6 +176,10 @@ final class Listeners {
         "connections_evicted_total",
         "Connections that were closed because their budget of memory was full.",
         () -> budgets.values().stream().mapToLong(ConnectionBudget::evictions).sum());
+  }
+
+  void reportOn(CertificateWatcher certificates) {
+    monitor.reportOn(certificates);
   }
 
   void redirectClients() {

@@ -20,7 +20,6 @@ import dev.keelson.store.disk.FaultyDisk;
 import dev.keelson.store.disk.FileDisk;
 import dev.keelson.store.engine.DiskStore;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -34,7 +33,6 @@ public final class Server {
   private static final int MAX_LANES = 8;
   private static final long READY_POLL_NANOS = Nanos.millis(10);
   private static final long USUAL_START_NANOS = Nanos.seconds(15);
-  private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
 
   /**
    * A stall that is a little longer makes peers take the node for dead. Logging it lets an operator
@@ -57,7 +55,7 @@ public final class Server {
         settings.security() == null
             ? null
             : NodeSecrets.read(settings.security(), clientHosts, Instant.now());
-    Wire wire = secrets == null ? new Wire.Plain() : new Wire.Encrypted(secrets.tls());
+    Wire wire = secrets == null ? new Wire.Plain() : new Wire.Encrypted(secrets::tls);
     loop = new EventLoop(Server::crash, laneCount());
 
     Disk disk = FileDisk.lock(settings.data());
@@ -99,7 +97,8 @@ public final class Server {
     controlledShutdown =
         new ControlledShutdown(loop, core.replicaManager(), ports, listeners, network, store);
     if (secrets != null) {
-      watchExpiry(secrets.expiry());
+      listeners.reportOn(secrets.certificates());
+      secrets.certificates().start(() -> loop.execute(network::reauthenticatePeers));
     }
   }
 
@@ -155,13 +154,6 @@ public final class Server {
           settings.id(),
           settings.seeds());
     }
-  }
-
-  private void watchExpiry(Instant expiry) {
-    if (Instant.ofEpochMilli(loop.wallMillis()).plus(EXPIRY_NOTICE).isAfter(expiry)) {
-      LOG.warn("This node's certificate ends at {}. Renew it with `keelson secure`.", expiry);
-    }
-    loop.schedule(Duration.ofDays(1).toNanos(), () -> watchExpiry(expiry));
   }
 
   /**

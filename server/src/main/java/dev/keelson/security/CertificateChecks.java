@@ -14,8 +14,8 @@ import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node checks of its own certificate before it starts. With a bad one it would be refused by
- * its peers, which cannot say why, or worse, lead partitions that no client could then reach.
+ * What a node checks of its own certificate before it uses it. With a bad one it would be refused
+ * by its peers, which cannot say why, or worse, lead partitions that no client could then reach.
  */
 final class CertificateChecks {
   /** What is wrong, and what to do about it. */

@@ -65,8 +65,13 @@ public final class Tls {
   }
 
   static X509TrustManager trustIn(Path authorityFile) throws GeneralSecurityException, IOException {
+    return trustIn(Pem.certificates(authorityFile));
+  }
+
+  static X509TrustManager trustIn(List<X509Certificate> authorities)
+      throws GeneralSecurityException, IOException {
     KeyStore store = emptyStore();
-    for (X509Certificate certificate : Pem.certificates(authorityFile)) {
+    for (X509Certificate certificate : authorities) {
       store.setCertificateEntry("authority" + store.size(), certificate);
     }
     var factory = TrustManagerFactory.getInstance("PKIX");

@@ -85,7 +85,8 @@ public record ClusterStatus(
       int follows,
       long lagEntries,
       NodeStatus.@Nullable Disk disk,
-      @Nullable Traffic traffic) {}
+      @Nullable Traffic traffic,
+      NodeStatus.@Nullable Certificate certificate) {}
 
   /** The node that gathers the status. {@code whyNotReady} is null if that node is ready. */
   record AskedNode(int node, @Nullable String whyNotReady, boolean faults) {}
@@ -216,7 +217,8 @@ public record ClusterStatus(
         status == null ? 0 : status.follows(),
         lagEntries,
         status == null ? null : status.disk(),
-        status == null ? null : status.traffic());
+        status == null ? null : status.traffic(),
+        status == null ? null : status.certificate());
   }
 
   private static long sum(Map<Integer, NodeStatus> heard, ToLongFunction<NodeStatus> figure) {

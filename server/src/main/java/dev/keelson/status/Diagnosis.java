@@ -5,9 +5,11 @@ import static dev.keelson.status.Words.count;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.security.CertificateWatcher;
 import dev.keelson.status.ClusterStatus.Health;
 import dev.keelson.status.ClusterStatus.NodeView;
 import dev.keelson.status.ClusterStatus.PartitionCounts;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -21,6 +23,7 @@ final class Diagnosis {
   private static final double SLOW_MILLIS = 250;
 
   private static final int MAX_DIVERGENCES = 3;
+  private static final Duration URGENT_EXPIRY = Duration.ofDays(7);
 
   private final List<NodeView> nodes;
   private final List<Event> events;
@@ -79,6 +82,7 @@ final class Diagnosis {
     findAwaitedDisks(partitions.slowed(), awaitedDisks);
     findRacks(racks);
     findSlowDisks();
+    findCertificates();
     findNodes(
         Health.HEALTHY,
         node -> !node.up() && node.replicas() == 0,
@@ -163,6 +167,36 @@ final class Diagnosis {
       Health effect = 2 * slow.size() >= nodes.size() ? Health.DEGRADED : Health.HEALTHY;
       find(effect, who + " have slow disks, up to " + worst + " a sync");
     }
+  }
+
+  /** An expired certificate ends no connection, but no new one can be made to its node. */
+  private void findCertificates() {
+    long urgentMillis = URGENT_EXPIRY.toMillis();
+    long noticeMillis = CertificateWatcher.EXPIRY_NOTICE.toMillis();
+    findNodes(
+        Health.DEGRADED,
+        hasCertificate(c -> c.leftMillis() <= 0),
+        "has an expired certificate",
+        "have expired certificates");
+    findNodes(
+        Health.DEGRADED,
+        hasCertificate(c -> c.leftMillis() > 0 && c.leftMillis() <= urgentMillis),
+        "has a certificate that expires within a week",
+        "have certificates that expire within a week");
+    findNodes(
+        Health.HEALTHY,
+        hasCertificate(c -> c.leftMillis() > urgentMillis && c.leftMillis() <= noticeMillis),
+        "has a certificate that expires within 30 days",
+        "have certificates that expire within 30 days");
+    findNodes(
+        Health.HEALTHY,
+        hasCertificate(NodeStatus.Certificate::reloadRefused),
+        "has refused new certificates, and its log says why",
+        "have refused new certificates, and their logs say why");
+  }
+
+  private static Predicate<NodeView> hasCertificate(Predicate<NodeStatus.Certificate> test) {
+    return node -> node.certificate() != null && test.test(node.certificate());
   }
 
   private void findHandOff(NodeView node) {

@@ -14,6 +14,7 @@ import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.security.CertificateWatcher;
 import dev.keelson.store.Store;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -65,6 +66,7 @@ public final class NodeMonitor {
   private List<ReplicaStatus> replicas = List.of();
   private @Nullable NodeReport report;
   private long staleAtNanos;
+  private @Nullable CertificateWatcher certificates;
 
   public NodeMonitor(
       Loop loop,
@@ -88,6 +90,11 @@ public final class NodeMonitor {
   /** The Kafka and HTTP listeners report the outcome of each published batch here. */
   public void published(Outcome outcome, int messages, int bytes, long latencyNanos) {
     publishes.record(outcome, messages, bytes, latencyNanos);
+  }
+
+  /** Adds a secured node's certificate to its status. */
+  public void reportOn(CertificateWatcher certificates) {
+    this.certificates = certificates;
   }
 
   public NodeStatus status() {
@@ -320,7 +327,17 @@ public final class NodeMonitor {
         leadsController,
         lag,
         publishes.traffic(),
-        timeline.events(loop.nanos()));
+        timeline.events(loop.nanos()),
+        certificate());
+  }
+
+  private NodeStatus.@Nullable Certificate certificate() {
+    if (certificates == null) {
+      return null;
+    }
+    long expiryMillis = certificates.expiry().toEpochMilli();
+    return new NodeStatus.Certificate(
+        expiryMillis, expiryMillis - loop.wallMillis(), certificates.isRefusing());
   }
 
   private NodeStatus.Disk disk() {

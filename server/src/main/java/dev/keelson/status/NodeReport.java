@@ -21,7 +21,7 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     WaitingPartitions waiting = status.waiting();
     int nodeBytes = 12 * status.lagByFollower().size() + 4 * waiting.slowNodes().size();
     byte[] finding = divergence.getBytes(US_ASCII);
-    var out = ByteBuffer.allocate(2 + finding.length + 272 + nodeBytes + eventBytes);
+    var out = ByteBuffer.allocate(2 + finding.length + 290 + nodeBytes + eventBytes);
     NodeStatus.Disk disk = status.disk();
     out.putInt(status.node()).put((byte) disk.fitness().ordinal());
     out.putDouble(disk.latencyMillis()).putDouble(disk.pendingMillis()).putLong(disk.freeBytes());
@@ -42,6 +42,12 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
       out.put((byte) event.kind().length()).put(event.kind().getBytes(US_ASCII));
       out.putInt(event.other()).putInt(event.count());
       out.putLong(event.ageMillis()).putLong(event.durationMillis());
+    }
+    NodeStatus.Certificate certificate = status.certificate();
+    out.put((byte) (certificate == null ? 0 : 1));
+    if (certificate != null) {
+      out.putLong(certificate.expiryMillis()).putLong(certificate.leftMillis());
+      out.put((byte) (certificate.reloadRefused() ? 1 : 0));
     }
     return out.putChar((char) finding.length).put(finding).flip();
   }
@@ -73,6 +79,10 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
       String kind = new String(name, US_ASCII);
       events.add(new Event(kind, node, in.getInt(), in.getInt(), in.getLong(), in.getLong()));
     }
+    NodeStatus.Certificate certificate =
+        in.get() == 0
+            ? null
+            : new NodeStatus.Certificate(in.getLong(), in.getLong(), in.get() != 0);
     var finding = new byte[in.getChar()];
     in.get(finding);
     return new NodeReport(
@@ -87,7 +97,8 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
             leadsController,
             lag,
             traffic,
-            events),
+            events,
+            certificate),
         latencies,
         new String(finding, US_ASCII));
   }

@@ -4,6 +4,7 @@ import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node reports about itself: the body of {@code GET /v1/node}. The controller's partition is
@@ -27,7 +28,17 @@ public record NodeStatus(
     boolean leadsController,
     SortedMap<Integer, Long> lagByFollower,
     Traffic traffic,
-    List<Event> events) {
+    List<Event> events,
+    @Nullable Certificate certificate) {
+
+  /**
+   * The certificate that a secured node is using.
+   *
+   * @param expiryMillis since 1970
+   * @param leftMillis the time until then, by the node's own clock
+   * @param reloadRefused whether the node's folder has newer files that it cannot use
+   */
+  public record Certificate(long expiryMillis, long leftMillis, boolean reloadRefused) {}
 
   /**
    * A node's disk.

@@ -7,7 +7,10 @@ import dev.keelson.status.ClusterStatus;
 import dev.keelson.status.Traffic;
 import dev.keelson.status.Words;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,13 +32,23 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     JsonNode answer = api.client().get("/v1/status");
     ClusterStatus status = ApiClient.as(ClusterStatus.class, answer);
-    api.print(answer, describe(status) + adviceOn(status));
+    api.print(answer, describe(status) + firstExpiry(status) + adviceOn(status));
     return switch (status.health()) {
       case HEALTHY -> 0;
       case UNKNOWN -> 1;
       case DEGRADED -> 3;
       case UNAVAILABLE -> 4;
     };
+  }
+
+  private static String firstExpiry(ClusterStatus status) {
+    return status.nodes().stream()
+        .map(ClusterStatus.NodeView::certificate)
+        .filter(Objects::nonNull)
+        .map(certificate -> Instant.ofEpochMilli(certificate.expiryMillis()))
+        .min(Comparator.naturalOrder())
+        .map(expiry -> "\n  TLS        the first certificate to expire does so at " + expiry)
+        .orElse("");
   }
 
   /** Only the operator can know whether a node that is down will return. */

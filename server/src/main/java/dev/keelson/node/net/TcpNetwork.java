@@ -7,6 +7,7 @@ import dev.keelson.peer.Network;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -109,6 +110,18 @@ public final class TcpNetwork implements Network {
   public void close() {
     closed = true;
     List.copyOf(channels).forEach(Channel::close);
+  }
+
+  /**
+   * Resets every TLS connection, so that each peer must show its certificate again. A peer whose
+   * authority is no longer trusted would otherwise keep its link for ever.
+   */
+  public void reauthenticatePeers() {
+    LOG.info("An authority is no longer trusted, so every link to a peer is made again");
+    channels.stream()
+        .filter(channel -> channel.pipeline().get(SslHandler.class) != null)
+        .toList()
+        .forEach(Wire::abort);
   }
 
   private void connect(Channel channel, Address address) {

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Whether a node's connections are in the clear or under TLS, and how each kind is set up. */
 public sealed interface Wire {
@@ -48,26 +49,26 @@ public sealed interface Wire {
    * crowd of clients. A connection has one task at a time, so {@link AcceptThrottle} and {@link
    * UnauthenticatedConnections} bound the queues.
    */
-  record Encrypted(Tls tls, ThreadPoolExecutor forClients, ThreadPoolExecutor forPeers)
+  record Encrypted(Supplier<Tls> tls, ThreadPoolExecutor forClients, ThreadPoolExecutor forPeers)
       implements Wire {
 
-    public Encrypted(Tls tls) {
+    public Encrypted(Supplier<Tls> tls) {
       this(tls, threads("keelson-tls-", 2), threads("keelson-peer-tls-", 1));
     }
 
     @Override
     public void acceptClient(Channel channel, ConnectionBudget.Account account) {
-      MeteredTls.install(channel, tls.acceptClient(), forClients, account);
+      MeteredTls.install(channel, tls.get().acceptClient(), forClients, account);
     }
 
     @Override
     public void acceptPeer(Channel channel, ConnectionBudget.Account account) {
-      MeteredTls.install(channel, tls.acceptPeer(), forPeers, account);
+      MeteredTls.install(channel, tls.get().acceptPeer(), forPeers, account);
     }
 
     @Override
     public void dialPeer(Channel channel) {
-      var handler = new SslHandler(tls.dialPeer(), forPeers);
+      var handler = new SslHandler(tls.get().dialPeer(), forPeers);
       // The peer links have a timeout of their own.
       handler.setHandshakeTimeoutMillis(0);
       channel.pipeline().addLast(handler);

@@ -597,6 +597,13 @@ components:
         leadsController: {type: boolean}
         lagByFollower: {type: object, additionalProperties: {type: integer}}
         traffic: {$ref: "#/components/schemas/Traffic"}
+        certificate: &certificate
+          type: [object, "null"]
+          description: The certificate in use. Null without `--security`.
+          properties:
+            expiryMillis: {type: integer, description: Since 1970.}
+            leftMillis: {type: integer}
+            reloadRefused: {type: boolean, description: Whether the node's folder has newer files that it cannot use.}
         events: &events {type: array, items: {$ref: "#/components/schemas/Event"}}
     ClusterStatus:
       type: object
@@ -633,4 +640,5 @@ components:
               lagEntries: {type: integer}
               disk: {oneOf: [{$ref: "#/components/schemas/Disk"}, {type: "null"}]}
               traffic: {oneOf: [{$ref: "#/components/schemas/Traffic"}, {type: "null"}]}
+              certificate: *certificate
         events: *events

@@ -1,0 +1,55 @@
+package dev.keelson.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.placement.Racks;
+import dev.keelson.partition.WaitingPartitions;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CertificateStatusTest {
+  @ParameterizedTest
+  @CsvSource({
+    "31, false, HEALTHY, all is well",
+    "30, false, HEALTHY, node 1 has a certificate that expires within 30 days",
+    "7, false, DEGRADED, node 1 has a certificate that expires within a week",
+    "-1, false, DEGRADED, node 1 has an expired certificate",
+    "400, true, HEALTHY, node 1 has refused new certificates"
+  })
+  void theStatusSaysWhatToExpect(
+      int daysLeft, boolean refused, ClusterStatus.Health health, String reason) {
+    var certificate = new NodeStatus.Certificate(1, Duration.ofDays(daysLeft).toMillis(), refused);
+    var latencies = new DurationHistogram();
+    var node =
+        new NodeStatus(
+            1,
+            new NodeStatus.Disk(Fitness.FIT, 2, 0, 1L << 40),
+            0,
+            0,
+            0,
+            0,
+            new WaitingPartitions(0, 0, List.of(), 0),
+            true,
+            new TreeMap<>(),
+            Traffic.of(0, 0, 0, latencies),
+            List.of(),
+            certificate);
+
+    ClusterStatus status =
+        ClusterStatus.of(
+            new ClusterStatus.AskedNode(1, null, false),
+            List.of(new NodeSummary(1, "", Node.State.ACTIVE, true, 1, "", "")),
+            List.of(),
+            RackAudit.of(new Racks(List.of()), List.of()),
+            List.of(NodeReport.decode(new NodeReport(node, latencies, "").encode())));
+
+    assertThat(status.health()).isEqualTo(health);
+    assertThat(status.reason()).contains(reason);
+    assertThat(status.nodes().getFirst().certificate()).isEqualTo(certificate);
+  }
+}
