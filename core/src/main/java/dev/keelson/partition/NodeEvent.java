@@ -14,8 +14,10 @@ public record NodeEvent(Kind kind, long partitionId, int node) {
     HANDED_OFF,
     /** This node gave the partition back to {@code node}, its preferred leader. */
     HANDED_BACK,
-    /** This node gave the partition to {@code node} because it is stopping or losing its slot. */
+    /** This node gave the partition to {@code node} because it is stopping. */
     HANDED_OVER,
+    /** This node gave the partition to {@code node} because its replica is moving elsewhere. */
+    REASSIGNED,
     /** This node stopped leading because it could not reach a majority. */
     LOST_QUORUM,
     /** The follower on {@code node} is catching up from this node's disk. */

@@ -1,6 +1,7 @@
 package dev.keelson.partition;
 
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,14 @@ public interface Partitions {
 
   /** Reads at the leader, wherever it is. At the partition's end, waits a while for a message. */
   void read(long partitionId, long offset, int maxBytes, long waitNanos, Consumer<ReadResult> done);
+
+  /**
+   * Asks the leader, wherever it is, where to begin reading for the first message with a timestamp
+   * of {@code timeMillis} or later. The answer is the start of that message's batch, so a few
+   * earlier messages may come first. It is the partition's end if there is no such message, and
+   * empty if the leader cannot answer now.
+   */
+  void findByTime(long partitionId, long timeMillis, Consumer<OptionalLong> done);
 
   /**
    * True while unanswered publishes fill their share of memory. The listeners then stop reading

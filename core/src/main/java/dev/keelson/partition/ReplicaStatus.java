@@ -6,6 +6,7 @@ import java.util.List;
  * One replica, as its node sees it now.
  *
  * @param leader the node that it follows, its own if it leads, or -1
+ * @param stuck whether it leads, and has for some seconds been unable to save anything
  * @param followers empty unless it leads
  */
 public record ReplicaStatus(
@@ -16,6 +17,7 @@ public record ReplicaStatus(
     long startOffset,
     long endOffset,
     long sizeBytes,
+    boolean stuck,
     List<Follower> followers) {
 
   /** {@code lagEntries} counts the committed entries that are not yet durable there. */

@@ -58,7 +58,15 @@ public final class HttpListener {
       new AdaptiveRecvByteBufAllocator(512, 2048, 16 << 10);
 
   private static final List<String> WARM_UP_PATHS =
-      List.of("/readyz", "/metrics", "/v1/node", "/v1/status", "/v1/streams?limit=1", "/missing");
+      List.of(
+          "/readyz",
+          "/metrics",
+          "/v1/node",
+          "/v1/status",
+          "/v1/status/history",
+          "/v1/status/partitions",
+          "/v1/streams?limit=1",
+          "/missing");
 
   private final List<Route> routes = new ArrayList<>();
   private final HttpConnection.Shared shared;

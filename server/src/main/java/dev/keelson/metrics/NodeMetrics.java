@@ -145,10 +145,16 @@ public final class NodeMetrics {
         "cause",
         () ->
             Map.of(
-                "election", timeline.total(Kind.ELECTED),
-                "hand_off", timeline.total(Kind.HANDED_OFF),
-                "hand_back", timeline.total(Kind.HANDED_BACK),
-                "hand_over", timeline.total(Kind.HANDED_OVER)));
+                "election",
+                timeline.total(Kind.ELECTED),
+                "hand_off",
+                timeline.total(Kind.HANDED_OFF),
+                "hand_back",
+                timeline.total(Kind.HANDED_BACK),
+                "hand_over",
+                timeline.total(Kind.HANDED_OVER),
+                "reassignment",
+                timeline.total(Kind.REASSIGNED)));
     metrics.counter(
         "lost_quorums",
         "Times that this node stopped leading a partition because it had no majority.",

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * that pass through it without decoding them.
  */
 final class ClusterQuery {
-  private static final byte VERSION = 4;
+  private static final byte VERSION = 5;
   private static final int HEAD_BYTES = 17;
   private static final long TIMEOUT_NANOS = Nanos.seconds(3);
 

@@ -200,7 +200,7 @@ public record ClusterStatus(
         placements.stream().filter(p -> hasMajority(p, up) && !hasMajority(p, withRoom)).count();
   }
 
-  private static boolean hasMajority(Placement placement, Set<Integer> nodes) {
+  static boolean hasMajority(Placement placement, Set<Integer> nodes) {
     long among = placement.allSlots().stream().filter(slot -> nodes.contains(slot.node())).count();
     return 2 * among > placement.slots().size();
   }

@@ -15,11 +15,11 @@ final class LedPartitions {
   private LedPartitions() {}
 
   static ByteBuffer encode(List<ReplicaStatus> led) {
-    var out = ByteBuffer.allocate(led.stream().mapToInt(r -> 41 + 14 * r.followers().size()).sum());
+    var out = ByteBuffer.allocate(led.stream().mapToInt(r -> 42 + 14 * r.followers().size()).sum());
     for (ReplicaStatus replica : led) {
       out.putLong(replica.partitionId()).putInt(replica.leader()).putInt(replica.epoch());
       out.putLong(replica.startOffset()).putLong(replica.endOffset()).putLong(replica.sizeBytes());
-      out.put((byte) replica.followers().size());
+      out.put((byte) (replica.stuck() ? 1 : 0)).put((byte) replica.followers().size());
       for (Follower follower : replica.followers()) {
         out.putInt(follower.node()).put((byte) (follower.voter() ? 1 : 0));
         out.put((byte) (follower.up() ? 1 : 0)).putLong(follower.lagEntries());
@@ -50,11 +50,12 @@ final class LedPartitions {
     long startOffset = in.getLong();
     long endOffset = in.getLong();
     long sizeBytes = in.getLong();
+    boolean stuck = in.get() != 0;
     var followers = new ArrayList<Follower>();
     for (int left = in.get(); left > 0; left--) {
       followers.add(new Follower(in.getInt(), in.get() != 0, in.get() != 0, in.getLong()));
     }
     return new ReplicaStatus(
-        partitionId, leader, epoch, true, startOffset, endOffset, sizeBytes, followers);
+        partitionId, leader, epoch, true, startOffset, endOffset, sizeBytes, stuck, followers);
   }
 }

@@ -16,6 +16,7 @@ import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.security.CertificateWatcher;
 import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class NodeMonitor {
   private final Cluster cluster;
   private final PublishStats publishes = new PublishStats();
   private final FsyncStats syncs = new FsyncStats();
+  private final NodeHistory history = new NodeHistory();
   private final Timeline timeline;
   private final Map<Kind, Integer> unlogged = new EnumMap<>(Kind.class);
   private final TreeMap<Integer, Long> neighbourSeenNanos = new TreeMap<>();
@@ -222,11 +224,23 @@ public final class NodeMonitor {
     return timeline;
   }
 
+  ByteBuffer encodeHistory(int seconds) {
+    return history.encode(seconds, loop.nanos());
+  }
+
   private void endSecond() {
     publishes.endSecond(Math.max(1, loop.nanos() - secondBeganNanos));
-    secondBeganNanos = loop.nanos();
     syncs.endSecond();
     noteDisk();
+    Traffic traffic = publishes.traffic();
+    history.add(
+        secondBeganNanos,
+        new NodeHistory.Sample(
+            disk().latencyMillis(),
+            diskState == Kind.DISK_SLOW,
+            traffic.p99Millis(),
+            traffic.messagesPerSecond()));
+    secondBeganNanos = loop.nanos();
     noteLostNeighbours();
     if (!unlogged.isEmpty()) {
       var line = new StringJoiner(", ");
@@ -359,12 +373,7 @@ public final class NodeMonitor {
   }
 
   private boolean isUnderReplicated(ReplicaStatus led) {
-    int voters = 1;
-    for (ReplicaStatus.Follower follower : led.followers()) {
-      voters += follower.up() && follower.voter() ? 1 : 0;
-    }
-    Placement placement = cluster.metadata().placement(led.partitionId());
-    return placement != null && voters < placement.slots().size();
+    return StreamView.isUnderReplicated(led, cluster.metadata().placement(led.partitionId()));
   }
 
   private static double millis(long nanos) {

@@ -8,10 +8,12 @@ import dev.keelson.cluster.placement.Racks;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.status.TroubledPartitions.Suspects;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -26,6 +28,18 @@ public final class StatusCollector {
   // The first byte of a question. A node gives an empty answer to a kind that it does not know.
   private static final byte STATUS = 0;
   private static final byte PARTITIONS = 1;
+  private static final byte HISTORY = 2;
+  private static final byte SUSPECTS = 3;
+
+  /** Does work on another thread, and passes on the result on the loop. */
+  public interface OffLoop {
+    <T> void run(Supplier<T> work, Consumer<T> then);
+  }
+
+  /** Builds a view, off the loop, from what is known of some partitions. */
+  private interface Viewer<T> {
+    T view(Map<Long, Placement> placements, Set<Integer> down, Map<Long, ReplicaStatus> led);
+  }
 
   private final Cluster cluster;
   private final NodeMonitor monitor;
@@ -101,16 +115,58 @@ public final class StatusCollector {
         });
   }
 
+  public void history(BooleanSupplier abandoned, Consumer<Supplier<ClusterHistory>> done) {
+    int seconds = ClusterHistory.secondsFor(cluster.metadata().nodes().size());
+    query.ask(
+        ByteBuffer.allocate(5).put(HISTORY).putInt(seconds).flip(),
+        abandoned,
+        answers ->
+            done.accept(
+                () ->
+                    ClusterHistory.of(
+                        ClusterQuery.split(answers).stream().map(NodeHistory::decode).toList())));
+  }
+
+  public void troubled(
+      BooleanSupplier abandoned, OffLoop offLoop, Consumer<Supplier<TroubledPartitions>> done) {
+    query.ask(
+        ByteBuffer.wrap(new byte[] {SUSPECTS}),
+        abandoned,
+        answers -> {
+          List<Topic> allTopics = topics();
+          List<Placement> allPlacements = placements;
+          offLoop.run(
+              () -> Suspects.of(ClusterQuery.split(answers), allTopics, allPlacements),
+              suspects -> {
+                if (suspects.chosen().isEmpty()) {
+                  done.accept(() -> new TroubledPartitions(List.of(), false));
+                } else {
+                  askLeaders(suspects.partitionIds(), abandoned, suspects::confirmedBy, done);
+                }
+              });
+        });
+  }
+
   public void describe(
       List<Topic> wanted, BooleanSupplier abandoned, Consumer<Supplier<List<StreamView>>> done) {
+    askLeaders(
+        wanted.stream().flatMap(topic -> topic.partitionIds().stream()).toList(),
+        abandoned,
+        (placed, down, led) ->
+            wanted.stream().map(each -> StreamView.of(each, placed, down, led)).toList(),
+        done);
+  }
+
+  private <T> void askLeaders(
+      List<Long> partitionIds,
+      BooleanSupplier abandoned,
+      Viewer<T> viewer,
+      Consumer<Supplier<T>> done) {
     var placed = new HashMap<Long, Placement>();
-    var question = ByteBuffer.allocate(1 + 8 * wanted.stream().mapToInt(Topic::partitions).sum());
-    question.put(PARTITIONS);
-    for (Topic topic : wanted) {
-      for (long partitionId : topic.partitionIds()) {
-        question.putLong(partitionId);
-        placed.put(partitionId, cluster.metadata().placement(partitionId));
-      }
+    var question = ByteBuffer.allocate(1 + 8 * partitionIds.size()).put(PARTITIONS);
+    for (long partitionId : partitionIds) {
+      question.putLong(partitionId);
+      placed.put(partitionId, cluster.metadata().placement(partitionId));
     }
     Set<Integer> down = monitor.nodesDown();
     query.ask(
@@ -118,12 +174,8 @@ public final class StatusCollector {
         abandoned,
         answers ->
             done.accept(
-                () -> {
-                  var led = LedPartitions.decode(ClusterQuery.split(answers));
-                  return wanted.stream()
-                      .map(each -> StreamView.of(each, placed, down, led))
-                      .toList();
-                }));
+                () ->
+                    viewer.view(placed, down, LedPartitions.decode(ClusterQuery.split(answers)))));
   }
 
   private Supplier<ByteBuffer> decode(ByteBuffer question) {
@@ -136,6 +188,14 @@ public final class StatusCollector {
         }
         yield () -> LedPartitions.encode(ledAmong(wanted));
       }
+      case HISTORY -> {
+        int seconds = question.getInt();
+        yield () -> monitor.encodeHistory(seconds);
+      }
+      case SUSPECTS ->
+          () ->
+              TroubledPartitions.encodeSuspects(
+                  cluster.self(), monitor.replicas(), cluster.metadata()::placement);
       default -> () -> ByteBuffer.allocate(0);
     };
   }

@@ -4,12 +4,13 @@ import dev.keelson.cluster.metadata.Topic;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A page of streams, in order of name.
  *
- * @param total how many names have the prefix, on all pages
+ * @param total how many names match, on all pages
  * @param next what to pass as {@code after} for the next page; null on the last
  */
 public record StreamList(List<StreamView> streams, int total, @Nullable String next) {
@@ -20,10 +21,13 @@ public record StreamList(List<StreamView> streams, int total, @Nullable String n
 
   /** The topics on a page, before their leaders have been asked. */
   public record Selection(List<Topic> topics, int total, @Nullable String next) {
-    public static Selection of(List<Topic> all, String prefix, String after, int limit) {
+    public static Selection of(
+        List<Topic> all, String prefix, String search, String after, int limit) {
+      String sought = search.toLowerCase(Locale.ROOT);
       List<Topic> matching =
           all.stream()
               .filter(topic -> topic.name().startsWith(prefix))
+              .filter(topic -> topic.name().toLowerCase(Locale.ROOT).contains(sought))
               .filter(topic -> !topic.settings().internal() || !prefix.isEmpty())
               .sorted(Comparator.comparing(Topic::name))
               .toList();

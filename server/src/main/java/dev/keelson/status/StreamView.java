@@ -23,7 +23,26 @@ public record StreamView(
    * One partition. If no leader answered, {@code log} is null and each replica's role is either
    * {@code DOWN} or {@code UNKNOWN}.
    */
-  public record Partition(int partition, @Nullable Log log, List<Replica> replicas) {}
+  public record Partition(
+      int partition, Condition condition, @Nullable Log log, List<Replica> replicas) {}
+
+  /** How a partition is, the gravest first. The ordinal is sent. */
+  public enum Condition {
+    NO_LEADER,
+    /** It has a leader, which has for some seconds been unable to save anything. */
+    STUCK,
+    /** A voter is down or missing. */
+    UNDER_REPLICATED,
+    OK;
+
+    static Condition ofLed(ReplicaStatus led, @Nullable Placement placement) {
+      return led.stuck() ? STUCK : isUnderReplicated(led, placement) ? UNDER_REPLICATED : OK;
+    }
+
+    public Condition graver(Condition other) {
+      return compareTo(other) <= 0 ? this : other;
+    }
+  }
 
   public record Log(int leader, int epoch, long startOffset, long endOffset, long sizeBytes) {}
 
@@ -58,7 +77,15 @@ public record StreamView(
         partitions);
   }
 
-  private static Partition partition(
+  static boolean isUnderReplicated(ReplicaStatus led, @Nullable Placement placement) {
+    int voters = 1;
+    for (ReplicaStatus.Follower follower : led.followers()) {
+      voters += follower.up() && follower.voter() ? 1 : 0;
+    }
+    return placement != null && voters < placement.slots().size();
+  }
+
+  static Partition partition(
       int number, @Nullable Placement placement, Set<Integer> down, @Nullable ReplicaStatus led) {
     var replicas = new TreeMap<Integer, Replica>();
     if (placement != null) {
@@ -68,7 +95,7 @@ public record StreamView(
       }
     }
     if (led == null) {
-      return new Partition(number, null, List.copyOf(replicas.values()));
+      return new Partition(number, Condition.NO_LEADER, null, List.copyOf(replicas.values()));
     }
     for (ReplicaStatus.Follower follower : led.followers()) {
       Role role = !follower.up() ? Role.DOWN : follower.voter() ? Role.FOLLOWER : Role.JOINING;
@@ -77,6 +104,7 @@ public record StreamView(
     replicas.put(led.leader(), new Replica(led.leader(), Role.LEADER, 0));
     var log =
         new Log(led.leader(), led.epoch(), led.startOffset(), led.endOffset(), led.sizeBytes());
-    return new Partition(number, log, List.copyOf(replicas.values()));
+    return new Partition(
+        number, Condition.ofLed(led, placement), log, List.copyOf(replicas.values()));
   }
 }

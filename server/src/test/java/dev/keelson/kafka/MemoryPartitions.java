@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,11 @@ final class MemoryPartitions implements Partitions {
   @Override
   public void read(
       long partitionId, long offset, int max, long waitNanos, Consumer<ReadResult> done) {
+    throw new UnsupportedOperationException("the Kafka listener reads only where it leads");
+  }
+
+  @Override
+  public void findByTime(long partitionId, long timeMillis, Consumer<OptionalLong> done) {
     throw new UnsupportedOperationException("the Kafka listener reads only where it leads");
   }
 

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.keelson.http.ReceivedResponse;
 import dev.keelson.http.SimHttp;
 import dev.keelson.http.SimHttpClient;
@@ -153,6 +154,91 @@ class StatusTest {
     assertThat(first.json().findValuesAsText("name")).containsExactly("s0", "s1", "s2", "s3");
     assertThat(last.json().findValuesAsText("name")).containsExactly("s4", "s5");
     assertThat(last.json().path("next").isNull()).isTrue();
+  }
+
+  @Test
+  void streamsAreFoundByAnyPartOfTheirName() {
+    cluster.withStream("depot.Hull");
+
+    ReceivedResponse found = http.connect(cluster.node(1)).get("/v1/streams?search=hull");
+
+    assertThat(found.json().findValuesAsText("name")).containsExactly("depot.Hull");
+  }
+
+  @Test
+  void partitionsCanBeAddedButNotTakenAway() {
+    SimHttpClient operator = http.connect(cluster.node(1));
+    String grow = "PUT /v1/streams/s0/partitions";
+
+    assertThat(operator.call(grow, "{\"partitions\":3}").status()).isEqualTo(204);
+    assertThat(operator.call(grow, "{\"partitions\":3}").status()).isEqualTo(204);
+    assertThat(operator.call(grow, "{\"partitions\":2}").text("/detail"))
+        .isEqualTo("s0 has 3 partitions, and their number can only grow.");
+    assertThat(operator.get("/v1/streams/s0").json().path("partitions")).hasSize(3);
+  }
+
+  @Test
+  void theLastFiveMinutesAreRememberedThoughNobodyAsked() {
+    cluster.runFor(seconds(290));
+    cluster.producer("s0").sendSteadily(20, 100);
+    cluster.runFor(seconds(20));
+    cluster.node(2).disk().setSyncNanos(seconds(2));
+    cluster.runFor(seconds(20));
+
+    JsonNode seconds =
+        http.connect(cluster.node(1)).get("/v1/status/history").json().path("seconds");
+
+    assertThat(seconds).hasSize(300);
+    assertThat(seconds.get(10).path("slowestDiskMillis").asDouble()).isGreaterThan(1990);
+    assertThat(seconds.get(10).path("medianDiskMillis").asDouble()).isLessThan(20);
+    assertThat(seconds.get(10).path("slowDisk").asBoolean()).isTrue();
+    assertThat(seconds.get(25).path("slowestDiskMillis").asDouble()).isLessThan(20);
+  }
+
+  @Test
+  void theHistoryAddsUpWhatEachNodeSaved() {
+    cluster.runFor(seconds(2));
+    cluster
+        .nodes()
+        .forEach(node -> http.connect(node).call("POST /v1/streams/s0/messages", "scan"));
+    cluster.runFor(seconds(5));
+
+    JsonNode history = http.connect(cluster.node(1)).get("/v1/status/history").json();
+
+    assertThat(history.findValues("messagesPerSecond").stream().mapToInt(JsonNode::asInt).sum())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void troubledPartitionsAreListedTheGravestFirst() {
+    SimNode holder = cluster.withStream("single", 1).leaderOf("single");
+    SimNode asked = cluster.node(holder.id() % 3 + 1);
+    cluster.runFor(seconds(2));
+    assertThat(troubled(asked)).isEmpty();
+
+    holder.cutPower();
+    cluster.runFor(seconds(5));
+
+    assertThat(troubled(asked)).hasSize(7).startsWith("single no_leader", "s0 under_replicated");
+  }
+
+  @Test
+  void aPartitionThatSavesNothingIsTroubled() {
+    cluster.nodes().forEach(node -> node.disk().freeze());
+    cluster.publish("s3", "scan");
+    cluster.runFor(seconds(6));
+
+    assertThat(troubled(cluster.node(1))).containsExactly("s3 stuck");
+  }
+
+  private List<String> troubled(SimNode asked) {
+    return http.connect(asked)
+        .get("/v1/status/partitions")
+        .json()
+        .path("partitions")
+        .valueStream()
+        .map(each -> each.path("stream").asText() + " " + each.path("condition").asText())
+        .toList();
   }
 
   private String verdict() {

@@ -3,6 +3,7 @@ package dev.keelson.partition.fetch;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.ReadResult.Batches;
 import dev.keelson.partition.ReadResult.OutOfRange;
@@ -15,6 +16,7 @@ import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,8 @@ public final class FetchRouter {
   private static final long ALLOWANCE_NANOS = Nanos.millis(50);
 
   public record Request(long partitionId, long offset, int maxBytes, long waitNanos) {}
+
+  public record Search(long partitionId, long timeMillis) {}
 
   private final Loop loop;
   private final Links links;
@@ -59,6 +63,15 @@ public final class FetchRouter {
             (from, request, reply) ->
                 fetchLocally(
                     request, result -> reply.accept(encode(withinAllowance(from, result)))));
+    links
+        .rpc()
+        .respond(
+            Service.FIND_BY_TIME,
+            in -> new Search(in.getLong(), in.getLong()),
+            (_, search, reply) ->
+                findLocally(
+                    search,
+                    offset -> reply.accept(ByteBuffer.allocate(8).putLong(0, offset.orElse(-1)))));
   }
 
   /**
@@ -86,11 +99,8 @@ public final class FetchRouter {
    * new link.
    */
   public void fetch(Request request, boolean isCutOff, Consumer<ReadResult> done) {
-    Replica replica = replicas.apply(request.partitionId);
-    int leader = replica == null ? -1 : replica.leaderNode();
-    leader = leader >= 0 ? leader : directory.leaderOf(request.partitionId);
-    boolean outOfReach = isCutOff && !links.isUp(leader);
-    if (leader < 0 || leader == links.self() || outOfReach) {
+    int leader = nodeToAsk(request.partitionId, isCutOff);
+    if (leader == links.self()) {
       fetchLocally(request, done);
       return;
     }
@@ -106,6 +116,57 @@ public final class FetchRouter {
             timeoutNanos,
             FetchRouter::decode,
             result -> done.accept(result == null ? new Unavailable() : result));
+  }
+
+  /** See {@link Partitions#findByTime}. */
+  public void findByTime(Search search, boolean isCutOff, Consumer<OptionalLong> done) {
+    int leader = nodeToAsk(search.partitionId, isCutOff);
+    if (leader == links.self()) {
+      findLocally(search, done);
+      return;
+    }
+    links
+        .rpc()
+        .call(
+            leader,
+            Service.FIND_BY_TIME,
+            ByteBuffer.allocate(16).putLong(search.partitionId).putLong(search.timeMillis).flip(),
+            REPLY_WITHIN_NANOS,
+            in -> in.getLong(),
+            offset ->
+                done.accept(
+                    offset == null || offset < 0 ? OptionalLong.empty() : OptionalLong.of(offset)));
+  }
+
+  /** The partition's leader, or this node if no leader is known or within reach. */
+  private int nodeToAsk(long partitionId, boolean isCutOff) {
+    Replica replica = replicas.apply(partitionId);
+    int leader = replica == null ? -1 : replica.leaderNode();
+    leader = leader >= 0 ? leader : directory.leaderOf(partitionId);
+    return leader < 0 || (isCutOff && !links.isUp(leader)) ? links.self() : leader;
+  }
+
+  private void findLocally(Search search, Consumer<OptionalLong> done) {
+    LeaderHandle leadership = leaderships.apply(search.partitionId);
+    if (leadership == null) {
+      done.accept(OptionalLong.empty());
+      return;
+    }
+    // The search may not see what is saved while it runs, so the end is taken beforehand.
+    long endOffset = leadership.endOffset();
+    leadership.findByTime(
+        search.timeMillis,
+        result -> {
+          if (!(result instanceof Batches found)) {
+            done.accept(OptionalLong.empty());
+          } else if (found.batches().isEmpty()) {
+            done.accept(OptionalLong.of(endOffset));
+          } else {
+            ByteBuffer batch = found.batches().getFirst();
+            long baseOffset = batch.getLong(batch.position());
+            done.accept(OptionalLong.of(Math.max(baseOffset, found.startOffset())));
+          }
+        });
   }
 
   private void fetchLocally(Request request, Consumer<ReadResult> done) {

@@ -40,6 +40,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -189,6 +190,12 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
       long partitionId, long offset, int maxBytes, long waitNanos, Consumer<ReadResult> done) {
     var request = new FetchRouter.Request(partitionId, offset, maxBytes, waitNanos);
     loop.runOrFail(() -> fetchRouter.fetch(request, cutOff, done));
+  }
+
+  @Override
+  public void findByTime(long partitionId, long timeMillis, Consumer<OptionalLong> done) {
+    var search = new FetchRouter.Search(partitionId, timeMillis);
+    loop.runOrFail(() -> fetchRouter.findByTime(search, cutOff, done));
   }
 
   @Override

@@ -38,7 +38,13 @@ final class ReplicaReports {
         replica.startOffset(),
         replica.state().endOffset(),
         replica.log().sizeBytes(),
+        replica.raft().isLeader() && isStuck(replica),
         followersOf(replica));
+  }
+
+  private static boolean isStuck(Replica leader) {
+    return leader.raft().stuckNanos() >= LeaderAppender.TAKE_WHILE_STUCK_NANOS
+        || leader.awaitsVoters();
   }
 
   private static List<ReplicaStatus.Follower> followersOf(Replica replica) {
@@ -88,11 +94,7 @@ final class ReplicaReports {
         slowNodes.addAll(needed);
         if (!replica.isController()) {
           slowed += needed.isEmpty() ? 0 : 1;
-          stuck +=
-              replica.raft().stuckNanos() >= LeaderAppender.TAKE_WHILE_STUCK_NANOS
-                      || replica.awaitsVoters()
-                  ? 1
-                  : 0;
+          stuck += isStuck(replica) ? 1 : 0;
         }
       }
     }

@@ -252,7 +252,7 @@ public final class LeaderBalancer {
           && handOff(replica, preferred, Kind.HANDED_BACK, RETRY_HAND_BACK_NANOS);
     }
     return Reconfiguration.awaitsOnlyLeader(replica, links)
-        && handOff(replica, bestSuccessor(replica, own), Kind.HANDED_OVER, RETRY_HAND_OFF_NANOS);
+        && handOff(replica, bestSuccessor(replica, own), Kind.REASSIGNED, RETRY_HAND_OFF_NANOS);
   }
 
   private boolean handOff(Replica replica, @Nullable Progress to, Kind why, long retryNanos) {

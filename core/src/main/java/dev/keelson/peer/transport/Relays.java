@@ -35,7 +35,8 @@ final class Relays {
    * The services that may be relayed. Their callers keep order through {@link PeerRpc#pathTo}, or
    * need no order.
    */
-  static final Set<Service> RELAYED = EnumSet.of(Service.FORWARD, Service.READ, Service.CONTROLLER);
+  static final Set<Service> RELAYED =
+      EnumSet.of(Service.FORWARD, Service.READ, Service.FIND_BY_TIME, Service.CONTROLLER);
 
   private static final List<Service> SERVICES = List.of(Service.values());
 

@@ -16,5 +16,6 @@ public enum Service {
   FIND_ROUTE,
   RELAY,
   PROBE,
-  RECOVERY
+  RECOVERY,
+  FIND_BY_TIME
 }

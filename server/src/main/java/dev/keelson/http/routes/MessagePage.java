@@ -43,17 +43,20 @@ public final class MessagePage {
   /** More than the JSON around one message, or around a page's messages. */
   private static final int FRAMING_BYTES = 128;
 
-  private final long fromOffset;
+  private final long notBeforeMillis;
   private final int limit;
   private final boolean events;
   private final long roomBytes;
   private final PageBuffer out;
+  private long fromOffset;
   private int messages;
   private long unpackedBytes;
   private int longestUnpackedBytes;
 
-  private MessagePage(long fromOffset, int limit, boolean events, long roomBytes) {
+  private MessagePage(
+      long fromOffset, long notBeforeMillis, int limit, boolean events, long roomBytes) {
     this.fromOffset = fromOffset;
+    this.notBeforeMillis = notBeforeMillis;
     this.limit = limit;
     this.events = events;
     this.roomBytes = roomBytes;
@@ -70,10 +73,17 @@ public final class MessagePage {
 
   /**
    * {@code copy} has its batches in one heap buffer. {@code events} asks for server-sent events.
+   * The page begins with the first message from {@code fromOffset} on whose timestamp is {@code
+   * notBeforeMillis} or later.
    */
   public static MessagePage of(
-      ReadResult.Batches copy, long fromOffset, int limit, boolean events, long roomBytes) {
-    var page = new MessagePage(fromOffset, limit, events, roomBytes);
+      ReadResult.Batches copy,
+      long fromOffset,
+      long notBeforeMillis,
+      int limit,
+      boolean events,
+      long roomBytes) {
+    var page = new MessagePage(fromOffset, notBeforeMillis, limit, events, roomBytes);
     page.write(events ? "" : "{\"messages\":[");
     ByteBuffer batches = copy.batches().getFirst().slice();
     int at = 0;
@@ -89,7 +99,7 @@ public final class MessagePage {
       page.write(",\"endOffset\":" + copy.endOffset() + "}");
     } else if (page.messages == 0) {
       // An empty page still sends an event id, from which a client that reconnects can resume.
-      page.write("id: " + (fromOffset - 1) + "\n\n");
+      page.write("id: " + (page.nextOffset() - 1) + "\n\n");
     }
     return page;
   }
@@ -110,6 +120,10 @@ public final class MessagePage {
 
   public ByteBuf text() {
     return out.content();
+  }
+
+  public boolean isEmpty() {
+    return messages == 0;
   }
 
   private boolean isFull() {
@@ -208,6 +222,10 @@ public final class MessagePage {
   }
 
   private void render(Record record) {
+    if (isEmpty() && record.timestamp() < notBeforeMillis) {
+      fromOffset++;
+      return;
+    }
     long offset = nextOffset();
     write(events ? "id: " + offset + "\ndata: " : messages > 0 ? "," : "");
     try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {

@@ -13,8 +13,11 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +73,16 @@ public final class ReadRoutes {
         topic -> new Reader(exchange, topics.partitionOf(topic, exchange.request())).begin());
   }
 
+  private static long parseTime(String text) {
+    try {
+      // A plus sign that was not escaped arrives as a space.
+      return OffsetDateTime.parse(text.replace(' ', '+')).toInstant().toEpochMilli();
+    } catch (DateTimeException | ArithmeticException e) {
+      throw Problem.badRequest(
+          "from is '" + text + "'. Give a time with its zone, such as 2027-01-05T09:30:00Z.");
+    }
+  }
+
   private final class Reader {
     private final Exchange exchange;
     private final long partitionId;
@@ -96,6 +109,9 @@ public final class ReadRoutes {
      */
     private boolean approximate;
 
+    /** Until a message has been sent, those with an earlier timestamp are passed over. */
+    private long notBeforeMillis = Long.MIN_VALUE;
+
     Reader(Exchange exchange, long partitionId) {
       Request request = exchange.request();
       this.exchange = exchange;
@@ -119,6 +135,9 @@ public final class ReadRoutes {
         read();
       } else if (from.equals("end")) {
         beginBeforeEnd(0);
+      } else if (from.contains("T")) {
+        notBeforeMillis = parseTime(from);
+        beginAtTime();
       } else if (from.startsWith("-")) {
         beginBeforeEnd(-Request.number("from", from, -Long.MAX_VALUE, -1));
       } else {
@@ -143,6 +162,22 @@ public final class ReadRoutes {
               retry(() -> beginBeforeEnd(messages));
             }
           });
+    }
+
+    private void beginAtTime() {
+      checkStillWanted();
+      partitions.findByTime(
+          partitionId, notBeforeMillis, found -> exchange.attempt(() -> beginAt(found)));
+    }
+
+    private void beginAt(OptionalLong found) {
+      if (found.isEmpty()) {
+        retry(this::beginAtTime);
+        return;
+      }
+      offset = found.getAsLong();
+      approximate = true;
+      read();
     }
 
     private void read() {
@@ -261,9 +296,10 @@ public final class ReadRoutes {
     private void render(ReadResult.Batches copy) {
       leaveTail();
       long from = offset;
+      long notBefore = notBeforeMillis;
       long roomBytes = Objects.requireNonNull(room).bytes() - TailWaiters.sizeOf(copy);
       exchange.offLoop(
-          () -> MessagePage.of(copy, from, limit, events, roomBytes),
+          () -> MessagePage.of(copy, from, notBefore, limit, events, roomBytes),
           page -> {
             if (page.neededBytes() <= roomBytes) {
               Objects.requireNonNull(room).shrinkTo(page.heldBytes());
@@ -289,6 +325,7 @@ public final class ReadRoutes {
       }
       offset = page.nextOffset();
       approximate = false;
+      notBeforeMillis = page.isEmpty() ? notBeforeMillis : Long.MIN_VALUE;
       failingSinceNanos = NOT_FAILING;
       maxReadBytes = TailWaiters.READ_BYTES;
       renderBytes = 0;

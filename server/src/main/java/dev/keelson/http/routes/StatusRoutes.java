@@ -23,7 +23,9 @@ public record StatusRoutes(NodeMonitor monitor, Metrics metrics, StatusCollector
         Route.of("GET /readyz", Route.anyone(), this::readiness),
         Route.of("GET /metrics", Route.onCluster(DESCRIBE), whenFresh(this::scrape)),
         Route.of("GET /v1/node", Route.onCluster(DESCRIBE), whenFresh(this::node)),
-        Route.of("GET /v1/status", Route.onCluster(DESCRIBE), this::cluster));
+        Route.of("GET /v1/status", Route.onCluster(DESCRIBE), this::cluster),
+        Route.of("GET /v1/status/history", Route.onCluster(DESCRIBE), this::history),
+        Route.of("GET /v1/status/partitions", Route.onCluster(DESCRIBE), this::troubled));
   }
 
   private Consumer<Exchange> whenFresh(Consumer<Exchange> handler) {
@@ -48,8 +50,18 @@ public record StatusRoutes(NodeMonitor monitor, Metrics metrics, StatusCollector
   }
 
   private void cluster(Exchange exchange) {
-    collector.status(
-        exchange::isAbandoned,
-        status -> exchange.replyFromWorker(() -> Response.json(status.get())));
+    collector.status(exchange::isAbandoned, status -> reply(exchange, status));
+  }
+
+  private void history(Exchange exchange) {
+    collector.history(exchange::isAbandoned, history -> reply(exchange, history));
+  }
+
+  private void troubled(Exchange exchange) {
+    collector.troubled(exchange::isAbandoned, exchange::offLoop, found -> reply(exchange, found));
+  }
+
+  private static void reply(Exchange exchange, Supplier<?> view) {
+    exchange.replyFromWorker(() -> Response.json(view.get()));
   }
 }

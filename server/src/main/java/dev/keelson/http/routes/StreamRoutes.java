@@ -1,5 +1,6 @@
 package dev.keelson.http.routes;
 
+import static org.apache.kafka.common.acl.AclOperation.ALTER;
 import static org.apache.kafka.common.acl.AclOperation.ALTER_CONFIGS;
 import static org.apache.kafka.common.acl.AclOperation.CREATE;
 import static org.apache.kafka.common.acl.AclOperation.DELETE;
@@ -20,6 +21,7 @@ import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.status.StatusCollector;
 import dev.keelson.status.StreamList;
+import dev.keelson.status.Words;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Objects;
@@ -72,6 +74,9 @@ public final class StreamRoutes {
     }
   }
 
+  /** The body of a PUT of the number of partitions. */
+  record GrowRequest(int partitions) {}
+
   record CreateResponse(String name, int partitions, int replicas, boolean created) {}
 
   private final Cluster cluster;
@@ -92,6 +97,7 @@ public final class StreamRoutes {
         Route.of("GET /v1/streams/*", Route.onStream(DESCRIBE), this::describe),
         Route.of("PUT /v1/streams/*", Route.onStream(CREATE), this::create),
         Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), this::alter),
+        Route.of("PUT /v1/streams/*/partitions", Route.onStream(ALTER), this::grow),
         Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), this::delete));
   }
 
@@ -139,6 +145,31 @@ public final class StreamRoutes {
         changes -> change(exchange, changes::to));
   }
 
+  private void grow(Exchange exchange) {
+    exchange.offLoop(
+        () -> Json.read(exchange.body().bytes(), GrowRequest.class),
+        wanted -> topics.find(exchange, topic -> grow(exchange, topic, wanted.partitions())));
+  }
+
+  /** Finding that many partitions is a success, so that a request can be repeated. */
+  private void grow(Exchange exchange, Topic topic, int total) {
+    TopicLookup.refuseInternal(topic);
+    commands.submit(
+        exchange,
+        new Command.AddPartitions(topic.id(), total),
+        verdict -> {
+          Topic now = cluster.metadata().topic(topic.name());
+          if (verdict != Verdict.INVALID_PARTITIONS || now == null) {
+            CommandSubmitter.expectDone(verdict, TopicLookup.noSuchStream(topic.name()));
+          } else if (now.partitions() != total) {
+            throw Problem.badRequest(
+                "%s has %s, and their number can only grow."
+                    .formatted(now.name(), Words.count(now.partitions(), "partition")));
+          }
+          exchange.reply(Response.noContent());
+        });
+  }
+
   private void delete(Exchange exchange) {
     change(exchange, topic -> new Command.DeleteTopics(List.of(topic.id())));
   }
@@ -165,11 +196,12 @@ public final class StreamRoutes {
   private void list(Exchange exchange) {
     Request request = exchange.request();
     String prefix = Objects.requireNonNullElse(request.parameter("prefix"), "");
+    String search = Objects.requireNonNullElse(request.parameter("search"), "");
     String after = Objects.requireNonNullElse(request.parameter("after"), "");
     int limit = (int) request.parameter("limit", 1, 500, 100);
     List<Topic> all = collector.topics();
     exchange.offLoop(
-        () -> StreamList.Selection.of(all, prefix, after, limit),
+        () -> StreamList.Selection.of(all, prefix, search, after, limit),
         page ->
             collector.describe(
                 page.topics(),

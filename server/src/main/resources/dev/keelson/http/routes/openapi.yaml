@@ -48,8 +48,10 @@ paths:
       parameters:
         - name: from
           in: query
-          description: An offset, `start`, `end`, or `-N` for N messages before the end.
-          schema: {type: string, default: start, pattern: "^(start|end|-?[0-9]+)$"}
+          description: |
+            An offset, `start`, `end`, `-N` for N offsets before the end, or a time such as
+            `2027-01-05T09:30:00Z` for the first message with that timestamp or a later one.
+          schema: {type: string, default: start}
         - name: wait
           in: query
           description: Seconds to wait if there is no message yet.
@@ -174,6 +176,26 @@ paths:
       x-needs: DELETE on the stream
       responses: *done
 
+  /v1/streams/{name}/partitions:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    put:
+      operationId: addPartitions
+      summary: Raise a stream's number of partitions
+      description: It succeeds if the stream has that many already. The number can never be lowered.
+      x-needs: ALTER on the stream
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [partitions]
+              additionalProperties: false
+              properties:
+                partitions: {type: integer, minimum: 1, description: How many there are to be in all.}
+      responses: *done
+
   /v1/streams:
     get:
       operationId: listStreams
@@ -181,6 +203,7 @@ paths:
       x-needs: DESCRIBE on the cluster
       parameters:
         - {name: prefix, in: query, description: Keelson's own streams are listed only under a prefix., schema: {type: string}}
+        - {name: search, in: query, description: "Only names that contain this, in either case.", schema: {type: string}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 100}}
       responses:
@@ -207,6 +230,56 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/ClusterStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status/history:
+    get:
+      operationId: clusterHistory
+      summary: Disk latency, publish latency and traffic, for each of the last 300 seconds
+      description: Each node remembers its own figures. Those of a node that is down, or from before its restart, are missing.
+      x-needs: DESCRIBE on the cluster
+      responses:
+        "200":
+          description: The newest first. A cluster of over 388 nodes gives fewer seconds.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  seconds:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        ageSeconds: {type: integer}
+                        slowestDiskMillis: {type: number}
+                        medianDiskMillis: {type: number}
+                        slowDisk: {type: boolean, description: Whether any node counted its disk as slow.}
+                        worstP99Millis: {type: number, description: The highest of the nodes' own p99s; 0 with no publishes.}
+                        medianP99Millis: {type: number}
+                        messagesPerSecond: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status/partitions:
+    get:
+      operationId: troubledPartitions
+      summary: The partitions, of all streams, whose condition is not `ok`
+      x-needs: DESCRIBE on the cluster
+      responses:
+        "200":
+          description: At most 200, the gravest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  more: {type: boolean, description: Whether others were left out.}
+                  partitions:
+                    type: array
+                    items:
+                      allOf:
+                        - $ref: "#/components/schemas/Partition"
+                        - properties: {stream: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/node:
@@ -515,29 +588,31 @@ components:
         retentionMillis: {type: integer}
         retentionBytes: {type: integer}
         maxMessageBytes: {type: integer}
-        partitions:
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+    Partition:
+      type: object
+      properties:
+        partition: {type: integer}
+        condition:
+          enum: [no_leader, stuck, under_replicated, ok]
+          description: A partition is `stuck` if it has a leader, but has saved nothing for five seconds of trying.
+        log:
+          type: [object, "null"]
+          description: Null if no leader answered.
+          properties:
+            leader: {type: integer}
+            epoch: {type: integer}
+            startOffset: {type: integer}
+            endOffset: {type: integer}
+            sizeBytes: {type: integer}
+        replicas:
           type: array
           items:
             type: object
             properties:
-              partition: {type: integer}
-              log:
-                type: [object, "null"]
-                description: Null if no leader answered.
-                properties:
-                  leader: {type: integer}
-                  epoch: {type: integer}
-                  startOffset: {type: integer}
-                  endOffset: {type: integer}
-                  sizeBytes: {type: integer}
-              replicas:
-                type: array
-                items:
-                  type: object
-                  properties:
-                    node: {type: integer}
-                    role: {enum: [leader, follower, joining, down, unknown]}
-                    lagEntries: {type: integer}
+              node: {type: integer}
+              role: {enum: [leader, follower, joining, down, unknown]}
+              lagEntries: {type: integer}
     Member:
       type: object
       properties:
@@ -569,7 +644,7 @@ components:
       description: A burst of events of one kind on one node.
       properties:
         kind:
-          enum: [elected, handed_off, handed_back, handed_over, lost_quorum, catch_up_began, catch_up_ended,
+          enum: [elected, handed_off, handed_back, handed_over, reassigned, lost_quorum, catch_up_began, catch_up_ended,
             conflict, diverged,
             damage_found, repaired, started, disk_slow, disk_full, disk_recovered, lost_contact]
         node: {type: integer}

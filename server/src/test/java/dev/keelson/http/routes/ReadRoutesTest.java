@@ -14,6 +14,8 @@ import dev.keelson.sim.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +40,32 @@ class ReadRoutesTest {
     ReceivedResponse middle = reader.get(MESSAGES + "?from=1&limit=1");
     assertThat(middle.values()).containsExactly("b");
     assertThat(middle.text("/next")).isEqualTo("2");
+  }
+
+  @Test
+  void aPageCanBeginAtATimeEvenWithinABatch() {
+    saveAt(1000, 2000, 3000);
+    saveAt(5000, 4000);
+
+    for (SimHttpClient each : List.of(reader, http.connect(cluster.leaderOf("scans")))) {
+      String from = MESSAGES + "?wait=0&from=1970-01-01T";
+      assertThat(each.get(from + "00:00:00Z").values()).hasSize(5);
+      assertThat(each.get(from + "01:00:01.5+01:00&limit=2").values())
+          .containsExactly("2000", "3000");
+      assertThat(each.get(from + "00:00:05Z").values()).containsExactly("5000", "4000");
+      assertThat(each.get(from + "00:00:06Z").text("/next")).isEqualTo("5");
+      assertThat(each.get(from + "00:00").status()).isEqualTo(400);
+    }
+  }
+
+  @Test
+  void aTimeThatHasExpiredBeginsAtWhatIsLeft() {
+    saveAt(1000, 2000, 3000);
+    cluster.trimBefore(cluster.partitionOf("scans"), 2);
+    cluster.runFor(millis(100));
+
+    assertThat(reader.get(MESSAGES + "?from=1970-01-01T00:00:01Z").values())
+        .containsExactly("3000");
   }
 
   @Test
@@ -167,6 +195,15 @@ class ReadRoutesTest {
     cluster.await("every answer", () -> answers.size() == 1000);
 
     assertThat(answers).filteredOn(ReadResult.Batches.class::isInstance).hasSizeBetween(1, 200);
+  }
+
+  /** Saves one batch, of messages whose values are their timestamps. */
+  private void saveAt(int... timesMillis) {
+    String messages =
+        IntStream.of(timesMillis)
+            .mapToObj(time -> "{\"value\":\"%d\",\"timestamp\":%d}".formatted(time, time))
+            .collect(Collectors.joining(",", "{\"messages\":[", "]}"));
+    assertThat(reader.call("POST /v1/streams/scans/batches", messages).status()).isEqualTo(200);
   }
 
   private void save(String... texts) {
