@@ -60,6 +60,7 @@ class ArchitectureTest {
       peer.node peer.identity peer.transport peer peer.health
       store.engine store.checkpoint store.log store.wal store.segment store.disk store
       raft
+      schema
       loop
       logging
       os
@@ -76,7 +77,17 @@ class ArchitectureTest {
 
   /** What the simulator runs: all of the core module but the log's writer and the calls to C. */
   private static final String[] SIMULATED =
-      packages("core", "group", "cluster", "record", "partition", "peer", "store", "raft", "loop");
+      packages(
+          "core",
+          "group",
+          "cluster",
+          "record",
+          "partition",
+          "peer",
+          "store",
+          "raft",
+          "schema",
+          "loop");
 
   /** The store's real files and threads, which the simulator replaces. */
   private static final String REAL_DISK =

@@ -1,8 +1,9 @@
 package dev.keelson.group;
 
 import dev.keelson.group.state.Caller;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -88,35 +89,32 @@ record Envelope(
   }
 
   ByteBuffer encode() {
-    byte[] clientId = caller.clientId().getBytes(StandardCharsets.UTF_8);
-    byte[] host = caller.host().getBytes(StandardCharsets.UTF_8);
+    var fields = new Encoder().number(via).bits(nonce).number(metadataVersion);
+    fields.text(caller.clientId()).text(caller.host()).number(request.apiKey()).number(version);
+    ByteBuffer header = fields.end().written();
     var sizes = new ObjectSerializationCache();
-    int headerBytes = ADDRESS_BYTES + 1 + Integer.BYTES + 2 * Long.BYTES + 4 * Short.BYTES;
-    ByteBuffer out =
-        ByteBuffer.allocate(
-            headerBytes + clientId.length + host.length + request.size(sizes, version));
-    out.position(ADDRESS_BYTES).put((byte) (held ? 1 : 0));
-    out.putInt(via).putLong(nonce).putLong(metadataVersion);
-    out.putShort((short) clientId.length).put(clientId).putShort((short) host.length).put(host);
-    out.putShort(request.apiKey()).putShort(version);
+    var out =
+        ByteBuffer.allocate(ADDRESS_BYTES + 1 + header.remaining() + request.size(sizes, version));
+    out.position(ADDRESS_BYTES).put((byte) (held ? 1 : 0)).put(header);
     request.write(new ByteBufferAccessor(out), sizes, version);
     return out.flip();
   }
 
   /** Reads what follows the address. The result shares no bytes with {@code message}. */
   static Envelope decode(ByteBuffer message) {
-    var in = new ByteBufferAccessor(message);
-    boolean held = in.readByte() != 0;
-    int via = in.readInt();
-    long nonce = in.readLong();
-    long metadataVersion = in.readLong();
-    var caller = new Caller(in.readString(in.readShort()), in.readString(in.readShort()));
-    ApiMessage request = ApiMessageType.fromApiKey(in.readShort()).newRequest();
-    short version = in.readShort();
+    boolean held = message.get() != 0;
+    var in = new Decoder(message);
+    int via = in.integer();
+    long nonce = in.bits();
+    long metadataVersion = in.number();
+    var caller = new Caller(in.text(), in.text());
+    ApiMessage request = ApiMessageType.fromApiKey((short) in.integer()).newRequest();
+    short version = (short) in.integer();
+    in.end();
     if (version < request.lowestSupportedVersion() || version > request.highestSupportedVersion()) {
       throw new IllegalArgumentException("a request has the unknown version " + version);
     }
-    request.read(in, version);
+    request.read(new ByteBufferAccessor(in.rest()), version);
     if ((request instanceof DescribeGroupsRequestData describe && describe.groups().isEmpty())
         || (request instanceof DeleteGroupsRequestData delete && delete.groupsNames().isEmpty())) {
       throw new IllegalArgumentException("a request names no group");

@@ -1,6 +1,35 @@
 package dev.keelson.peer;
 
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.util.List;
 
 /** The outcome of bootstrapping a cluster. It is the same on every node and never changes. */
-public record Founding(long clusterId, List<Founder> founders) {}
+public record Founding(long clusterId, List<Founder> founders) {
+  /** A node that joins stores this and sends it on, so it must fit in that node's hellos too. */
+  private static final int MAX_BYTES = 6 << 10;
+
+  public Encoder write(Encoder out) {
+    out.bits(clusterId);
+    return out.list(
+            founders,
+            founder ->
+                founder
+                    .address()
+                    .write(out.number(founder.node()).number(founder.incarnation()))
+                    .end())
+        .end();
+  }
+
+  public static Founding read(Decoder in) {
+    var founding =
+        new Founding(
+            in.bits(),
+            in.list(() -> in.end(new Founder(in.integer(), in.integer(), Address.read(in)))));
+    Decoder.require(
+        !founding.founders.isEmpty()
+            && founding.write(new Encoder()).written().remaining() <= MAX_BYTES,
+        "a cluster has no founders, or too many");
+    return in.end(founding);
+  }
+}

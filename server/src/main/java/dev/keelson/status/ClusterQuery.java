@@ -4,13 +4,14 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -25,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * that pass through it without decoding them.
  */
 final class ClusterQuery {
-  private static final byte VERSION = 5;
-  private static final int HEAD_BYTES = 17;
+
   private static final long TIMEOUT_NANOS = Nanos.seconds(3);
 
   /**
@@ -156,19 +156,16 @@ final class ClusterQuery {
         });
   }
 
-  /** Empty if the request is of another version, whose answers this node cannot write. */
-  private Optional<Request> decode(ByteBuffer in) {
-    if (in.get() != VERSION) {
-      return Optional.empty();
-    }
-    long id = in.getLong();
-    long timeoutNanos = Math.clamp(in.getLong(), 0, TIMEOUT_NANOS) - MARGIN_NANOS;
-    return Optional.of(new Request(id, timeoutNanos, in.slice(), responder.decode(in.slice())));
+  private Request decode(ByteBuffer request) {
+    var in = new Decoder(request);
+    long id = in.bits();
+    long timeoutNanos = Math.clamp(in.number(), 0, TIMEOUT_NANOS) - MARGIN_NANOS;
+    in.end();
+    return new Request(id, timeoutNanos, in.rest(), responder.decode(in.rest()));
   }
 
-  private void onRequest(int from, Optional<Request> known, Consumer<ByteBuffer> reply) {
-    Request request = known.orElse(null);
-    if (request != null && isNew(request.id)) {
+  private void onRequest(int from, Request request, Consumer<ByteBuffer> reply) {
+    if (isNew(request.id)) {
       forward(request.id, from, request.timeoutNanos, request.question, request.answer, reply);
     } else {
       reply.accept(ByteBuffer.allocate(0));
@@ -206,8 +203,7 @@ final class ClusterQuery {
     List<Integer> others =
         neighbours.get().stream().filter(node -> node != asker && timeoutNanos > 0).toList();
     var collector = new AnswerCollector(others.size() + 1, done);
-    ByteBuffer request = ByteBuffer.allocate(HEAD_BYTES + question.remaining());
-    request.put(VERSION).putLong(id).putLong(timeoutNanos).put(question.duplicate()).flip();
+    ByteBuffer request = new Encoder().bits(id).number(timeoutNanos).end().rest(question).written();
     for (int node : others) {
       peers
           .rpc()

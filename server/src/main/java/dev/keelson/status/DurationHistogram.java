@@ -1,6 +1,7 @@
 package dev.keelson.status;
 
-import java.nio.ByteBuffer;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.util.Arrays;
 
 /**
@@ -93,16 +94,16 @@ public final class DurationHistogram {
     return sumNanos / 1e9;
   }
 
-  /** Writes each count as an int, so use this only for a histogram of about one second. */
-  void writeTo(ByteBuffer out) {
+  void write(Encoder out) {
     for (long count : counts) {
-      out.putInt((int) count);
+      out.number(count);
     }
+    out.end();
   }
 
-  static DurationHistogram readFrom(ByteBuffer in) {
+  static DurationHistogram read(Decoder in) {
     var latencies = new DurationHistogram();
-    Arrays.setAll(latencies.counts, _ -> in.getInt());
-    return latencies;
+    Arrays.setAll(latencies.counts, _ -> in.number());
+    return in.end(latencies);
   }
 }

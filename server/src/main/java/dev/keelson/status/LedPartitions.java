@@ -2,8 +2,9 @@ package dev.keelson.status;
 
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.partition.ReplicaStatus.Follower;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,17 +16,25 @@ final class LedPartitions {
   private LedPartitions() {}
 
   static ByteBuffer encode(List<ReplicaStatus> led) {
-    var out = ByteBuffer.allocate(led.stream().mapToInt(r -> 42 + 14 * r.followers().size()).sum());
-    for (ReplicaStatus replica : led) {
-      out.putLong(replica.partitionId()).putInt(replica.leader()).putInt(replica.epoch());
-      out.putLong(replica.startOffset()).putLong(replica.endOffset()).putLong(replica.sizeBytes());
-      out.put((byte) (replica.stuck() ? 1 : 0)).put((byte) replica.followers().size());
-      for (Follower follower : replica.followers()) {
-        out.putInt(follower.node()).put((byte) (follower.voter() ? 1 : 0));
-        out.put((byte) (follower.up() ? 1 : 0)).putLong(follower.lagEntries());
-      }
-    }
-    return out.flip();
+    var out = new Encoder();
+    return led.isEmpty()
+        ? out.written()
+        : out.list(led, replica -> write(out, replica)).end().written();
+  }
+
+  private static void write(Encoder out, ReplicaStatus replica) {
+    out.number(replica.partitionId()).number(replica.leader()).number(replica.epoch());
+    out.number(replica.startOffset()).number(replica.endOffset()).number(replica.sizeBytes());
+    out.flag(replica.stuck());
+    out.list(
+        replica.followers(),
+        each ->
+            out.number(each.node())
+                .flag(each.voter())
+                .flag(each.up())
+                .number(each.lagEntries())
+                .end());
+    out.end();
   }
 
   /**
@@ -34,28 +43,26 @@ final class LedPartitions {
    */
   static Map<Long, ReplicaStatus> decode(List<ByteBuffer> answers) {
     var led = new HashMap<Long, ReplicaStatus>();
-    for (ByteBuffer in : answers) {
-      while (in.hasRemaining()) {
-        ReplicaStatus replica = decodeOne(in);
+    for (ByteBuffer answer : answers) {
+      var in = new Decoder(answer);
+      for (ReplicaStatus replica : in.end(in.list(() -> read(in)))) {
         led.merge(replica.partitionId(), replica, (a, b) -> a.epoch() >= b.epoch() ? a : b);
       }
     }
     return led;
   }
 
-  private static ReplicaStatus decodeOne(ByteBuffer in) {
-    long partitionId = in.getLong();
-    int leader = in.getInt();
-    int epoch = in.getInt();
-    long startOffset = in.getLong();
-    long endOffset = in.getLong();
-    long sizeBytes = in.getLong();
-    boolean stuck = in.get() != 0;
-    var followers = new ArrayList<Follower>();
-    for (int left = in.get(); left > 0; left--) {
-      followers.add(new Follower(in.getInt(), in.get() != 0, in.get() != 0, in.getLong()));
-    }
-    return new ReplicaStatus(
-        partitionId, leader, epoch, true, startOffset, endOffset, sizeBytes, stuck, followers);
+  private static ReplicaStatus read(Decoder in) {
+    return in.end(
+        new ReplicaStatus(
+            in.number(),
+            in.integer(),
+            in.integer(),
+            true,
+            in.number(),
+            in.number(),
+            in.number(),
+            in.flag(),
+            in.list(() -> in.end(new Follower(in.integer(), in.flag(), in.flag(), in.number())))));
   }
 }

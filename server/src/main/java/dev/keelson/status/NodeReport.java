@@ -1,11 +1,12 @@
 package dev.keelson.status;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /**
@@ -17,74 +18,47 @@ import java.util.TreeMap;
  */
 record NodeReport(NodeStatus status, DurationHistogram latencies, String divergence) {
   ByteBuffer encode() {
-    int eventBytes = status.events().stream().mapToInt(event -> 25 + event.kind().length()).sum();
-    WaitingPartitions waiting = status.waiting();
-    int nodeBytes = 12 * status.lagByFollower().size() + 4 * waiting.slowNodes().size();
-    byte[] finding = divergence.getBytes(US_ASCII);
-    var out = ByteBuffer.allocate(2 + finding.length + 290 + nodeBytes + eventBytes);
     NodeStatus.Disk disk = status.disk();
-    out.putInt(status.node()).put((byte) disk.fitness().ordinal());
-    out.putDouble(disk.latencyMillis()).putDouble(disk.pendingMillis()).putLong(disk.freeBytes());
-    out.putInt(status.leads()).putInt(status.follows());
-    out.putInt(status.leaderless()).putInt(status.underReplicated());
-    out.putInt(waiting.slowed()).putInt(waiting.stuck()).putInt(waiting.needRecovery());
-    out.putInt(waiting.slowNodes().size());
-    waiting.slowNodes().forEach(out::putInt);
-    out.put((byte) (status.leadsController() ? 1 : 0));
-    out.putInt(status.lagByFollower().size());
-    status.lagByFollower().forEach((node, lag) -> out.putInt(node).putLong(lag));
-    latencies.writeTo(out);
+    var out = new Encoder().number(status.node()).constant(disk.fitness());
+    out.real(disk.latencyMillis()).real(disk.pendingMillis()).number(disk.freeBytes());
+    out.number(status.leads()).number(status.follows());
+    out.number(status.leaderless()).number(status.underReplicated());
+    WaitingPartitions waiting = status.waiting();
+    out.number(waiting.slowed()).number(waiting.stuck());
+    out.list(waiting.slowNodes(), node -> out.number(node)).number(waiting.needRecovery());
+    out.flag(status.leadsController());
+    out.list(
+        status.lagByFollower().entrySet(), lag -> out.number(lag.getKey()).number(lag.getValue()));
+    latencies.write(out);
     Traffic traffic = status.traffic();
-    out.putLong(traffic.messagesPerSecond()).putLong(traffic.bytesPerSecond());
-    out.putLong(traffic.failuresPerSecond());
-    out.putInt(status.events().size());
-    for (Event event : status.events()) {
-      out.put((byte) event.kind().length()).put(event.kind().getBytes(US_ASCII));
-      out.putInt(event.other()).putInt(event.count());
-      out.putLong(event.ageMillis()).putLong(event.durationMillis());
-    }
-    NodeStatus.Certificate certificate = status.certificate();
-    out.put((byte) (certificate == null ? 0 : 1));
-    if (certificate != null) {
-      out.putLong(certificate.expiryMillis()).putLong(certificate.leftMillis());
-      out.put((byte) (certificate.reloadRefused() ? 1 : 0));
-    }
-    return out.putChar((char) finding.length).put(finding).flip();
+    out.number(traffic.messagesPerSecond()).number(traffic.bytesPerSecond());
+    out.number(traffic.failuresPerSecond());
+    out.list(status.events(), event -> write(out, event)).text(divergence);
+    out.ignorable(1, status.certificate(), null, certificate -> write(out, certificate));
+    return out.end().written();
   }
 
-  static NodeReport decode(ByteBuffer in) {
-    int node = in.getInt();
+  static NodeReport decode(ByteBuffer bytes) {
+    var in = new Decoder(bytes);
+    int node = in.integer();
     var disk =
-        new NodeStatus.Disk(
-            Fitness.values()[in.get()], in.getDouble(), in.getDouble(), in.getLong());
-    int leads = in.getInt();
-    int follows = in.getInt();
-    int leaderless = in.getInt();
-    int underReplicated = in.getInt();
-    var waiting = new WaitingPartitions(in.getInt(), in.getInt(), new ArrayList<>(), in.getInt());
-    for (int left = in.getInt(); left > 0; left--) {
-      waiting.slowNodes().add(in.getInt());
-    }
-    boolean leadsController = in.get() != 0;
+        new NodeStatus.Disk(in.constant(Fitness.values()), in.real(), in.real(), in.number());
+    int leads = in.integer();
+    int follows = in.integer();
+    int leaderless = in.integer();
+    int underReplicated = in.integer();
+    var waiting =
+        new WaitingPartitions(in.integer(), in.integer(), in.list(in::integer), in.integer());
+    boolean leadsController = in.flag();
     var lag = new TreeMap<Integer, Long>();
-    for (int left = in.getInt(); left > 0; left--) {
-      lag.put(in.getInt(), in.getLong());
-    }
-    DurationHistogram latencies = DurationHistogram.readFrom(in);
-    Traffic traffic = Traffic.of(in.getLong(), in.getLong(), in.getLong(), latencies);
-    var events = new ArrayList<Event>();
-    for (int left = in.getInt(); left > 0; left--) {
-      var name = new byte[in.get()];
-      in.get(name);
-      String kind = new String(name, US_ASCII);
-      events.add(new Event(kind, node, in.getInt(), in.getInt(), in.getLong(), in.getLong()));
-    }
-    NodeStatus.Certificate certificate =
-        in.get() == 0
-            ? null
-            : new NodeStatus.Certificate(in.getLong(), in.getLong(), in.get() != 0);
-    var finding = new byte[in.getChar()];
-    in.get(finding);
+    in.list(() -> Map.entry(in.integer(), in.number()))
+        .forEach(each -> lag.put(each.getKey(), each.getValue()));
+    DurationHistogram latencies = DurationHistogram.read(in);
+    Traffic traffic = Traffic.of(in.number(), in.number(), in.number(), latencies);
+    List<Event> events = in.list(() -> readEvent(in, node));
+    String divergence = in.text();
+    NodeStatus.Certificate certificate = in.tagged(1, () -> readCertificate(in));
+    in.end();
     return new NodeReport(
         new NodeStatus(
             node,
@@ -100,6 +74,24 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
             events,
             certificate),
         latencies,
-        new String(finding, US_ASCII));
+        divergence);
+  }
+
+  private static void write(Encoder out, Event event) {
+    out.text(event.kind()).number(event.other()).number(event.count());
+    out.number(event.ageMillis()).number(event.durationMillis()).end();
+  }
+
+  private static Event readEvent(Decoder in, int node) {
+    return in.end(new Event(in.text(), node, in.integer(), in.integer(), in.number(), in.number()));
+  }
+
+  private static void write(Encoder out, NodeStatus.Certificate certificate) {
+    out.number(certificate.expiryMillis()).number(certificate.leftMillis());
+    out.flag(certificate.reloadRefused()).end();
+  }
+
+  private static NodeStatus.Certificate readCertificate(Decoder in) {
+    return in.end(new NodeStatus.Certificate(in.number(), in.number(), in.flag()));
   }
 }

@@ -1,10 +1,10 @@
 package dev.keelson.cluster.controller;
 
 import dev.keelson.cluster.metadata.ChangeFormat;
-import dev.keelson.cluster.metadata.Decoder;
-import dev.keelson.cluster.metadata.Encoder;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.peer.Address;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -49,24 +49,26 @@ public sealed interface ControllerReply {
       case Decided(long version, var verdicts) ->
           out.constant(Kind.DECIDED).number(version).list(verdicts, out::constant);
       case Elsewhere(int node, Address address) ->
-          out.constant(Kind.ELSEWHERE).number(node).address(address);
+          address.write(out.constant(Kind.ELSEWHERE).number(node));
       case NotNow _ -> out.constant(Kind.NOT_NOW);
       case Interrupted _ -> out.constant(Kind.INTERRUPTED);
       case Forgotten _ -> out.constant(Kind.FORGOTTEN);
-      case IdInUse(Address holder) -> out.constant(Kind.ID_IN_USE).address(holder);
+      case IdInUse(Address holder) -> holder.write(out.constant(Kind.ID_IN_USE));
     }
-    return out.written();
+    return out.end().written();
   }
 
   static ControllerReply decode(ByteBuffer bytes) {
     var in = new Decoder(bytes);
-    return switch (in.constant(Kind.values())) {
-      case DECIDED -> new Decided(in.number(), ChangeFormat.readVerdicts(in));
-      case ELSEWHERE -> new Elsewhere(in.integer(), in.address());
-      case NOT_NOW -> new NotNow();
-      case INTERRUPTED -> new Interrupted();
-      case FORGOTTEN -> new Forgotten();
-      case ID_IN_USE -> new IdInUse(in.address());
-    };
+    ControllerReply reply =
+        switch (in.constant(Kind.values())) {
+          case DECIDED -> new Decided(in.number(), ChangeFormat.readVerdicts(in));
+          case ELSEWHERE -> new Elsewhere(in.integer(), Address.read(in));
+          case NOT_NOW -> new NotNow();
+          case INTERRUPTED -> new Interrupted();
+          case FORGOTTEN -> new Forgotten();
+          case ID_IN_USE -> new IdInUse(Address.read(in));
+        };
+    return in.end(reply);
   }
 }

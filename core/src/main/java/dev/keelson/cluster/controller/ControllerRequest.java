@@ -3,16 +3,15 @@ package dev.keelson.cluster.controller;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.ChangeFormat;
-import dev.keelson.cluster.metadata.Decoder;
-import dev.keelson.cluster.metadata.Encoder;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.RecoveryOrder;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /** What a node asks of the controller. */
 public sealed interface ControllerRequest {
-  int FORMAT = 4;
 
   /**
    * A command, which must not be carried out twice.
@@ -59,7 +58,7 @@ public sealed interface ControllerRequest {
   }
 
   default ByteBuffer encode() {
-    var out = new Encoder().number(FORMAT);
+    var out = new Encoder();
     switch (this) {
       case Submit(long id, long sinceVersion, boolean repeated, Command command) ->
           write(out.constant(Kind.SUBMIT).bits(id).number(sinceVersion).flag(repeated), command);
@@ -67,21 +66,24 @@ public sealed interface ControllerRequest {
           out.constant(Kind.REGISTER).list(nodes, node -> ChangeFormat.write(out, node));
       case Settled(var moves) ->
           out.constant(Kind.SETTLED)
-              .list(moves, move -> out.number(move.partitionId).number(move.version));
+              .list(moves, move -> out.number(move.partitionId).number(move.version).end());
       case Checkpointed(int node, long version) ->
           out.constant(Kind.CHECKPOINTED).number(node).number(version);
     }
-    return out.written();
+    return out.end().written();
   }
 
   static ControllerRequest decode(ByteBuffer bytes) {
-    var in = new Decoder(bytes).format(FORMAT);
-    return switch (in.constant(Kind.values())) {
-      case SUBMIT -> new Submit(in.bits(), in.number(), in.flag(), readCommand(in));
-      case REGISTER -> new Register(in.list(() -> ChangeFormat.readNode(in)));
-      case SETTLED -> new Settled(in.list(() -> new SettledMove(in.number(), in.number())));
-      case CHECKPOINTED -> new Checkpointed(in.integer(), in.number());
-    };
+    var in = new Decoder(bytes);
+    ControllerRequest request =
+        switch (in.constant(Kind.values())) {
+          case SUBMIT -> new Submit(in.bits(), in.number(), in.flag(), readCommand(in));
+          case REGISTER -> new Register(in.list(() -> ChangeFormat.readNode(in)));
+          case SETTLED ->
+              new Settled(in.list(() -> in.end(new SettledMove(in.number(), in.number()))));
+          case CHECKPOINTED -> new Checkpointed(in.integer(), in.number());
+        };
+    return in.end(request);
   }
 
   private static void write(Encoder out, Command command) {
@@ -109,31 +111,37 @@ public sealed interface ControllerRequest {
           out.constant(CommandKind.RECOVER).list(orders, order -> order.write(out));
       case Command.DeleteValue(var key) -> out.constant(CommandKind.DELETE_VALUE).text(key);
     }
+    out.end();
   }
 
   private static void write(Encoder out, NewTopic topic) {
     out.text(topic.name()).number(topic.partitions()).number(topic.replicas());
     ChangeFormat.write(out, topic.settings());
+    out.end();
   }
 
   private static Command readCommand(Decoder in) {
-    return switch (in.constant(CommandKind.values())) {
-      case CREATE_TOPICS -> new Command.CreateTopics(in.list(() -> readNewTopic(in)), in.flag());
-      case DELETE_TOPICS -> new Command.DeleteTopics(in.list(in::uuid));
-      case ADD_PARTITIONS -> new Command.AddPartitions(in.uuid(), in.integer());
-      case ALTER_SETTINGS ->
-          new Command.AlterSettings(
-              in.uuid(), in.optionalNumber(), in.optionalNumber(), in.optionalInteger());
-      case DRAIN_NODE -> new Command.DrainNode(in.integer());
-      case RESUME_NODE -> new Command.ResumeNode(in.integer());
-      case REMOVE_NODE -> new Command.RemoveNode(in.integer());
-      case PUT_VALUE -> new Command.PutValue(in.text(), in.bytes(), in.flag());
-      case RECOVER -> new Command.Recover(in.list(() -> RecoveryOrder.read(in)));
-      case DELETE_VALUE -> new Command.DeleteValue(in.text());
-    };
+    Command command =
+        switch (in.constant(CommandKind.values())) {
+          case CREATE_TOPICS ->
+              new Command.CreateTopics(in.list(() -> readNewTopic(in)), in.flag());
+          case DELETE_TOPICS -> new Command.DeleteTopics(in.list(in::uuid));
+          case ADD_PARTITIONS -> new Command.AddPartitions(in.uuid(), in.integer());
+          case ALTER_SETTINGS ->
+              new Command.AlterSettings(
+                  in.uuid(), in.optionalNumber(), in.optionalNumber(), in.optionalInteger());
+          case DRAIN_NODE -> new Command.DrainNode(in.integer());
+          case RESUME_NODE -> new Command.ResumeNode(in.integer());
+          case REMOVE_NODE -> new Command.RemoveNode(in.integer());
+          case PUT_VALUE -> new Command.PutValue(in.text(), in.bytes(), in.flag());
+          case RECOVER -> new Command.Recover(in.list(() -> RecoveryOrder.read(in)));
+          case DELETE_VALUE -> new Command.DeleteValue(in.text());
+        };
+    return in.end(command);
   }
 
   private static NewTopic readNewTopic(Decoder in) {
-    return new NewTopic(in.text(), in.integer(), in.integer(), ChangeFormat.readSettings(in));
+    return in.end(
+        new NewTopic(in.text(), in.integer(), in.integer(), ChangeFormat.readSettings(in)));
   }
 }

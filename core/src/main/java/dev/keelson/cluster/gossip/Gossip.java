@@ -1,12 +1,12 @@
 package dev.keelson.cluster.gossip;
 
 import dev.keelson.cluster.gossip.GossipPeers.Kind;
-import dev.keelson.cluster.metadata.Decoder;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.loop.Loop;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
 
@@ -34,7 +34,7 @@ public final class Gossip implements Peers.Listener {
         .rpc()
         .respond(
             Service.GOSSIP,
-            call -> new Decoder(call).format(GossipPeers.FORMAT).number(),
+            MetadataGossip::decodeFetch,
             (_, version, reply) -> reply.accept(metadata.answerFetch(version)));
   }
 
@@ -73,17 +73,19 @@ public final class Gossip implements Peers.Listener {
 
   /** Reads the whole of a message, and returns what to do about it, given its sender. */
   private IntConsumer decode(ByteBuffer message) {
-    var in = new Decoder(message).format(GossipPeers.FORMAT);
-    return switch (in.constant(KINDS)) {
-      case SUBSCRIBE -> handle(in.flag(), gossipPeers::subscribed);
-      case VERSION -> handle(in.number(), metadata::announced);
-      case DELTA -> handle(metadata.decodePush(in.bytes()), metadata::pushed);
-      case LEADERS_DIGEST -> handle(in.bits(), leaders::compare);
-      case LEADERS_WANTED -> leaders::sendAll;
-      case ALL_LEADERS -> handle(LeaderGossip.decode(in), leaders::receivedAll);
-      case NEW_LEADERS -> handle(LeaderGossip.decode(in), leaders::received);
-      case HEALTH -> handle(NodeHealth.decode(in), (_, statuses) -> health.received(statuses));
-    };
+    var in = new Decoder(message);
+    IntConsumer action =
+        switch (in.constant(KINDS)) {
+          case SUBSCRIBE -> handle(in.flag(), gossipPeers::subscribed);
+          case VERSION -> handle(in.number(), metadata::announced);
+          case DELTA -> handle(metadata.decodePush(in.bytes()), metadata::pushed);
+          case LEADERS_DIGEST -> handle(in.bits(), leaders::compare);
+          case LEADERS_WANTED -> leaders::sendAll;
+          case ALL_LEADERS -> handle(LeaderGossip.decode(in), leaders::receivedAll);
+          case NEW_LEADERS -> handle(LeaderGossip.decode(in), leaders::received);
+          case HEALTH -> handle(NodeHealth.decode(in), (_, statuses) -> health.received(statuses));
+        };
+    return in.end(action);
   }
 
   private static <T> IntConsumer handle(T content, PeerRpc.Receiver<T> receiver) {

@@ -1,8 +1,8 @@
 package dev.keelson.cluster.gossip;
 
-import dev.keelson.cluster.metadata.Encoder;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +33,6 @@ public final class GossipPeers implements Peers.Listener {
     HEALTH
   }
 
-  static final int FORMAT = 1;
-
   private final Peers peers;
   private final List<IntConsumer> joinListeners = new ArrayList<>();
   private final Set<Integer> subscribers = new TreeSet<>();
@@ -45,8 +43,9 @@ public final class GossipPeers implements Peers.Listener {
     this.peers = peers;
   }
 
+  /** Begins a message, which the caller ends. */
   static Encoder message(Kind kind) {
-    return new Encoder().number(FORMAT).constant(kind);
+    return new Encoder().constant(kind);
   }
 
   /**
@@ -122,7 +121,7 @@ public final class GossipPeers implements Peers.Listener {
   }
 
   private void subscribe(int node) {
-    send(node, message(Kind.SUBSCRIBE).flag(chosen.contains(node)).written());
+    send(node, message(Kind.SUBSCRIBE).flag(chosen.contains(node)).end().written());
     updateMembership(node);
   }
 

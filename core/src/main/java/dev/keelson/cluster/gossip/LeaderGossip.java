@@ -1,14 +1,14 @@
 package dev.keelson.cluster.gossip;
 
 import dev.keelson.cluster.gossip.GossipPeers.Kind;
-import dev.keelson.cluster.metadata.Decoder;
-import dev.keelson.cluster.metadata.Encoder;
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -59,7 +59,7 @@ public final class LeaderGossip {
     gossipPeers.onJoin(
         node ->
             gossipPeers.send(
-                node, GossipPeers.message(Kind.LEADERS_DIGEST).bits(digest).written()));
+                node, GossipPeers.message(Kind.LEADERS_DIGEST).bits(digest).end().written()));
     cache.onChange(changed -> changed.partitionIds().forEach(this::forgetIfDeleted));
   }
 
@@ -101,7 +101,7 @@ public final class LeaderGossip {
     if (theirDigest == digest) {
       informed = true;
     } else {
-      gossipPeers.send(from, GossipPeers.message(Kind.LEADERS_WANTED).written());
+      gossipPeers.send(from, GossipPeers.message(Kind.LEADERS_WANTED).end().written());
     }
   }
 
@@ -123,7 +123,7 @@ public final class LeaderGossip {
   static List<Announcement> decode(Decoder in) {
     var heard = new ArrayList<Announcement>();
     while (in.flag()) {
-      heard.add(new Announcement(in.number(), in.integer(), in.integer()));
+      heard.add(in.end(new Announcement(in.number(), in.integer(), in.integer())));
     }
     return heard;
   }
@@ -139,10 +139,10 @@ public final class LeaderGossip {
     for (long partitionId : partitionIds) {
       LeaderAndEpoch leader = leaders.get(partitionId);
       if (leader != null) {
-        out.flag(true).number(partitionId).number(leader.node()).number(leader.epoch());
+        out.flag(true).number(partitionId).number(leader.node()).number(leader.epoch()).end();
       }
     }
-    return out.flag(false).written();
+    return out.flag(false).end().written();
   }
 
   private void forgetIfDeleted(long partitionId) {

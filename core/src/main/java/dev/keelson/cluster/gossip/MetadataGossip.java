@@ -1,8 +1,6 @@
 package dev.keelson.cluster.gossip;
 
 import dev.keelson.cluster.gossip.GossipPeers.Kind;
-import dev.keelson.cluster.metadata.Decoder;
-import dev.keelson.cluster.metadata.Encoder;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.loop.CoalescedTask;
@@ -10,6 +8,8 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -92,19 +92,25 @@ final class MetadataGossip {
     versions.remove(node);
   }
 
+  /** The version that the caller has. */
+  static long decodeFetch(ByteBuffer request) {
+    var in = new Decoder(request);
+    return in.end(in.number());
+  }
+
   ByteBuffer answerFetch(long version) {
     var out = new Encoder();
-    return out.list(cache.updatesAfter(version), out::bytes).written();
+    return out.list(cache.updatesAfter(version), out::bytes).end().written();
   }
 
   private ByteBuffer announcement() {
-    return GossipPeers.message(Kind.VERSION).number(cache.version()).written();
+    return GossipPeers.message(Kind.VERSION).number(cache.version()).end().written();
   }
 
   private void push(@Nullable ByteBuffer delta) {
     ByteBuffer message =
         delta != null && delta.remaining() <= MAX_PUSHED_BYTES
-            ? GossipPeers.message(Kind.DELTA).bytes(delta).written()
+            ? GossipPeers.message(Kind.DELTA).bytes(delta).end().written()
             : announcement();
     for (int node : gossipPeers.members()) {
       if (versions.getOrDefault(node, 0L) < cache.version()) {
@@ -132,7 +138,7 @@ final class MetadataGossip {
         .call(
             ahead.get(loop.random().nextInt(ahead.size())),
             Service.GOSSIP,
-            new Encoder().number(GossipPeers.FORMAT).number(before).written(),
+            new Encoder().number(before).end().written(),
             FETCH_TIMEOUT_NANOS,
             MetadataGossip::decode,
             reply -> {
@@ -148,6 +154,8 @@ final class MetadataGossip {
 
   private static List<Fetched> decode(ByteBuffer reply) {
     var in = new Decoder(reply);
-    return in.list(in::bytes).stream().map(b -> new Fetched(MetadataUpdate.decode(b), b)).toList();
+    return in.end(in.list(in::bytes)).stream()
+        .map(b -> new Fetched(MetadataUpdate.decode(b), b))
+        .toList();
   }
 }

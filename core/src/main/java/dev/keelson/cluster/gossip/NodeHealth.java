@@ -1,8 +1,6 @@
 package dev.keelson.cluster.gossip;
 
 import dev.keelson.cluster.gossip.GossipPeers.Kind;
-import dev.keelson.cluster.metadata.Decoder;
-import dev.keelson.cluster.metadata.Encoder;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.loop.CoalescedTask;
@@ -10,6 +8,8 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
@@ -149,7 +149,9 @@ public final class NodeHealth {
 
   static List<Map.Entry<Integer, Status>> decode(Decoder in) {
     return in.list(
-        () -> Map.entry(in.integer(), new Status(in.number(), in.flag(), in.constant(FITNESSES))));
+        () ->
+            Map.entry(
+                in.integer(), in.end(new Status(in.number(), in.flag(), in.constant(FITNESSES)))));
   }
 
   void received(List<Map.Entry<Integer, Status>> heard) {
@@ -216,8 +218,8 @@ public final class NodeHealth {
     for (int node : nodes) {
       Status status = statusOf(node);
       out.number(node).number(status.sequence()).flag(status.suspected());
-      out.constant(status.fitness());
+      out.constant(status.fitness()).end();
     }
-    return out.written();
+    return out.end().written();
   }
 }

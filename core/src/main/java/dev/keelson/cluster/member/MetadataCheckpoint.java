@@ -1,12 +1,12 @@
 package dev.keelson.cluster.member;
 
-import dev.keelson.cluster.metadata.Decoder;
-import dev.keelson.cluster.metadata.Encoder;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -47,7 +47,8 @@ final class MetadataCheckpoint {
       byte[] note = store.note(key);
       if (note != null) {
         var in = new Decoder(ByteBuffer.wrap(note));
-        in.list(in::bytes).forEach(bytes -> recovered.accept(MetadataUpdate.decode(bytes), bytes));
+        in.end(in.list(in::bytes))
+            .forEach(bytes -> recovered.accept(MetadataUpdate.decode(bytes), bytes));
       }
     }
     savedVersion = recovered.version();
@@ -82,9 +83,7 @@ final class MetadataCheckpoint {
 
   private void put(String key, List<ByteBuffer> updates) {
     var out = new Encoder();
-    ByteBuffer written = out.list(updates, out::bytes).written();
-    byte[] note = new byte[written.remaining()];
-    written.get(note);
+    byte[] note = out.list(updates, out::bytes).end().toArray();
     long gapNanos = MIN_GAP_NANOS + Nanos.seconds(note.length) / BYTES_PER_SECOND;
     Runnable onDurable = whenDurable.get();
     store.putNote(

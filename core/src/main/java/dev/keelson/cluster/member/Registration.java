@@ -3,10 +3,8 @@ package dev.keelson.cluster.member;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.controller.ControllerReply;
-import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.gossip.LeaderGossip;
 import dev.keelson.cluster.metadata.ChangeFormat;
-import dev.keelson.cluster.metadata.Encoder;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Node;
@@ -17,6 +15,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.schema.Encoder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -158,7 +157,7 @@ final class Registration {
     registering = isNeeded();
     if (registering) {
       int attempt = ++attempts;
-      var request = new Encoder().number(ControllerRequest.FORMAT);
+      var request = new Encoder();
       Node claim = self(State.ACTIVE);
       ChangeFormat.write(request, claim);
       List<Address> hosts = addressesToTry();
@@ -166,7 +165,7 @@ final class Registration {
           .bootstrapRpc()
           .<ControllerReply>ask(
               hosts.get(nextAddress++ % hosts.size()),
-              request.written(),
+              request.end().written(),
               ControllerReply::decode,
               reply -> answered(attempt, claim, reply));
     }

@@ -5,12 +5,12 @@ import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerReply;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.metadata.ChangeFormat;
-import dev.keelson.cluster.metadata.Decoder;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.schema.Decoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -46,7 +46,8 @@ final class RegistrationForwarder {
   }
 
   static Node decode(ByteBuffer request) {
-    return ChangeFormat.readNode(new Decoder(request).format(ControllerRequest.FORMAT));
+    var in = new Decoder(request);
+    return in.end(ChangeFormat.readNode(in));
   }
 
   void handle(Node node, Consumer<ByteBuffer> reply) {

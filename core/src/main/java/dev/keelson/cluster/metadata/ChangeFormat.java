@@ -2,10 +2,16 @@ package dev.keelson.cluster.metadata;
 
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.peer.Address;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.util.List;
 
-/** How changes are stored and sent. */
+/**
+ * How changes are stored and sent. Each change is a record, as are a node and a topic's settings.
+ */
 public final class ChangeFormat {
+  /** The ordinal is stored and sent. */
   private enum Kind {
     NODE_PUT,
     TOPIC_PUT,
@@ -16,8 +22,7 @@ public final class ChangeFormat {
     COPYSETS,
     RECEIPT,
     PENDING_DELETION,
-    CHECKPOINTED,
-    PLACED_SINCE_RECOVERY
+    CHECKPOINTED
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -50,29 +55,31 @@ public final class ChangeFormat {
       case Change.Checkpointed(int node, long version) ->
           out.constant(Kind.CHECKPOINTED).number(node).number(version);
     }
+    out.end();
   }
 
   public static void write(Encoder out, Node node) {
     out.number(node.id()).text(node.rack()).number(node.incarnation());
-    out.address(node.kafka()).address(node.http()).address(node.peer());
+    node.kafka().write(out);
+    node.http().write(out);
+    node.peer().write(out);
     out.number(node.maxReplicas()).constant(node.state());
+    out.end();
   }
 
   public static void write(Encoder out, TopicSettings settings) {
     out.number(settings.retentionMillis()).number(settings.retentionBytes());
     out.number(settings.maxMessageBytes()).flag(settings.internal());
+    out.end();
   }
 
   private static void write(Encoder out, Placement placement) {
-    boolean recovered = !placement.recovery().equals(RecoveryPoint.NONE);
-    out.constant(recovered ? Kind.PLACED_SINCE_RECOVERY : Kind.PLACED);
+    out.constant(Kind.PLACED);
     out.number(placement.partitionId()).number(placement.version());
     writeSlots(out, placement.slots());
     writeSlots(out, placement.leaving());
     out.list(placement.initialVoters(), out::bits);
-    if (recovered) {
-      write(out, placement.recovery());
-    }
+    out.tagged(1, placement.recovery(), RecoveryPoint.NONE, point -> write(out, point));
   }
 
   static void writeSlots(Encoder out, List<ReplicaSlot> slots) {
@@ -82,43 +89,47 @@ public final class ChangeFormat {
   static void write(Encoder out, RecoveryPoint point) {
     out.number(point.version()).number(point.previousVersion());
     out.number(point.commitIndex()).number(point.lastIndex()).number(point.lastTerm());
-    out.number(point.term()).number(point.epoch()).number(point.minVoters());
+    out.number(point.term()).number(point.epoch()).number(point.minVoters()).end();
   }
 
   static Change readChange(Decoder in) {
-    return switch (in.constant(KINDS)) {
-      case NODE_PUT -> new Change.NodePut(readNode(in));
-      case TOPIC_PUT ->
-          new Change.TopicPut(
-              new Topic(in.text(), in.uuid(), in.list(in::number), readSettings(in)));
-      case TOPIC_DELETED -> new Change.TopicDeleted(in.uuid());
-      case PLACED -> new Change.Placed(readPlacement(in, false));
-      case PLACED_SINCE_RECOVERY -> new Change.Placed(readPlacement(in, true));
-      case VALUE_PUT -> new Change.ValuePut(in.text(), in.bytes());
-      case VALUE_DELETED -> new Change.ValueDeleted(in.text());
-      case COPYSETS ->
-          new Change.Copysets(in.integer(), in.bits(), in.list(() -> in.list(in::integer)));
-      case RECEIPT -> new Change.Receipt(in.bits(), in.number(), readVerdicts(in));
-      case PENDING_DELETION ->
-          new Change.PendingDeletion(in.bits(), in.number(), in.list(in::integer), in.integer());
-      case CHECKPOINTED -> new Change.Checkpointed(in.integer(), in.number());
-    };
+    Change change =
+        switch (in.constant(KINDS)) {
+          case NODE_PUT -> new Change.NodePut(readNode(in));
+          case TOPIC_PUT ->
+              new Change.TopicPut(
+                  new Topic(in.text(), in.uuid(), in.list(in::number), readSettings(in)));
+          case TOPIC_DELETED -> new Change.TopicDeleted(in.uuid());
+          case PLACED -> new Change.Placed(readPlacement(in));
+          case VALUE_PUT -> new Change.ValuePut(in.text(), in.bytes());
+          case VALUE_DELETED -> new Change.ValueDeleted(in.text());
+          case COPYSETS ->
+              new Change.Copysets(in.integer(), in.bits(), in.list(() -> in.list(in::integer)));
+          case RECEIPT -> new Change.Receipt(in.bits(), in.number(), readVerdicts(in));
+          case PENDING_DELETION ->
+              new Change.PendingDeletion(
+                  in.bits(), in.number(), in.list(in::integer), in.integer());
+          case CHECKPOINTED -> new Change.Checkpointed(in.integer(), in.number());
+        };
+    return in.end(change);
   }
 
   public static Node readNode(Decoder in) {
-    return new Node(
-        in.integer(),
-        in.text(),
-        in.integer(),
-        in.address(),
-        in.address(),
-        in.address(),
-        in.integer(),
-        in.constant(Node.State.values()));
+    return in.end(
+        new Node(
+            in.integer(),
+            in.text(),
+            in.integer(),
+            Address.read(in),
+            Address.read(in),
+            Address.read(in),
+            in.integer(),
+            in.constant(Node.State.values())));
   }
 
   public static TopicSettings readSettings(Decoder in) {
     var settings = new TopicSettings(in.number(), in.number(), in.integer(), in.flag());
+    in.end();
     return settings.equals(TopicSettings.DEFAULT) ? TopicSettings.DEFAULT : settings;
   }
 
@@ -127,18 +138,19 @@ public final class ChangeFormat {
   }
 
   static RecoveryPoint readRecoveryPoint(Decoder in) {
-    return new RecoveryPoint(
-        in.number(),
-        in.number(),
-        in.number(),
-        in.number(),
-        in.number(),
-        in.number(),
-        in.integer(),
-        in.integer());
+    return in.end(
+        new RecoveryPoint(
+            in.number(),
+            in.number(),
+            in.number(),
+            in.number(),
+            in.number(),
+            in.number(),
+            in.integer(),
+            in.integer()));
   }
 
-  private static Placement readPlacement(Decoder in, boolean recovered) {
+  private static Placement readPlacement(Decoder in) {
     var placement =
         new Placement(
             in.number(),
@@ -146,7 +158,7 @@ public final class ChangeFormat {
             readSlots(in),
             readSlots(in),
             in.shared(in.list(in::bits)),
-            recovered ? readRecoveryPoint(in) : RecoveryPoint.NONE);
+            in.tagged(1, () -> readRecoveryPoint(in), RecoveryPoint.NONE));
     Decoder.require(!placement.slots().isEmpty(), "a partition has no replica slots");
     return placement;
   }

@@ -1,5 +1,7 @@
 package dev.keelson.cluster.metadata;
 
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -9,7 +11,7 @@ import java.util.zip.CRC32C;
  * serve in the controller's log, in gossip and in each node's checkpoint.
  */
 public sealed interface MetadataUpdate {
-  int FORMAT = 4;
+  int FORMAT = 5;
 
   /**
    * One more than the offset in the controller's log for which it was decided, plus the version at
@@ -59,7 +61,7 @@ public sealed interface MetadataUpdate {
         out.number(snapshot.nextPartitionId()).number(snapshot.receiptsForgottenUpTo());
       }
     }
-    out.list(changes(), change -> ChangeFormat.write(out, change));
+    out.list(changes(), change -> ChangeFormat.write(out, change)).end();
     return out.bits(checksum(out.written())).written();
   }
 
@@ -78,9 +80,10 @@ public sealed interface MetadataUpdate {
     Decoder.require(checksum(body) == bytes.getLong(bytes.position() + length), "bad checksum");
     var in = new Decoder(body).format(FORMAT);
     long version = in.number();
-    return in.flag()
-        ? new Snapshot(version, in.bits(), in.number(), in.number(), readChanges(in))
-        : new Delta(version, in.number(), readChanges(in));
+    return in.end(
+        in.flag()
+            ? new Snapshot(version, in.bits(), in.number(), in.number(), readChanges(in))
+            : new Delta(version, in.number(), readChanges(in)));
   }
 
   private static List<Change> readChanges(Decoder in) {

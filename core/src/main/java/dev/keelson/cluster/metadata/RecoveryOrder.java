@@ -2,6 +2,8 @@ package dev.keelson.cluster.metadata;
 
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.util.List;
 
 /**
@@ -43,6 +45,7 @@ public record RecoveryOrder(
     ChangeFormat.writeSlots(out.number(partitionId), expectedSlots);
     out.list(nodes, node -> out.number(node)).list(initialVoters, out::bits);
     ChangeFormat.write(out, point);
+    out.end();
   }
 
   public static RecoveryOrder read(Decoder in) {
@@ -53,6 +56,7 @@ public record RecoveryOrder(
             in.list(in::integer),
             in.list(in::bits),
             ChangeFormat.readRecoveryPoint(in));
+    in.end();
     Decoder.require(!order.nodes.isEmpty(), "a partition has no replica slots");
     return order;
   }

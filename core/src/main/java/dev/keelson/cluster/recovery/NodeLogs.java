@@ -1,10 +1,10 @@
 package dev.keelson.cluster.recovery;
 
-import dev.keelson.cluster.metadata.Decoder;
-import dev.keelson.cluster.metadata.Encoder;
 import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.raft.Membership;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -37,18 +37,19 @@ record NodeLogs(
   ByteBuffer encode() {
     var out =
         new Encoder().number(node).number(incarnation).number(metadataVersion).number(highestTerm);
-    return out.list(led, out::number).list(leaderless, log -> write(out, log)).written();
+    return out.list(led, out::number).list(leaderless, log -> write(out, log)).end().written();
   }
 
   static NodeLogs decode(ByteBuffer bytes) {
     var in = new Decoder(bytes);
-    return new NodeLogs(
-        in.integer(),
-        in.integer(),
-        in.number(),
-        in.number(),
-        in.list(in::number),
-        in.list(() -> readLog(in)));
+    return in.end(
+        new NodeLogs(
+            in.integer(),
+            in.integer(),
+            in.number(),
+            in.number(),
+            in.list(in::number),
+            in.list(() -> in.end(readLog(in)))));
   }
 
   private static void write(Encoder out, LogSummary log) {
@@ -56,7 +57,7 @@ record NodeLogs(
     out.number(log.commitIndex()).number(log.lastIndex()).number(log.lastTerm());
     out.number(log.endOffset()).number(log.savedOffset());
     out.number(log.epoch());
-    out.list(log.membership().voters(), out::bits).flag(log.membership().swapping());
+    out.list(log.membership().voters(), out::bits).flag(log.membership().swapping()).end();
   }
 
   private static LogSummary readLog(Decoder in) {

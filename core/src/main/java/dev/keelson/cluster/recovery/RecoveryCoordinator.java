@@ -4,8 +4,6 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Recoveries;
-import dev.keelson.cluster.metadata.Decoder;
-import dev.keelson.cluster.metadata.Encoder;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.RecoveryOrder;
@@ -15,6 +13,8 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RecoveryCoordinator implements Recoveries {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
-  private static final int FORMAT = 1;
+
   private static final long CALL_TIMEOUT_NANOS = Nanos.seconds(5);
   private static final int ORDERS_PER_COMMAND = 500;
 
@@ -170,7 +170,10 @@ public final class RecoveryCoordinator implements Recoveries {
     call(
         planned.plan().partitions().getFirst().survivor(),
         request,
-        reply -> new Decoder(reply).flag(),
+        reply -> {
+          var in = new Decoder(reply);
+          return in.end(in.flag());
+        },
         recovered -> {
           if (Boolean.TRUE.equals(recovered)) {
             // Even with no further orders, the answer shows that the new controller works.
@@ -198,20 +201,24 @@ public final class RecoveryCoordinator implements Recoveries {
   }
 
   private static Encoder request(Kind kind) {
-    return new Encoder().number(FORMAT).constant(kind);
+    return new Encoder().constant(kind);
   }
 
   private <T> void call(
       int node, Encoder request, Function<ByteBuffer, T> decoder, Consumer<@Nullable T> done) {
-    peers.rpc().call(node, Service.RECOVERY, request.written(), CALL_TIMEOUT_NANOS, decoder, done);
+    peers
+        .rpc()
+        .call(node, Service.RECOVERY, request.end().written(), CALL_TIMEOUT_NANOS, decoder, done);
   }
 
   private static PeerRequest decode(ByteBuffer request) {
-    var in = new Decoder(request).format(FORMAT);
-    return switch (in.constant(Kind.values())) {
-      case LIST_LOGS -> new ListLogs();
-      case RECOVER_CONTROLLER -> new RecoverController(in.number(), RecoveryOrder.read(in));
-    };
+    var in = new Decoder(request);
+    PeerRequest decoded =
+        switch (in.constant(Kind.values())) {
+          case LIST_LOGS -> new ListLogs();
+          case RECOVER_CONTROLLER -> new RecoverController(in.number(), RecoveryOrder.read(in));
+        };
+    return in.end(decoded);
   }
 
   private void handle(PeerRequest request, Consumer<ByteBuffer> reply) {
@@ -228,7 +235,7 @@ public final class RecoveryCoordinator implements Recoveries {
           controllerRecovery.carryOut(
               plannedVersion,
               order,
-              recovered -> reply.accept(new Encoder().flag(recovered).written()));
+              recovered -> reply.accept(new Encoder().flag(recovered).end().written()));
     }
   }
 }

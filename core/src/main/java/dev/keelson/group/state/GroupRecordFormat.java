@@ -6,65 +6,45 @@ import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Protocol;
 import dev.keelson.group.state.GroupRecord.Summary;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.BiConsumer;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a change is stored as a record's value: a version, a key, and the record unless it is gone.
+ * How a change is stored as a message's value: a format number, a key, and the record unless it is
+ * gone. A coordinator writes records again when it compacts, so no field here may be ignorable.
  */
 final class GroupRecordFormat {
-  private static final byte VERSION = 1;
+  private static final int FORMAT = 2;
+  private static final Kind[] KINDS = Kind.values();
+  private static final Phase[] PHASES = Phase.values();
 
   private GroupRecordFormat() {}
 
   static byte[] encode(GroupRecordKey key, @Nullable GroupRecord record) {
-    var bytes = new ByteArrayOutputStream(96);
-    try (var out = new DataOutputStream(bytes)) {
-      out.writeByte(VERSION);
-      out.writeUTF(key.group());
-      out.writeByte(key.kind().ordinal());
-      out.writeUTF(key.name());
-      out.writeInt(key.partition());
-      out.writeBoolean(record != null);
-      switch (record) {
-        case null -> {}
-        case Summary summary -> write(out, summary);
-        case Membership membership -> write(out, membership);
-        case Offset offset -> write(out, offset);
-      }
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
+    var out = new Encoder().number(FORMAT);
+    out.text(key.group()).constant(key.kind()).text(key.name()).number(key.partition());
+    out.flag(record != null);
+    switch (record) {
+      case null -> {}
+      case Summary summary -> write(out, summary);
+      case Membership membership -> write(out, membership);
+      case Offset offset -> write(out, offset);
     }
-    return bytes.toByteArray();
+    return out.end().toArray();
   }
 
   static void decode(ByteBuffer value, BiConsumer<GroupRecordKey, @Nullable GroupRecord> change) {
-    try (var in = new DataInputStream(new ByteArrayInputStream(Utils.toArray(value)))) {
-      byte version = in.readByte();
-      if (version != VERSION) {
-        throw new IllegalStateException(
-            "A consumer group was saved in format " + version + ". Upgrade this node to read it.");
-      }
-      var key =
-          new GroupRecordKey(
-              in.readUTF(), Kind.values()[in.readByte()], in.readUTF(), in.readInt());
-      change.accept(key, in.readBoolean() ? read(in, key.kind()) : null);
-    } catch (IOException truncated) {
-      throw new UncheckedIOException(truncated);
-    }
+    var in = new Decoder(value).format(FORMAT);
+    var key = new GroupRecordKey(in.text(), in.constant(KINDS), in.text(), in.integer());
+    GroupRecord record = in.flag() ? read(in, key.kind()) : null;
+    in.end();
+    change.accept(key, record);
   }
 
-  private static GroupRecord read(DataInputStream in, Kind kind) throws IOException {
+  private static GroupRecord read(Decoder in, Kind kind) {
     return switch (kind) {
       case SUMMARY -> readSummary(in);
       case MEMBERSHIP -> readMembership(in);
@@ -72,73 +52,46 @@ final class GroupRecordFormat {
     };
   }
 
-  private static void write(DataOutputStream out, Summary summary) throws IOException {
-    out.writeByte(summary.phase().ordinal());
-    out.writeInt(summary.generation());
-    out.writeUTF(summary.protocolType());
-    out.writeUTF(summary.protocol());
-    out.writeUTF(summary.leaderSlot());
-    out.writeLong(summary.sinceMillis());
+  private static void write(Encoder out, Summary summary) {
+    out.constant(summary.phase()).number(summary.generation());
+    out.text(summary.protocolType()).text(summary.protocol()).text(summary.leaderSlot());
+    out.number(summary.sinceMillis());
   }
 
-  private static Summary readSummary(DataInputStream in) throws IOException {
-    Phase phase = Phase.values()[in.readByte()];
+  private static Summary readSummary(Decoder in) {
     return new Summary(
-        phase, in.readInt(), in.readUTF(), in.readUTF(), in.readUTF(), in.readLong());
+        in.constant(PHASES), in.integer(), in.text(), in.text(), in.text(), in.number());
   }
 
-  private static void write(DataOutputStream out, Membership member) throws IOException {
-    out.writeUTF(member.memberId());
-    out.writeBoolean(member.instance() != null);
+  private static void write(Encoder out, Membership member) {
+    out.text(member.memberId()).flag(member.instance() != null);
     if (member.instance() != null) {
-      out.writeUTF(member.instance());
+      out.text(member.instance());
     }
-    out.writeUTF(member.caller().clientId());
-    out.writeUTF(member.caller().host());
-    out.writeInt(member.sessionMillis());
-    out.writeInt(member.rebalanceMillis());
-    out.writeInt(member.protocols().size());
-    for (Protocol protocol : member.protocols()) {
-      out.writeUTF(protocol.name());
-      write(out, protocol.metadata());
-    }
-    write(out, member.assignment());
+    out.text(member.caller().clientId()).text(member.caller().host());
+    out.number(member.sessionMillis()).number(member.rebalanceMillis());
+    out.list(
+        member.protocols(), offered -> out.text(offered.name()).bytes(offered.metadata()).end());
+    out.bytes(member.assignment());
   }
 
-  private static Membership readMembership(DataInputStream in) throws IOException {
-    String memberId = in.readUTF();
-    String instance = in.readBoolean() ? in.readUTF() : null;
-    var caller = new Caller(in.readUTF(), in.readUTF());
-    int sessionMillis = in.readInt();
-    int rebalanceMillis = in.readInt();
-    List<Protocol> protocols = new ArrayList<>();
-    for (int left = in.readInt(); left > 0; left--) {
-      protocols.add(new Protocol(in.readUTF(), readBytes(in)));
-    }
+  private static Membership readMembership(Decoder in) {
     return new Membership(
-        memberId, instance, caller, sessionMillis, rebalanceMillis, protocols, readBytes(in));
+        in.text(),
+        in.flag() ? in.text() : null,
+        new Caller(in.text(), in.text()),
+        in.integer(),
+        in.integer(),
+        in.list(() -> in.end(new Protocol(in.text(), in.bytes()))),
+        in.bytes());
   }
 
-  private static void write(DataOutputStream out, Offset offset) throws IOException {
-    out.writeLong(offset.partitionId());
-    out.writeLong(offset.offset());
-    out.writeInt(offset.leaderEpoch());
-    out.writeUTF(offset.metadata());
-    out.writeLong(offset.commitMillis());
-    out.writeInt(offset.via());
+  private static void write(Encoder out, Offset offset) {
+    out.number(offset.partitionId()).number(offset.offset()).number(offset.leaderEpoch());
+    out.text(offset.metadata()).number(offset.commitMillis()).number(offset.via());
   }
 
-  private static Offset readOffset(DataInputStream in) throws IOException {
-    return new Offset(
-        in.readLong(), in.readLong(), in.readInt(), in.readUTF(), in.readLong(), in.readInt());
-  }
-
-  private static void write(DataOutputStream out, ByteBuffer bytes) throws IOException {
-    out.writeInt(bytes.remaining());
-    out.write(Utils.toArray(bytes));
-  }
-
-  private static ByteBuffer readBytes(DataInputStream in) throws IOException {
-    return ByteBuffer.wrap(in.readNBytes(in.readInt()));
+  private static Offset readOffset(Decoder in) {
+    return new Offset(in.number(), in.number(), in.integer(), in.text(), in.number(), in.integer());
   }
 }

@@ -1,5 +1,8 @@
 package dev.keelson.peer.health;
 
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+
 /**
  * What a node says of its disk in each heartbeat.
  *
@@ -24,6 +27,16 @@ public record DiskReport(long typicalSyncNanos, long pendingNanos, Fitness fitne
     public boolean canLead() {
       return this == FIT || this == RECOVERING;
     }
+  }
+
+  private static final Fitness[] FITNESSES = Fitness.values();
+
+  public void write(Encoder out) {
+    out.bits(typicalSyncNanos).bits(pendingNanos).constant(fitness).end();
+  }
+
+  public static DiskReport read(Decoder in) {
+    return in.end(new DiskReport(in.bits(), in.bits(), in.constant(FITNESSES)));
   }
 
   /** The best present guess at how long a write would wait. */

@@ -12,12 +12,12 @@ import dev.keelson.peer.Founder;
 import dev.keelson.peer.Founding;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.transport.BootstrapRpc;
-import dev.keelson.peer.transport.HandshakeMessage;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -76,7 +76,7 @@ final class Bootstrap {
     betweenSeeds = new Backoff(loop, Nanos.millis(100), Nanos.seconds(4));
     betweenPolls = new Backoff(loop, Nanos.millis(25), Nanos.millis(400));
     byte[] note = store.note(NOTE);
-    founding = note == null ? null : HandshakeMessage.founding(ByteBuffer.wrap(note));
+    founding = note == null ? null : Founding.read(new Decoder(ByteBuffer.wrap(note)));
   }
 
   /**
@@ -216,8 +216,7 @@ final class Bootstrap {
   }
 
   private void save(Founding joined) {
-    ByteBuffer out = HandshakeMessage.put(ByteBuffer.allocate(8192), joined);
-    store.putNote(NOTE, Arrays.copyOf(out.array(), out.position()), () -> announce(joined));
+    store.putNote(NOTE, joined.write(new Encoder()).toArray(), () -> announce(joined));
   }
 
   private void announce(Founding joined) {

@@ -1,25 +1,20 @@
 package dev.keelson.peer.transport;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Boot;
 import dev.keelson.peer.DurableMark;
-import dev.keelson.peer.Founder;
 import dev.keelson.peer.Founding;
 import dev.keelson.peer.Network;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The first frame on a connection. It starts with the version of the protocol between nodes. */
 public sealed interface HandshakeMessage {
   int MAGIC = 0x4b4c534e;
-  short VERSION = 5;
-
-  int MAX_FOUNDING_BYTES = 6 << 10;
+  short VERSION = 6;
 
   /** The session of a caller that wants only to know who is there. */
   long NO_SESSION = 0;
@@ -69,110 +64,83 @@ public sealed interface HandshakeMessage {
    */
   record Request(long clusterId, int node, ByteBuffer body) implements HandshakeMessage {}
 
+  /** The ordinal is sent. */
+  enum Kind {
+    HELLO,
+    ATTACH,
+    REQUEST
+  }
+
   default ByteBuffer encode() {
-    var out = ByteBuffer.allocate(16 << 10).putInt(MAGIC).putShort(VERSION);
+    var out = new Encoder();
+    int paddedBytes = 0;
     switch (this) {
       case Hello hello -> {
-        out.put((byte) 0).putLong(hello.session).putInt(hello.node).putInt(hello.to);
-        out.putInt(hello.incarnation).putLong(hello.boot.number()).putLong(hello.boot.id());
-        put(out, hello.address).putInt(hello.seedsHash);
-        put(out, hello.founding).putLong(hello.lastRecoveryVersion).put((byte) hello.marks.size());
-        hello.marks.forEach(mark -> mark.encode(out));
-        padTo(hello.session == NO_SESSION ? 0 : Network.LARGE_FRAME_BYTES, out);
+        write(out.constant(Kind.HELLO), hello);
+        paddedBytes = hello.session == NO_SESSION ? 0 : Network.LARGE_FRAME_BYTES;
       }
       case Attach(long session, Heartbeat heartbeat, int trials) -> {
-        heartbeat.encode(out.put((byte) 1).putLong(session)).put((byte) trials);
-        padTo(
-            trials == 0 ? 0 : Network.LARGE_FRAME_BYTES + trials * Attach.MORE_BYTES_PER_TRIAL,
-            out);
+        heartbeat.write(out.constant(Kind.ATTACH).bits(session)).number(trials);
+        paddedBytes =
+            trials == 0 ? 0 : Network.LARGE_FRAME_BYTES + trials * Attach.MORE_BYTES_PER_TRIAL;
       }
       case Request(long clusterId, int node, ByteBuffer body) ->
-          out.put((byte) 2).putLong(clusterId).putInt(node).put(body.duplicate());
+          out.constant(Kind.REQUEST).bits(clusterId).number(node).bytes(body);
     }
-    return out.flip();
+    ByteBuffer record = out.end().written();
+    int bytes = Math.max(paddedBytes, Integer.BYTES + Short.BYTES + record.remaining());
+    return ByteBuffer.allocate(bytes).putInt(MAGIC).putShort(VERSION).put(record).clear();
   }
 
-  private static void padTo(int bytes, ByteBuffer out) {
-    out.position(Math.max(bytes, out.position()));
-  }
-
-  static HandshakeMessage decode(ByteBuffer in) {
-    if (in.getInt() != MAGIC || in.getShort() != VERSION) {
+  static HandshakeMessage decode(ByteBuffer frame) {
+    if (frame.getInt() != MAGIC || frame.getShort() != VERSION) {
       throw new IllegalArgumentException("not a Keelson node of protocol version " + VERSION);
     }
-    return switch (in.get()) {
-      case 0 -> hello(in);
-      case 1 ->
-          new Attach(
-              in.getLong(),
-              Heartbeat.decode(in),
-              Math.clamp(in.get(), 0, Attach.TRIALS_AFTER_A_STALL));
-      case 2 -> new Request(in.getLong(), in.getInt(), in.slice());
-      default -> throw new IllegalArgumentException("an unknown kind of handshake message");
-    };
+    var in = new Decoder(frame);
+    HandshakeMessage message =
+        switch (in.constant(Kind.values())) {
+          case HELLO -> readHello(in);
+          case ATTACH ->
+              new Attach(
+                  in.bits(),
+                  Heartbeat.read(in),
+                  Math.clamp(in.number(), 0, Attach.TRIALS_AFTER_A_STALL));
+          case REQUEST -> new Request(in.bits(), in.integer(), in.bytes());
+        };
+    return in.end(message);
   }
 
-  private static Hello hello(ByteBuffer in) {
+  private static void write(Encoder out, Hello hello) {
+    out.bits(hello.session).number(hello.node).number(hello.to).number(hello.incarnation);
+    out.number(hello.boot.number()).bits(hello.boot.id());
+    hello.address.write(out).number(hello.seedsHash).flag(hello.founding != null);
+    if (hello.founding != null) {
+      hello.founding.write(out);
+    }
+    out.number(hello.lastRecoveryVersion).list(hello.marks, mark -> write(out, mark));
+  }
+
+  private static Hello readHello(Decoder in) {
     return new Hello(
-        in.getLong(),
-        in.getInt(),
-        in.getInt(),
-        in.getInt(),
-        new Boot(in.getLong(), in.getLong()),
-        address(in),
-        in.getInt(),
-        founding(in),
-        in.getLong(),
-        marks(in));
+        in.bits(),
+        in.integer(),
+        in.integer(),
+        in.integer(),
+        new Boot(in.number(), in.bits()),
+        Address.read(in),
+        in.integer(),
+        in.flag() ? Founding.read(in) : null,
+        in.number(),
+        in.list(() -> readMark(in)));
   }
 
-  static ByteBuffer put(ByteBuffer out, @Nullable Founding founding) {
-    if (founding == null) {
-      return out.put((byte) 0);
-    }
-    out.put((byte) founding.founders().size()).putLong(founding.clusterId());
-    for (Founder founder : founding.founders()) {
-      put(out.putInt(founder.node()).putInt(founder.incarnation()), founder.address());
-    }
-    return out;
+  private static void write(Encoder out, DurableMark mark) {
+    out.number(mark.node()).number(mark.incarnation());
+    out.number(mark.boot().number()).bits(mark.boot().id()).number(mark.position()).end();
   }
 
-  static @Nullable Founding founding(ByteBuffer in) {
-    int count = in.get();
-    if (count <= 0) {
-      return null;
-    }
-    long clusterId = in.getLong();
-    var founders = new ArrayList<Founder>();
-    while (founders.size() < count) {
-      founders.add(new Founder(in.getInt(), in.getInt(), address(in)));
-    }
-    var founding = new Founding(clusterId, List.copyOf(founders));
-    // A node that joins stores this and sends it on, so it must fit in that node's hellos too.
-    put(ByteBuffer.allocate(MAX_FOUNDING_BYTES), founding);
-    return founding;
-  }
-
-  private static List<DurableMark> marks(ByteBuffer in) {
-    var marks = new ArrayList<DurableMark>();
-    for (int count = in.get(); count > 0; count--) {
-      marks.add(DurableMark.decode(in));
-    }
-    return marks;
-  }
-
-  private static ByteBuffer put(ByteBuffer out, Address address) {
-    byte[] host = address.host().getBytes(UTF_8);
-    return out.put((byte) host.length).put(host).putChar((char) address.port());
-  }
-
-  private static Address address(ByteBuffer in) {
-    byte[] host = new byte[Byte.toUnsignedInt(in.get())];
-    in.get(host);
-    var name = new String(host, UTF_8);
-    if (!Arrays.equals(name.getBytes(UTF_8), host)) {
-      throw new IllegalArgumentException("a host's name is not UTF-8");
-    }
-    return new Address(name, in.getChar());
+  private static DurableMark readMark(Decoder in) {
+    return in.end(
+        new DurableMark(in.integer(), in.integer(), new Boot(in.number(), in.bits()), in.number()));
   }
 }

@@ -1,9 +1,9 @@
 package dev.keelson.peer.transport;
 
 import dev.keelson.peer.health.DiskReport;
-import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /**
  * One node's heartbeat to another. It stands for the heartbeats of all the partitions that they
@@ -24,25 +24,24 @@ record Heartbeat(
     long highestTerm,
     DiskReport disk,
     boolean wanted) {
-  static final int BYTES = 58;
 
-  private static final List<Fitness> FITNESSES = List.of(Fitness.values());
-
-  ByteBuffer encode(ByteBuffer out) {
-    out.putLong(durablePosition).putLong(sentBytes).putLong(creditLimit);
-    out.putLong(ceiling).putLong(highestTerm);
-    out.putLong(disk.typicalSyncNanos()).putLong(disk.pendingNanos());
-    return out.put((byte) FITNESSES.indexOf(disk.fitness())).put((byte) (wanted ? 1 : 0));
+  Encoder write(Encoder out) {
+    out.bits(durablePosition).bits(sentBytes).bits(creditLimit).bits(ceiling).bits(highestTerm);
+    disk.write(out);
+    return out.flag(wanted).end();
   }
 
-  static Heartbeat decode(ByteBuffer in) {
-    return new Heartbeat(
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
-        new DiskReport(in.getLong(), in.getLong(), FITNESSES.get(in.get())),
-        in.get() != 0);
+  static Heartbeat read(Decoder in) {
+    return in.end(
+        new Heartbeat(
+            in.bits(), in.bits(), in.bits(), in.bits(), in.bits(), DiskReport.read(in), in.flag()));
+  }
+
+  ByteBuffer encode() {
+    return write(new Encoder()).written();
+  }
+
+  static Heartbeat decode(ByteBuffer frame) {
+    return read(new Decoder(frame));
   }
 }

@@ -101,7 +101,7 @@ final class Link implements FrameBuilder.Reader {
   }
 
   void send(Heartbeat heartbeat) {
-    control.send(heartbeat.encode(ByteBuffer.allocate(Heartbeat.BYTES)).flip());
+    control.send(heartbeat.encode());
   }
 
   /**

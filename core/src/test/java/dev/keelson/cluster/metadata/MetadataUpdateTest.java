@@ -11,6 +11,8 @@ import dev.keelson.cluster.controller.ControllerReply;
 import dev.keelson.cluster.controller.ControllerRequest;
 import dev.keelson.cluster.controller.ControllerRig;
 import dev.keelson.cluster.placement.PlacementModel;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -11,6 +11,8 @@ import dev.keelson.http.network.Route;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
 import dev.keelson.store.disk.FaultyDisk;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -47,7 +49,12 @@ public final class FaultRoutes {
     }
   }
 
-  private record Fault(boolean stall, long delayNanos, double percent) {}
+  private record Fault(boolean stall, long delayNanos, double percent) {
+    static Fault decode(ByteBuffer message) {
+      var in = new Decoder(message);
+      return in.end(new Fault(in.flag(), in.number(), in.real()));
+    }
+  }
 
   private final Peers peers;
   private final Cluster cluster;
@@ -62,7 +69,7 @@ public final class FaultRoutes {
         .rpc()
         .respond(
             Service.FAULT,
-            in -> new Fault(in.get() == 1, in.getLong(), in.getDouble()),
+            Fault::decode,
             (_, fault, reply) -> reply.accept(ByteBuffer.wrap(new byte[] {apply(fault)})));
   }
 
@@ -82,8 +89,7 @@ public final class FaultRoutes {
   }
 
   private static ByteBuffer message(boolean stall, long delayNanos, double percent) {
-    var out = ByteBuffer.allocate(17).put((byte) (stall ? 1 : 0));
-    return out.putLong(delayNanos).putDouble(percent).flip();
+    return new Encoder().flag(stall).number(delayNanos).real(percent).end().written();
   }
 
   private void send(Exchange exchange, ByteBuffer fault) {
