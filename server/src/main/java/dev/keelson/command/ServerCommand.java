@@ -98,7 +98,7 @@ public final class ServerCommand implements Callable<Integer> {
       names = "--memory",
       paramLabel = "SIZE",
       description =
-          "For the heap and all buffers, as in 2g (default: ${DEFAULT-VALUE}). The JVM itself needs about 250m more.")
+          "For the heap and all buffers, as in 2g, or auto to fit a container's limit (default: ${DEFAULT-VALUE}). The JVM itself needs about 250m more.")
   String memory = "640m";
 
   @Option(
@@ -194,6 +194,10 @@ public final class ServerCommand implements Callable<Integer> {
   }
 
   private Memory memory() {
+    if (memory.equals("auto")) {
+      // bin/keelson has worked this out, to size the heap.
+      return new Memory(Long.getLong("keelson.memory.mib", 640) << 20);
+    }
     Matcher size = SIZE.matcher(memory);
     require(size.matches(), "--memory " + memory + " is not a size. Write one like 640m or 4g.");
     long bytes = Long.parseLong(size.group(1)) << (size.group(2).equalsIgnoreCase("g") ? 30 : 20);

@@ -120,6 +120,10 @@ public final class Server {
         settings.listen().kafka(),
         settings.listen().peer(),
         settings.listen().http());
+    LOG.info(
+        "It has {} MiB for its heap and buffers, and {} cores",
+        settings.memory().totalBytes() >> 20,
+        Runtime.getRuntime().availableProcessors());
     announceWhenReady();
     loop.schedule(USUAL_START_NANOS, this::explainUnlessReady);
     loop.run();
