@@ -20,6 +20,6 @@ public record ReplicaStatus(
     boolean stuck,
     List<Follower> followers) {
 
-  /** {@code lagEntries} counts the committed entries that are not yet durable there. */
-  public record Follower(int node, boolean voter, boolean up, long lagEntries) {}
+  /** {@code backlogEntries} counts the committed entries that are not yet durable there. */
+  public record Follower(int node, boolean voter, boolean up, long backlogEntries) {}
 }

@@ -70,7 +70,7 @@ public final class LoadedCluster {
     return cluster.nodes().stream()
         .flatMap(leader -> leader.core().replicaManager().replicas().stream())
         .flatMap(replica -> replica.followers().stream())
-        .allMatch(follower -> follower.node() != node.id() || follower.lagEntries() < 5);
+        .allMatch(follower -> follower.node() != node.id() || follower.backlogEntries() < 5);
   }
 
   /**

@@ -262,7 +262,7 @@ class RestartWaitTest extends OnePartition {
     assertThat(moved.core().isWaitingAfterRestart(partitionId())).isFalse();
     assertThat(cluster.leaderOf("scans").core().replicaManager().replicas())
         .flatMap(ReplicaStatus::followers)
-        .allMatch(follower -> follower.lagEntries() == 0);
+        .allMatch(follower -> follower.backlogEntries() == 0);
   }
 
   /** The node's log already has the move's version, and still names the node that was to leave. */

@@ -100,10 +100,10 @@ public final class NodeMetrics {
         "Replicas here that disagree with their leader on what is committed.",
         monitor::divergedReplicas);
     metrics.gauge(
-        "replica_lag_entries",
+        "replica_backlog_entries",
         "Saved entries of partitions led here that are not yet durable on a follower.",
         "follower",
-        () -> monitor.status().lagByFollower());
+        () -> monitor.status().backlogByFollower());
   }
 
   private static void certificate(Metrics metrics, NodeMonitor monitor) {

@@ -71,8 +71,8 @@ public record ClusterStatus(
    *
    * @param up whether the node answered, or gossip says that it is running all the same
    * @param disk null if the node did not answer, in which case {@code traffic} is null too
-   * @param lagEntries the committed entries that the node still lacks, as its partitions' leaders
-   *     report
+   * @param backlogEntries the committed entries that the node still lacks, as its partitions'
+   *     leaders report
    */
   public record NodeView(
       int id,
@@ -83,7 +83,7 @@ public record ClusterStatus(
       int replicas,
       int leads,
       int follows,
-      long lagEntries,
+      long backlogEntries,
       NodeStatus.@Nullable Disk disk,
       @Nullable Traffic traffic,
       NodeStatus.@Nullable Certificate certificate) {}
@@ -100,16 +100,21 @@ public record ClusterStatus(
     int partitions = placements.size();
     var heard = new TreeMap<Integer, NodeStatus>();
     var latencies = new DurationHistogram();
-    var lag = new HashMap<Integer, Long>();
+    var backlog = new HashMap<Integer, Long>();
     for (NodeReport report : reports) {
       if (heard.putIfAbsent(report.status().node(), report.status()) == null) {
         latencies.add(report.latencies());
-        report.status().lagByFollower().forEach((node, more) -> lag.merge(node, more, Long::sum));
+        report
+            .status()
+            .backlogByFollower()
+            .forEach((node, more) -> backlog.merge(node, more, Long::sum));
       }
     }
     List<NodeView> nodes =
         members.stream()
-            .map(member -> view(member, heard.get(member.id()), lag.getOrDefault(member.id(), 0L)))
+            .map(
+                member ->
+                    view(member, heard.get(member.id()), backlog.getOrDefault(member.id(), 0L)))
             .toList();
     Integer controller =
         heard.values().stream()
@@ -205,7 +210,8 @@ public record ClusterStatus(
     return 2 * among > placement.slots().size();
   }
 
-  private static NodeView view(NodeSummary member, @Nullable NodeStatus status, long lagEntries) {
+  private static NodeView view(
+      NodeSummary member, @Nullable NodeStatus status, long backlogEntries) {
     return new NodeView(
         member.id(),
         member.rack(),
@@ -215,7 +221,7 @@ public record ClusterStatus(
         member.replicas(),
         status == null ? 0 : status.leads(),
         status == null ? 0 : status.follows(),
-        lagEntries,
+        backlogEntries,
         status == null ? null : status.disk(),
         status == null ? null : status.traffic(),
         status == null ? null : status.certificate());

@@ -32,7 +32,7 @@ final class LedPartitions {
             out.number(each.node())
                 .flag(each.voter())
                 .flag(each.up())
-                .number(each.lagEntries())
+                .number(each.backlogEntries())
                 .end());
     out.end();
   }

@@ -315,7 +315,7 @@ public final class NodeMonitor {
     int leaderless = 0;
     int underReplicated = replicaManager.damagedReplicas();
     boolean leadsController = false;
-    var lag = new TreeMap<Integer, Long>();
+    var backlog = new TreeMap<Integer, Long>();
     for (ReplicaStatus replica : replicas) {
       boolean leading = replica.leader() == cluster.self();
       if (replica.partitionId() == Cluster.CONTROLLER_PARTITION) {
@@ -324,7 +324,9 @@ public final class NodeMonitor {
       } else if (leading) {
         leads++;
         underReplicated += isUnderReplicated(replica) ? 1 : 0;
-        replica.followers().forEach(peer -> lag.merge(peer.node(), peer.lagEntries(), Long::sum));
+        replica
+            .followers()
+            .forEach(peer -> backlog.merge(peer.node(), peer.backlogEntries(), Long::sum));
       } else {
         follows++;
         leaderless += replica.leader() < 0 ? 1 : 0;
@@ -339,7 +341,7 @@ public final class NodeMonitor {
         underReplicated,
         replicaManager.waitingPartitions(),
         leadsController,
-        lag,
+        backlog,
         publishes.traffic(),
         timeline.events(loop.nanos()),
         certificate());

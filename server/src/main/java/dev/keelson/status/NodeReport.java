@@ -28,7 +28,8 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     out.list(waiting.slowNodes(), node -> out.number(node)).number(waiting.needRecovery());
     out.flag(status.leadsController());
     out.list(
-        status.lagByFollower().entrySet(), lag -> out.number(lag.getKey()).number(lag.getValue()));
+        status.backlogByFollower().entrySet(),
+        backlog -> out.number(backlog.getKey()).number(backlog.getValue()));
     latencies.write(out);
     Traffic traffic = status.traffic();
     out.number(traffic.messagesPerSecond()).number(traffic.bytesPerSecond());
@@ -50,9 +51,9 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     var waiting =
         new WaitingPartitions(in.integer(), in.integer(), in.list(in::integer), in.integer());
     boolean leadsController = in.flag();
-    var lag = new TreeMap<Integer, Long>();
+    var backlog = new TreeMap<Integer, Long>();
     in.list(() -> Map.entry(in.integer(), in.number()))
-        .forEach(each -> lag.put(each.getKey(), each.getValue()));
+        .forEach(each -> backlog.put(each.getKey(), each.getValue()));
     DurationHistogram latencies = DurationHistogram.read(in);
     Traffic traffic = Traffic.of(in.number(), in.number(), in.number(), latencies);
     List<Event> events = in.list(() -> readEvent(in, node));
@@ -69,7 +70,7 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
             underReplicated,
             waiting,
             leadsController,
-            lag,
+            backlog,
             traffic,
             events,
             certificate),

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     know
  * @param underReplicated of the partitions that the node {@code leads}, those with a voter down or
  *     missing; plus the replicas here that await repair
- * @param lagByFollower for each follower, the committed entries of partitions led here that it
+ * @param backlogByFollower for each follower, the committed entries of partitions led here that it
  *     still lacks
  */
 public record NodeStatus(
@@ -26,7 +26,7 @@ public record NodeStatus(
     int underReplicated,
     WaitingPartitions waiting,
     boolean leadsController,
-    SortedMap<Integer, Long> lagByFollower,
+    SortedMap<Integer, Long> backlogByFollower,
     Traffic traffic,
     List<Event> events,
     @Nullable Certificate certificate) {

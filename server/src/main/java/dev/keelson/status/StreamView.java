@@ -46,7 +46,7 @@ public record StreamView(
 
   public record Log(int leader, int epoch, long startOffset, long endOffset, long sizeBytes) {}
 
-  public record Replica(int node, Role role, long lagEntries) {}
+  public record Replica(int node, Role role, long backlogEntries) {}
 
   public enum Role {
     LEADER,
@@ -99,7 +99,7 @@ public record StreamView(
     }
     for (ReplicaStatus.Follower follower : led.followers()) {
       Role role = !follower.up() ? Role.DOWN : follower.voter() ? Role.FOLLOWER : Role.JOINING;
-      replicas.put(follower.node(), new Replica(follower.node(), role, follower.lagEntries()));
+      replicas.put(follower.node(), new Replica(follower.node(), role, follower.backlogEntries()));
     }
     replicas.put(led.leader(), new Replica(led.leader(), Role.LEADER, 0));
     var log =

@@ -36,7 +36,8 @@ class StatusTest {
             "healthy: node 2's disk is slow, 2.0 s a sync; its 2 partitions moved \\d seconds ago");
     assertThat(http.metric(cluster.node(2), "leader_changes_total{cause=\"hand_off\"}"))
         .isEqualTo(2);
-    assertThat(http.metric(cluster.node(1), "replica_lag_entries{follower=\"2\"}")).isPositive();
+    assertThat(http.metric(cluster.node(1), "replica_backlog_entries{follower=\"2\"}"))
+        .isPositive();
   }
 
   @Test

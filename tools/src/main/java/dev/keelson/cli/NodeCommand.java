@@ -29,7 +29,7 @@ final class NodeCommand {
     JsonNode answer = api.client().get("/v1/status");
     var table =
         new TextTable(
-            "NODE", "STATE", "DISK", "SYNC", "FREE", "LEADS", "FOLLOWS", "LAG", "RACK", "HTTP");
+            "NODE", "STATE", "DISK", "SYNC", "FREE", "LEADS", "FOLLOWS", "BACKLOG", "RACK", "HTTP");
     ClusterStatus status = ApiClient.as(ClusterStatus.class, answer);
     for (NodeView node : status.nodes()) {
       NodeStatus.Disk disk = node.disk();
@@ -41,7 +41,7 @@ final class NodeCommand {
           disk == null ? "?" : Words.size(disk.freeBytes()),
           disk == null ? "?" : node.leads(),
           disk == null ? "?" : node.follows(),
-          node.lagEntries(),
+          node.backlogEntries(),
           node.rack().isEmpty() ? "-" : node.rack(),
           node.http());
     }

@@ -113,7 +113,9 @@ final class StreamCommand {
     api.print(all, table.toString());
   }
 
-  @Command(name = "describe", description = "Show a stream's settings, leaders, offsets and lag.")
+  @Command(
+      name = "describe",
+      description = "Show a stream's settings, offsets, leaders and replicas.")
   void describe(
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name.") String name)
@@ -194,8 +196,8 @@ final class StreamCommand {
     if (replica.role() == Role.JOINING || replica.role() == Role.DOWN) {
       notes.add(replica.role().name().toLowerCase(Locale.ROOT));
     }
-    if (replica.lagEntries() > 0) {
-      notes.add(replica.lagEntries() + " behind");
+    if (replica.backlogEntries() > 0) {
+      notes.add(replica.backlogEntries() + " behind");
     }
     return replica.node() + notes.toString();
   }

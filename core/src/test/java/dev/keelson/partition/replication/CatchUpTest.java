@@ -34,7 +34,7 @@ class CatchUpTest {
     forwarded.sendSteadily(100, 100);
     cluster.runFor(seconds(1));
 
-    assertThat(lagOf(cluster, behind)).as("still catching up").isGreaterThan(100);
+    assertThat(backlogOf(cluster, behind)).as("still catching up").isGreaterThan(100);
     assertThat(forwarded.timings()).isNotEmpty().allMatch(t -> t.waitNanos() < millis(35));
   }
 
@@ -48,7 +48,7 @@ class CatchUpTest {
     fallBehind(cluster, far, seconds(10));
     cluster.runFor(seconds(15));
 
-    assertThat(lagOf(cluster, far)).isLessThan(50);
+    assertThat(backlogOf(cluster, far)).isLessThan(50);
   }
 
   @Test
@@ -85,12 +85,12 @@ class CatchUpTest {
   }
 
   /** In entries, on the partition where it is furthest behind. */
-  private static long lagOf(Simulation cluster, SimNode node) {
+  private static long backlogOf(Simulation cluster, SimNode node) {
     return cluster.nodes().stream()
         .flatMap(leader -> leader.core().replicaManager().replicas().stream())
         .flatMap(replica -> replica.followers().stream())
         .filter(follower -> follower.node() == node.id())
-        .mapToLong(ReplicaStatus.Follower::lagEntries)
+        .mapToLong(ReplicaStatus.Follower::backlogEntries)
         .max()
         .orElseThrow();
   }

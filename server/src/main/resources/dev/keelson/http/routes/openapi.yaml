@@ -144,7 +144,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: describeStream
-      summary: A stream's settings, leaders, offsets and lag
+      summary: A stream's settings, offsets, leaders and replicas
       x-needs: DESCRIBE on the stream
       responses:
         "200":
@@ -612,7 +612,7 @@ components:
             properties:
               node: {type: integer}
               role: {enum: [leader, follower, joining, down, unknown]}
-              lagEntries: {type: integer}
+              backlogEntries: {type: integer}
     Member:
       type: object
       properties:
@@ -670,7 +670,7 @@ components:
             slowNodes: {type: array, items: {type: integer}}
             needRecovery: {type: integer, description: "Its replicas, leading or not, that know most of their voters to have another disk now."}
         leadsController: {type: boolean}
-        lagByFollower: {type: object, additionalProperties: {type: integer}}
+        backlogByFollower: {type: object, additionalProperties: {type: integer}}
         traffic: {$ref: "#/components/schemas/Traffic"}
         certificate: &certificate
           type: [object, "null"]
@@ -712,7 +712,7 @@ components:
               replicas: {type: integer}
               leads: {type: integer}
               follows: {type: integer}
-              lagEntries: {type: integer}
+              backlogEntries: {type: integer}
               disk: {oneOf: [{$ref: "#/components/schemas/Disk"}, {type: "null"}]}
               traffic: {oneOf: [{$ref: "#/components/schemas/Traffic"}, {type: "null"}]}
               certificate: *certificate

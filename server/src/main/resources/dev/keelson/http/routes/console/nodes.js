@@ -155,7 +155,7 @@ function card(id) {
     const rows = {
       Leads: node.disk ? count(node.leads, 'partition') : '–',
       Follows: node.disk ? count(node.follows, 'partition') : '–',
-      'Entries behind': number(node.lagEntries),
+      'Entries behind': number(node.backlogEntries),
       Free: node.disk ? size(node.disk.freeBytes) : '–',
     };
     facts.replaceChildren(...Object.entries(rows).flatMap(([name, value]) => [element('dt', {}, name), element('dd', {}, value)]));

@@ -65,7 +65,7 @@ function showRows(places) {
     const row = body.rows[i];
     const [name, replicas, lag, messages, bytes] = row.cells;
     const { log } = place;
-    const worstLag = Math.max(0, ...place.replicas.map(replica => replica.lagEntries));
+    const worstLag = Math.max(0, ...place.replicas.map(replica => replica.backlogEntries));
     row.ariaCurrent = place === chosen;
     row.onclick = () => {
       chosen = place;
@@ -81,10 +81,10 @@ function showRows(places) {
   });
 }
 
-function chip({ node, role, lagEntries }) {
-  const follower = lagEntries >= NOTABLE_LAG_ENTRIES ? 'warn' : 'plain';
+function chip({ node, role, backlogEntries }) {
+  const follower = backlogEntries >= NOTABLE_LAG_ENTRIES ? 'warn' : 'plain';
   const tone = { leader: 'good', follower, joining: 'info', down: 'bad', unknown: 'plain' }[role];
-  const title = `Node ${node}: ${role}${lagEntries ? `, ${number(lagEntries)} behind` : ''}`;
+  const title = `Node ${node}: ${role}${backlogEntries ? `, ${number(backlogEntries)} behind` : ''}`;
   return element('span', { className: `replica ${role} ${tone}`, title }, `${node}`);
 }
 
