@@ -179,6 +179,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelsonConsumerFallsBehind", severity="ticket"}', value: 1}
 
+  - name: a group that never settles is a ticket, and so are groups that the metrics leave out
+    interval: 1m
+    input_series:
+      - {series: 'keelson_group_rebalancing{job="keelson", instance="n1", group="restless"}', values: 1x30}
+      - {series: 'keelson_group_rebalancing{job="keelson", instance="n1", group="deployed"}', values: 0x15 1x14}
+      - {series: 'keelson_groups_omitted{job="keelson", instance="n1"}', values: 4x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="KeelsonGroupKeepsRebalancing", severity="ticket"}', value: 1}
+          - {labels: '{alertname="KeelsonGroupsAreOmitted", severity="ticket"}', value: 1}
+
   - name: lag joins the coordinator's half to the leaders'
     interval: 1m
     input_series:

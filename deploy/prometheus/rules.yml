@@ -7,12 +7,14 @@ groups:
       - record: instance:keelson_publish_duration_seconds:p99
         expr: histogram_quantile(0.99, rate(keelson_publish_duration_seconds_bucket[1m]))
       # The two halves come from different nodes, up to a scrape apart.
-      - record: group_stream:keelson_consumer_lag:sum
+      - record: group_stream_partition:keelson_consumer_lag:messages
         expr: |
-          sum by (job, group, stream) (clamp_min(
+          clamp_min(
             max by (job, stream, partition) (keelson_partition_end_offset)
               - on (job, stream, partition) group_right
-            max by (job, group, stream, partition) (keelson_group_committed_offset), 0))
+            max by (job, group, stream, partition) (keelson_group_committed_offset), 0)
+      - record: group_stream:keelson_consumer_lag:sum
+        expr: sum by (job, group, stream) (group_stream_partition:keelson_consumer_lag:messages)
 
   - name: keelson-clients
     rules:
@@ -71,6 +73,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.group }} is {{ $value | humanize }} messages behind in {{ $labels.stream }}."
+      - alert: KeelsonGroupKeepsRebalancing
+        expr: max by (job, group) (keelson_group_rebalancing) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.group }} does not settle. A member may be crashing, or too slow between polls."
+      - alert: KeelsonGroupsAreOmitted
+        expr: keelson_groups_omitted > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The lag of {{ $value }} groups on {{ $labels.instance }} is not watched. Delete groups that are no longer used."
 
   - name: keelson-nodes
     rules:

@@ -41,7 +41,7 @@ class ArchitectureTest {
       node node.net node.memory
       kafka kafka.admin kafka.fetch kafka.groups kafka.produce kafka.routing kafka.security
         kafka.network kafka.budget
-      http http.routes http.network
+      http http.groups http.routes http.network
       metrics
       status
       security

@@ -1,8 +1,8 @@
 package dev.keelson.group;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.group.state.CommittedOffset;
 import dev.keelson.group.state.Compaction;
+import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.LeaderHandle;
@@ -10,12 +10,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link GroupCoordinator} for as long as this node leads its partition, and decides when
@@ -70,10 +70,9 @@ final class CoordinatorRuntime {
     return state.table().weightBytes();
   }
 
-  void addCommittedOffsets(List<CommittedOffset> offsets, int limit) {
-    if (loaded) {
-      state.table().addCommittedOffsets(offsets, limit);
-    }
+  /** Null until the partition has been loaded. */
+  @Nullable GroupRecordTable loadedTable() {
+    return loaded ? state.table() : null;
   }
 
   void close() {

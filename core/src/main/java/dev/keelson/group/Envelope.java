@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A client's request on its way to a coordinator. The request, and the response that comes back
  * behind an error code, keep Kafka's encoding at the client's version.
  *
- * @param via the node that took it from the client
+ * @param via the node that took it from the client, or {@link #VIA_OPERATOR}
  * @param held whether it has waited on that node for a coordinator to be found
  * @param nonce random, and the same each time this request is sent
  * @param metadataVersion the coordinator waits until it knows at least as much of the topics
@@ -33,6 +33,9 @@ record Envelope(
 
   /** The coordinator in an {@link #address} that only asks who the coordinator is. */
   static final long PROBE = 0;
+
+  /** Marks an operator's reset of offsets, whichever node took it. */
+  static final int VIA_OPERATOR = -1;
 
   private static final int ADDRESS_BYTES = 2 * Long.BYTES;
 

@@ -151,12 +151,13 @@ final class GroupCoordinator {
       GroupReply<ApiMessage> reply) {
     int via = envelope.via();
     boolean direct = via == cluster.self() && !envelope.held();
+    boolean mayMoveBack = direct || via == Envelope.VIA_OPERATOR;
     Errors error =
         group.mayCommit(
             request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
     if (error != Errors.NONE) {
       reply.refuse(error);
-    } else if (!direct && offsets.mayHaveBeenOvertaken(request, via)) {
+    } else if (!mayMoveBack && offsets.mayHaveBeenOvertaken(request, via)) {
       // A client that is still waiting looks up the coordinator, and commits there.
       reply.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
     } else {

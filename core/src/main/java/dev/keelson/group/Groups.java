@@ -8,8 +8,8 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.state.Caller;
-import dev.keelson.group.state.CommittedOffset;
 import dev.keelson.group.state.GroupLimits;
+import dev.keelson.group.state.GroupSurvey;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -22,12 +22,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -46,6 +48,8 @@ public final class Groups {
   /** Fixed, because a group's partition follows from its name. */
   private static final int PARTITIONS = 8;
 
+  private static final Caller NO_CALLER = new Caller("", "");
+  private static final short RESET_VERSION = 8;
   private static final int SHORT_ANSWER_BYTES = 8 << 10;
   private static final int MAX_AWAITING_TOPIC = 10_000;
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.seconds(10);
@@ -136,12 +140,15 @@ public final class Groups {
     return cluster.metadata().node(cluster.isUp(leader.node()) ? leader.node() : cluster.self());
   }
 
+  /** The partitions that hold groups. There are none before {@link #prepare} has worked. */
+  public List<Long> partitionIds() {
+    Topic topic = topic();
+    return topic == null ? List.of() : topic.partitionIds();
+  }
+
   /** The partitions whose groups this node lists. A client asks every node, and joins the lists. */
   public List<Long> listedPartitions() {
-    Topic topic = topic();
-    return topic == null
-        ? List.of()
-        : topic.partitionIds().stream().filter(this::isLedHere).toList();
+    return partitionIds().stream().filter(this::isLedHere).toList();
   }
 
   /**
@@ -155,25 +162,39 @@ public final class Groups {
     if (group.isEmpty() || group.length() > GroupLimits.NAME_CHARS) {
       reply.refuse(Errors.INVALID_GROUP_ID);
     } else {
-      send(partitionOf(group), caller, request, version, reply);
+      send(partitionOf(group), cluster.self(), caller, request, version, reply);
     }
   }
 
-  /** The offsets that groups coordinated here have committed, up to {@code limit} of them. */
-  public List<CommittedOffset> committedOffsets(int limit) {
-    var offsets = new ArrayList<CommittedOffset>();
-    runtimes.values().forEach(runtime -> runtime.addCommittedOffsets(offsets, limit));
-    return offsets;
+  /**
+   * Commits offsets for an operator, if the group has no members. Unlike a consumer's commit, this
+   * may move an offset back from any node.
+   */
+  public void resetOffsets(
+      OffsetCommitRequestData request, GroupReply<OffsetCommitResponseData> reply) {
+    long partitionId = partitionOf(request.groupId());
+    send(partitionId, Envelope.VIA_OPERATOR, NO_CALLER, request, RESET_VERSION, reply);
+  }
+
+  /** Copies the sizes and offsets of the groups that are coordinated here, for the metrics. */
+  public void survey(int maxSeries, Consumer<GroupSurvey.Result> done) {
+    var tables = runtimes.values().stream().map(CoordinatorRuntime::loadedTable);
+    new GroupSurvey(loop, tables.filter(Objects::nonNull).toList(), maxSeries, done).run();
   }
 
   /** Lists the groups in one partition. */
   public void list(long partitionId, short version, GroupReply<ListGroupsResponseData> reply) {
     var request = new ListGroupsRequestData();
-    send(partitionId, new Caller("", ""), request, version, reply);
+    send(partitionId, cluster.self(), NO_CALLER, request, version, reply);
   }
 
   private <R extends ApiMessage> void send(
-      long partitionId, Caller caller, ApiMessage request, short version, GroupReply<R> reply) {
+      long partitionId,
+      int via,
+      Caller caller,
+      ApiMessage request,
+      short version,
+      GroupReply<R> reply) {
     if (partitionId < 0) {
       reply.refuse(Errors.NOT_COORDINATOR);
       return;
@@ -185,13 +206,7 @@ public final class Groups {
     long metadataVersion = namesTopics ? cluster.metadata().version() : 0;
     var envelope =
         new Envelope(
-            caller,
-            cluster.self(),
-            false,
-            loop.random().nextLong(),
-            metadataVersion,
-            version,
-            request);
+            caller, via, false, loop.random().nextLong(), metadataVersion, version, request);
     short apiKey = request.apiKey();
     CoordinatorForwarder forwarder =
         forwarders.computeIfAbsent(

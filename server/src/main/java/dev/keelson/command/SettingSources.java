@@ -28,12 +28,12 @@ public final class SettingSources implements IDefaultValueProvider {
       Set.of(
           """
           admin bootstrap brief burst by-rate ca confirm connections consumers create delay
-          dir follow from fsync group json last local logs manage max-message-size monitor
+          dir dry-run follow from fsync group json last local logs manage max-message-size monitor
           new-password-file no-wait nodes out partition partitions password-file patience
           percent plot prefix producer-id producers rate read replay-at replicas
           request-timeout reread restored retention retention-size seconds seed serve server
-          sha-512 shard size size-max size-sigma skew source stall-at start-at streams threads
-          title to topic-setting under user version warmup watch window write
+          sha-512 shard size size-max size-sigma skew source stall-at start-at stream streams threads
+          title to topic-setting under user version warmup watch window write yes
           """
               .strip()
               .split("\\s+"));

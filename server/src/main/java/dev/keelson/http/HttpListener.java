@@ -3,6 +3,8 @@ package dev.keelson.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.group.Groups;
+import dev.keelson.http.groups.GroupRoutes;
 import dev.keelson.http.network.AdmissionQueue;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.http.network.HttpBudget;
@@ -25,6 +27,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.record.BatchValidator;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.StatusCollector;
 import dev.keelson.store.disk.FaultyDisk;
@@ -50,6 +53,7 @@ public final class HttpListener {
       Peers peers,
       Partitions partitions,
       Cluster cluster,
+      Groups groups,
       NodeMonitor monitor,
       Metrics metrics) {}
 
@@ -105,6 +109,10 @@ public final class HttpListener {
     routes.addAll(new PublishRoutes(loop, node.partitions(), topics, monitor).routes());
     routes.addAll(new ReadRoutes(loop, node.partitions(), topics, pages, tails).routes());
     routes.addAll(new StreamRoutes(cluster, topics, collector).routes());
+    var scanner = new BatchValidator(loop, background, onLoop);
+    routes.addAll(
+        new GroupRoutes(loop, cluster, node.partitions(), node.groups(), collector, scanner)
+            .routes());
     routes.addAll(new NodeRoutes(new CommandSubmitter(cluster), collector).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, collector).routes());

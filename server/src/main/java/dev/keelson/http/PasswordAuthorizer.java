@@ -38,7 +38,7 @@ public record PasswordAuthorizer(Accounts accounts, Passwords passwords) impleme
     return switch (finding) {
       case Passwords.Right(var identity) ->
           allows(identity.user(), needed)
-              ? new Admitted(identity.user())
+              ? new Admitted(identity.user(), more -> allows(identity.user(), more))
               : new Forbidden(identity.user());
       case Passwords.Wrong() -> new Unidentified();
       case Passwords.NotNow() -> new Busy();
@@ -52,6 +52,9 @@ public record PasswordAuthorizer(Accounts accounts, Passwords passwords) impleme
           accounts.allows(user, operation, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
       case Permission.OnStream(var operation, String name) ->
           accounts.allows(user, operation, ResourceType.TOPIC, name);
+      case Permission.OnGroup(var operation, String name) ->
+          accounts.allows(user, operation, ResourceType.GROUP, name);
+      case Permission.Either(var first, var second) -> allows(user, first) || allows(user, second);
     };
   }
 

@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -45,6 +46,7 @@ public final class Metrics {
   private final List<Meter> meters = new ArrayList<>();
   private final Map<String, LongSupplier> bufferUse = new LinkedHashMap<>();
   private final Map<String, Long> bufferCapacity = new LinkedHashMap<>();
+  private Consumer<Runnable> preparation = Runnable::run;
 
   public Metrics() {
     gauge("buffer_used_bytes", "What each bounded buffer holds.", "buffer", this::bufferUse);
@@ -130,6 +132,16 @@ public final class Metrics {
                           .build())
                   .build();
         });
+  }
+
+  /** Sets a step that gathers figures over several cycles, and then runs the task it is given. */
+  void prepareWith(Consumer<Runnable> step) {
+    preparation = step;
+  }
+
+  /** Runs {@code reader}, at once or later, when a {@link #sample} will have all its figures. */
+  public void whenPrepared(Runnable reader) {
+    preparation.accept(reader);
   }
 
   /** Reads every metric now. The result writes them in Prometheus's text format. */

@@ -10,7 +10,7 @@ import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
-import dev.keelson.metrics.LagMetrics;
+import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
 import dev.keelson.node.memory.HeapDivision;
@@ -93,7 +93,7 @@ final class Listeners {
         new NodeMonitor(loop, store, core.partitions(), core.replicaManager(), core.cluster());
     var parts =
         new HttpListener.Parts(
-            loop, core.peers(), core.partitions(), core.cluster(), monitor, metrics);
+            loop, core.peers(), core.partitions(), core.cluster(), groups, monitor, metrics);
     http =
         new HttpListener(
             parts,
@@ -105,7 +105,7 @@ final class Listeners {
     kafka.onPublish(monitor::published);
 
     NodeMetrics.register(metrics, monitor);
-    LagMetrics.register(metrics, monitor, core.cluster(), groups);
+    GroupMetrics.register(metrics, monitor, core.cluster(), groups);
     measure(loop, store, core, memory, heap);
     http.warmUp();
   }

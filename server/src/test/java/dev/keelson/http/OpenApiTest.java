@@ -48,12 +48,17 @@ class OpenApiTest {
   }
 
   private static String needs(Route route) {
-    return " needs "
-        + switch (route.needs().apply("name")) {
-          case Permission.None() -> "nothing";
-          case Permission.OnCluster(var operation) -> operation + " on the cluster";
-          case Permission.OnStream(var operation, String _) -> operation + " on the stream";
-        };
+    return " needs " + text(route.needs().apply("name"));
+  }
+
+  private static String text(Permission permission) {
+    return switch (permission) {
+      case Permission.None() -> "nothing";
+      case Permission.OnCluster(var operation) -> operation + " on the cluster";
+      case Permission.OnStream(var operation, String _) -> operation + " on the stream";
+      case Permission.OnGroup(var operation, String _) -> operation + " on the group";
+      case Permission.Either(var first, var second) -> text(first) + " or " + text(second);
+    };
   }
 
   private List<String> described() {

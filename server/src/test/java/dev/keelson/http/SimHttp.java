@@ -1,8 +1,10 @@
 package dev.keelson.http;
 
 import dev.keelson.core.Core;
+import dev.keelson.group.Groups;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
 import dev.keelson.sim.SimNode;
@@ -21,6 +23,7 @@ public final class SimHttp {
 
   private final Simulation cluster;
   private final Map<Integer, HttpListener> listeners = new HashMap<>();
+  private final Map<Integer, Groups> groupsByNode = new HashMap<>();
 
   public SimHttp(Simulation cluster) {
     this.cluster = cluster;
@@ -29,6 +32,10 @@ public final class SimHttp {
 
   HttpListener listenerOf(SimNode node) {
     return Objects.requireNonNull(listeners.get(node.id()));
+  }
+
+  public Groups groupsOn(SimNode node) {
+    return Objects.requireNonNull(groupsByNode.get(node.id()));
   }
 
   public SimHttpClient connect(SimNode node) {
@@ -60,9 +67,13 @@ public final class SimHttp {
             node.loop(), node.store(), core.partitions(), core.replicaManager(), core.cluster());
     var metrics = new Metrics();
     NodeMetrics.register(metrics, monitor);
+    var groups =
+        new Groups(node.loop(), core.peers(), core.partitions(), core.cluster(), heap, 64 << 20);
+    groupsByNode.put(node.id(), groups);
+    GroupMetrics.register(metrics, monitor, core.cluster(), groups);
     var parts =
         new HttpListener.Parts(
-            node.loop(), core.peers(), core.partitions(), core.cluster(), monitor, metrics);
+            node.loop(), core.peers(), core.partitions(), core.cluster(), groups, monitor, metrics);
     listeners.put(
         node.id(), new HttpListener(parts, BUFFER_BYTES, heap, null, node.loop(), node.loop()));
   }

@@ -26,6 +26,7 @@ import picocli.CommandLine.Command;
       StreamCommand.class,
       PublishCommand.class,
       TailCommand.class,
+      GroupCommand.class,
       NodeCommand.class,
       RecoverCommand.class,
       FaultCommand.class,

@@ -50,6 +50,30 @@ class OperatorIT {
   }
 
   @Test
+  void aGroupIsSeenRewoundAndDeleted() {
+    keelson("stream create scans").output();
+    piped("publish scans", "a\nb\nc\n").output();
+    String brokers = cluster.bootstrapServers();
+    String[] consume = {"kcat", "-b", brokers, "-e", "-G", "night/shift", "scans"};
+    keelson("group reset night/shift --stream scans --to 1").output();
+    assertThat(Ran.program("", consume).output()).isEqualTo("b\nc\n");
+    assertThat(keelson("group list").output())
+        .containsPattern("night/shift +classic +empty +0 +0 +scans");
+
+    assertThat(keelson("group reset night/shift --to 1h").output())
+        .containsPattern("scans +0 +3 +0\n");
+    assertThat(keelson("group describe night/shift").output())
+        .contains("3 messages")
+        .containsPattern("scans +0 +0 +3 +3 +-");
+    assertThat(Ran.program("", consume).output()).isEqualTo("a\nb\nc\n");
+
+    assertThat(keelson("group reset night/shift --to soon").exitCode()).isEqualTo(2);
+    assertThat(keelson("group delete night/shift").err()).contains("1 committed offset", "--yes");
+    keelson("group delete night/shift --yes").output();
+    assertThat(keelson("group describe night/shift").err()).contains("no group named");
+  }
+
+  @Test
   void aSlowDiskIsSeenAndItsNodeIsRetired() {
     keelson("stream create scans --partitions 8").output();
     keelson("fault slow 4 --delay 2s").output();

@@ -76,7 +76,7 @@ public final class GroupRecordTable {
   }
 
   /** Every group's summary, by name. */
-  public SortedMap<String, Summary> summaries() {
+  public NavigableMap<String, Summary> summaries() {
     return summaries;
   }
 
@@ -101,16 +101,9 @@ public final class GroupRecordTable {
             .keySet());
   }
 
-  public void addCommittedOffsets(List<CommittedOffset> offsets, int limit) {
-    for (var record : records.entrySet()) {
-      if (offsets.size() >= limit) {
-        return;
-      }
-      if (record.getValue() instanceof Offset at) {
-        var key = record.getKey();
-        offsets.add(new CommittedOffset(key.group(), key.name(), key.partition(), at.offset()));
-      }
-    }
+  /** A view of one group's records. */
+  SortedMap<GroupRecordKey, GroupRecord> recordsOf(String group) {
+    return records.subMap(GroupRecordKey.summary(group), GroupRecordKey.summary(group + '\0'));
   }
 
   /** The next record, or with null the first: a way to walk the table while it changes. */

@@ -20,7 +20,7 @@ public final class Exchange {
 
   private final HttpWorkers workers;
   private final Route route;
-  private final String user;
+  private final HttpAuthorizer.Admitted admitted;
   private final Body body;
   private @Nullable HttpConnection connection;
   private @Nullable Request request;
@@ -30,12 +30,16 @@ public final class Exchange {
   private boolean answered;
 
   Exchange(
-      HttpConnection connection, HttpWorkers workers, Request request, String user, Body body) {
+      HttpConnection connection,
+      HttpWorkers workers,
+      Request request,
+      HttpAuthorizer.Admitted admitted,
+      Body body) {
     this.connection = connection;
     this.workers = workers;
     this.request = request;
     this.route = request.route();
-    this.user = user;
+    this.admitted = admitted;
     this.body = body;
   }
 
@@ -48,7 +52,19 @@ public final class Exchange {
   }
 
   public String user() {
-    return user;
+    return admitted.user();
+  }
+
+  /** For a permission that depends on more than the request's path. */
+  public boolean may(Permission permission) {
+    return admitted.may().test(permission);
+  }
+
+  /** Throws the {@link Problem} that refuses the request, unless its user has the permission. */
+  public void require(Permission permission) {
+    if (!may(permission)) {
+      throw Problem.forbidden(user(), permission);
+    }
   }
 
   /** The request's body. It is dropped when the request is answered, if not before. */

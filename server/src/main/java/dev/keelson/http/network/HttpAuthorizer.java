@@ -1,6 +1,7 @@
 package dev.keelson.http.network;
 
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,12 +10,17 @@ import org.jspecify.annotations.Nullable;
  */
 public interface HttpAuthorizer {
   /** Lets everyone do everything, under one name. */
-  HttpAuthorizer OPEN = (authorization, needed, done) -> done.accept(new Admitted("ANONYMOUS"));
+  HttpAuthorizer OPEN = (_, _, done) -> done.accept(new Admitted("ANONYMOUS", _ -> true));
 
   /** The authorizer's answer. */
   sealed interface Decision {}
 
-  record Admitted(String user) implements Decision {}
+  /** {@code may} decides on whatever else the request turns out to need. */
+  record Admitted(String user, Predicate<Permission> may) implements Decision {
+    public Admitted(String user) {
+      this(user, _ -> false);
+    }
+  }
 
   /** No credentials, or wrong ones. */
   record Unidentified() implements Decision {}

@@ -59,7 +59,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Waiting for the node's congestion to end, and then for memory for the body. */
   private record AwaitingRoom(Loop.Timer queuedWait) implements State {}
 
-  private record AwaitingBody(Request request, String user, Body body) implements State {}
+  private record AwaitingBody(Request request, HttpAuthorizer.Admitted user, Body body)
+      implements State {}
 
   /** Waiting for the route to answer, or for the answer to be written. */
   private record Busy() implements State {}
@@ -204,7 +205,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     admit(request, this::admitted, this::refuse);
   }
 
-  private void admitted(String user) {
+  private void admitted(HttpAuthorizer.Admitted user) {
     if (!(state instanceof AwaitingAuthorization(Request request))) {
       return;
     }
@@ -219,7 +220,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void reserveBody(Request request, String user) {
+  private void reserveBody(Request request, HttpAuthorizer.Admitted user) {
     HttpBudget.Reservation room = shared.bodies().tryReserve(declaredBytes);
     if (room != null) {
       awaitBody(request, user, room);
@@ -233,13 +234,14 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     advance();
   }
 
-  void admit(Request request, Consumer<String> admitted, Consumer<Problem> refused) {
+  void admit(
+      Request request, Consumer<HttpAuthorizer.Admitted> admitted, Consumer<Problem> refused) {
     Permission needed = request.needed();
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
     Consumer<HttpAuthorizer.Decision> decided =
         decision -> {
           switch (decision) {
-            case HttpAuthorizer.Admitted(String user) -> admitted.accept(user);
+            case HttpAuthorizer.Admitted user -> admitted.accept(user);
             case HttpAuthorizer.Unidentified() -> refused.accept(Problem.unidentified());
             case HttpAuthorizer.Forbidden(String user) ->
                 refused.accept(Problem.forbidden(user, needed));
@@ -249,7 +251,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     authorizer.admit(authorization, needed, decided);
   }
 
-  private void awaitBody(Request request, String user, HttpBudget.@Nullable Reservation room) {
+  private void awaitBody(
+      Request request, HttpAuthorizer.Admitted user, HttpBudget.@Nullable Reservation room) {
     var body = new Body();
     body.growTo((int) declaredBytes, room);
     unreservedBodyBytes = body.unreservedBytes();

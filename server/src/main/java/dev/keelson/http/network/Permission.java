@@ -13,4 +13,8 @@ public sealed interface Permission {
   record OnCluster(AclOperation operation) implements Permission {}
 
   record OnStream(AclOperation operation, String name) implements Permission {}
+
+  record OnGroup(AclOperation operation, String name) implements Permission {}
+
+  record Either(Permission first, Permission second) implements Permission {}
 }

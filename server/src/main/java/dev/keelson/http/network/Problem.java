@@ -15,6 +15,7 @@ public final class Problem extends RuntimeException {
     FORBIDDEN(403, "Not allowed"),
     NOT_FOUND(404, "No such path"),
     NO_SUCH_STREAM(404, "No such stream"),
+    NO_SUCH_GROUP(404, "No such consumer group"),
     NO_SUCH_NODE(404, "No such node"),
     METHOD_NOT_ALLOWED(405, "Not a method of this path"),
     SEQUENCE_GAP(409, "A sequence number was skipped"),
@@ -78,13 +79,17 @@ public final class Problem extends RuntimeException {
   }
 
   static Problem forbidden(String user, Permission needed) {
-    String what =
-        switch (needed) {
-          case Permission.None() -> "access";
-          case Permission.OnCluster(var operation) -> operation + " on the cluster";
-          case Permission.OnStream(var operation, String name) -> operation + " on stream " + name;
-        };
-    return new Problem(Kind.FORBIDDEN, "No access rule gives " + user + " " + what + ".");
+    return new Problem(Kind.FORBIDDEN, "No access rule gives " + user + " " + text(needed) + ".");
+  }
+
+  private static String text(Permission permission) {
+    return switch (permission) {
+      case Permission.None() -> "access";
+      case Permission.OnCluster(var operation) -> operation + " on the cluster";
+      case Permission.OnStream(var operation, String name) -> operation + " on stream " + name;
+      case Permission.OnGroup(var operation, String name) -> operation + " on group " + name;
+      case Permission.Either(var first, var second) -> text(first) + " or " + text(second);
+    };
   }
 
   public Problem with(String member, long value) {

@@ -54,4 +54,8 @@ public record Route(
   public static Function<String, Permission> onStream(AclOperation operation) {
     return name -> new Permission.OnStream(operation, name);
   }
+
+  public static Function<String, Permission> onGroup(AclOperation operation) {
+    return name -> new Permission.OnGroup(operation, name);
+  }
 }

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Finds the route for a request, or the reason why there is none. */
@@ -28,7 +29,9 @@ public final class Router {
   }
 
   private Request match(HttpMethod method, QueryStringDecoder uri, HttpRequest head) {
-    String[] segments = uri.path().split("/", -1);
+    // Split before decoding, because a group's name may have a slash in it.
+    String[] segments = uri.rawPath().split("/", -1);
+    Arrays.setAll(segments, i -> new QueryStringDecoder(segments[i]).path());
     List<String> allowed = new ArrayList<>();
     for (Route route : routes) {
       if (!fits(route.path(), segments)) {

@@ -39,6 +39,10 @@ public record StatusRoutes(NodeMonitor monitor, Metrics metrics, StatusCollector
   }
 
   private void scrape(Exchange exchange) {
+    metrics.whenPrepared(() -> exchange.attempt(() -> sample(exchange)));
+  }
+
+  private void sample(Exchange exchange) {
     Supplier<byte[]> text = metrics.sample();
     exchange.replyFromWorker(
         () -> new Response(HttpResponseStatus.OK, Metrics.CONTENT_TYPE, text.get()));

@@ -219,6 +219,139 @@ paths:
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/groups:
+    get:
+      operationId: listGroups
+      summary: A page of consumer groups, in order of name
+      x-needs: DESCRIBE on the cluster
+      parameters:
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+        - {name: limit, in: query, description: A page of large groups ends sooner., schema: {type: integer, minimum: 1, maximum: 500, default: 100}}
+      responses:
+        "200":
+          description: The partitions' ends are up to about a second old.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        type: &groupType {enum: [classic, consumer], description: "The protocol, as in a consumer's `group.protocol`."}
+                        state: &groupState {enum: [empty, rebalancing, stable]}
+                        members: {type: integer}
+                        streams: {type: array, items: {type: string}}
+                        lag: &groupLag {type: [integer, "null"], description: Over all partitions with a committed offset. Null if a leader did not answer.}
+                  total: {type: integer}
+                  next: {type: [string, "null"]}
+                  complete: {type: boolean, description: "False if a coordinator did not answer, so that groups may be missing."}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/groups/{group}:
+    parameters:
+      - &group {name: group, in: path, required: true, schema: {type: string, maxLength: 255}}
+    get:
+      operationId: describeGroup
+      summary: A group's members, and its lag in each partition
+      description: Without the rule on the cluster, only the streams that the user may describe are shown.
+      x-needs: DESCRIBE on the group or DESCRIBE on the cluster
+      responses:
+        "200":
+          description: The partitions' ends are up to about a second old.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: {type: string}
+                  type: *groupType
+                  state: *groupState
+                  protocolType: {type: string, description: "`consumer`, unless the members are something else, such as Connect's workers."}
+                  assignor: {type: string}
+                  lag: *groupLag
+                  members:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        instance: {type: [string, "null"], description: A static member's `group.instance.id`.}
+                        clientId: {type: string}
+                        host: {type: string}
+                        partitions: {type: integer}
+                  partitions:
+                    type: array
+                    description: Those in which the group has committed, or that a member has been assigned.
+                    items:
+                      type: object
+                      properties:
+                        stream: {type: string}
+                        partition: {type: integer}
+                        committedOffset: {type: [integer, "null"]}
+                        startOffset: &fromLeader {type: [integer, "null"], description: Null if no leader answered.}
+                        endOffset: *fromLeader
+                        lag: {type: [integer, "null"]}
+                        member: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteGroup
+      summary: Delete a group and its offsets
+      x-needs: DELETE on the group
+      responses:
+        "204": {description: Done.}
+        "409": &hasMembers {description: The group has members., content: *problem}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/groups/{group}/reset:
+    parameters:
+      - *group
+    post:
+      operationId: resetGroup
+      summary: Move the offsets of a group that has no members
+      description: It also needs READ on each stream. With a `stream`, the group need not exist yet.
+      x-needs: READ on the group
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              oneOf: [{required: [to]}, {required: [offset]}, {required: [timeMillis]}]
+              properties:
+                to: {enum: [earliest, latest]}
+                offset: {type: integer, minimum: 0, description: One that is out of range becomes the partition's start or end.}
+                timeMillis: {type: integer, minimum: 0, description: "The first message from this time on, or else the end."}
+                stream: {type: string, description: The default is every partition in which the group has committed.}
+                partitions: {type: array, items: {type: integer}, description: The default is all of the stream's.}
+                dryRun: {type: boolean, default: false}
+      responses:
+        "200":
+          description: The offsets are saved, unless this was a dry run.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  dryRun: {type: boolean}
+                  partitions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        stream: {type: string}
+                        partition: {type: integer}
+                        previousOffset: {type: [integer, "null"]}
+                        offset: {type: integer}
+        "409": *hasMembers
+        "503": {$ref: "#/components/responses/NotDone"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/status:
     get:
       operationId: clusterStatus
@@ -500,6 +633,7 @@ components:
             - urn:keelson:forbidden
             - urn:keelson:not-found
             - urn:keelson:no-such-stream
+            - urn:keelson:no-such-group
             - urn:keelson:no-such-node
             - urn:keelson:method-not-allowed
             - urn:keelson:sequence-gap

@@ -1,0 +1,91 @@
+package dev.keelson.group.state;
+
+import dev.keelson.group.state.GroupRecord.Offset;
+import dev.keelson.group.state.GroupRecord.Phase;
+import dev.keelson.group.state.GroupRecord.Summary;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies what the metrics show of each group, a few groups in each cycle of the loop. A group is
+ * copied whole or not at all, because a sum over some of its offsets would understate its lag.
+ */
+public final class GroupSurvey {
+  private static final int RECORDS_PER_STEP = 2000;
+  private static final long STEP_NANOS = Nanos.millis(1);
+
+  public record GroupSize(String group, int members, boolean rebalancing) {}
+
+  public record Result(List<GroupSize> groups, List<CommittedOffset> offsets, int omittedGroups) {
+    public static final Result EMPTY = new Result(List.of(), List.of(), 0);
+  }
+
+  private final Loop loop;
+  private final Deque<GroupRecordTable> tables;
+  private final Consumer<Result> done;
+  private final List<GroupSize> groups = new ArrayList<>();
+  private final List<CommittedOffset> offsets = new ArrayList<>();
+  private int roomForSeries;
+  private int omittedGroups;
+  private @Nullable String lastGroup;
+
+  /** A group takes two of the {@code maxSeries}, and each of its offsets one. */
+  public GroupSurvey(
+      Loop loop, List<GroupRecordTable> tables, int maxSeries, Consumer<Result> done) {
+    this.loop = loop;
+    this.tables = new ArrayDeque<>(tables);
+    this.roomForSeries = maxSeries;
+    this.done = done;
+  }
+
+  public void run() {
+    for (int visited = 0; visited < RECORDS_PER_STEP; ) {
+      GroupRecordTable table = tables.peek();
+      if (table == null) {
+        done.accept(new Result(groups, offsets, omittedGroups));
+        return;
+      }
+      var summaries = table.summaries();
+      var next = lastGroup == null ? summaries.firstEntry() : summaries.higherEntry(lastGroup);
+      if (next == null) {
+        tables.remove();
+        lastGroup = null;
+      } else {
+        lastGroup = next.getKey();
+        visited += copy(table, lastGroup, next.getValue());
+      }
+    }
+    loop.schedule(STEP_NANOS, this::run);
+  }
+
+  /** Returns the number of records that it visited. */
+  private int copy(GroupRecordTable table, String group, Summary summary) {
+    List<CommittedOffset> own = new ArrayList<>();
+    int members = 0;
+    for (var record : table.recordsOf(group).entrySet()) {
+      GroupRecordKey key = record.getKey();
+      if (own.size() + 2 > roomForSeries) {
+        break;
+      } else if (record.getValue() instanceof Offset at) {
+        own.add(new CommittedOffset(group, key.name(), key.partition(), at.offset()));
+      } else if (key.kind() == GroupRecord.Kind.MEMBERSHIP) {
+        members++;
+      }
+    }
+    if (own.size() + 2 > roomForSeries) {
+      omittedGroups++;
+    } else {
+      roomForSeries -= own.size() + 2;
+      boolean rebalancing = summary.phase() != Phase.EMPTY && summary.phase() != Phase.STABLE;
+      groups.add(new GroupSize(group, members, rebalancing));
+      offsets.addAll(own);
+    }
+    return 1 + members + own.size();
+  }
+}

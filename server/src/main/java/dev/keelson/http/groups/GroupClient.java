@@ -1,0 +1,114 @@
+package dev.keelson.http.groups;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.group.GroupReply;
+import dev.keelson.group.Groups;
+import dev.keelson.group.state.Caller;
+import dev.keelson.http.groups.GroupReport.Answers;
+import dev.keelson.http.network.Exchange;
+import dev.keelson.http.network.Problem;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Makes one HTTP request's calls to coordinators. Whatever a callback throws becomes that request's
+ * answer.
+ */
+record GroupClient(Groups groups, Cluster cluster, Exchange exchange) {
+  private static final Caller CALLER = new Caller("", "");
+
+  void list(long partitionId, Consumer<ListGroupsResponseData> done, Consumer<Errors> refused) {
+    groups.list(partitionId, (short) 5, reply(done, refused));
+  }
+
+  /** A group that does not exist is answered for too: see {@link Answers#exists}. */
+  void read(String group, Consumer<Answers> done, Consumer<Errors> refused) {
+    if (groups.partitionIds().isEmpty() && cluster.isSyncedWithController()) {
+      // No group has ever been used in this cluster.
+      var none = new DescribedGroup().setGroupId(group).setGroupState("Dead");
+      done.accept(new Answers(GroupView.Type.CLASSIC, none, new OffsetFetchResponseData()));
+      return;
+    }
+    var request = new DescribeGroupsRequestData().setGroups(List.of(group));
+    Consumer<DescribeGroupsResponseData> described =
+        response -> addOffsets(GroupView.Type.CLASSIC, response.groups().getFirst(), done, refused);
+    groups.call(group, CALLER, request, (short) 5, reply(described, refused));
+  }
+
+  private void addOffsets(
+      GroupView.Type type, DescribedGroup group, Consumer<Answers> done, Consumer<Errors> refused) {
+    var request = new OffsetFetchRequestData().setGroupId(group.groupId()).setTopics(null);
+    Consumer<OffsetFetchResponseData> fetched =
+        offsets -> done.accept(new Answers(type, group, offsets));
+    groups.call(group.groupId(), CALLER, request, (short) 7, reply(fetched, refused));
+  }
+
+  void delete(String group, Runnable done) {
+    var request = new DeleteGroupsRequestData().setGroupsNames(List.of(group));
+    GroupReply<DeleteGroupsResponseData> reply =
+        reply(_ -> done.run(), error -> exchange.fail(notChanged(group, error)));
+    groups.call(group, CALLER, request, (short) 2, reply);
+  }
+
+  void reset(OffsetCommitRequestData request, Consumer<OffsetCommitResponseData> done) {
+    GroupReply<OffsetCommitResponseData> reply =
+        reply(done, error -> exchange.fail(notChanged(request.groupId(), error)));
+    groups.prepare(() -> exchange.attempt(() -> groups.resetOffsets(request, reply)));
+  }
+
+  private <R extends ApiMessage> GroupReply<R> reply(Consumer<R> done, Consumer<Errors> refused) {
+    return new GroupReply<>() {
+      @Override
+      public void answer(R response) {
+        exchange.attempt(() -> done.accept(response));
+      }
+
+      @Override
+      public void refuse(Errors error) {
+        exchange.attempt(() -> refused.accept(error));
+      }
+    };
+  }
+
+  /** For a request that changes nothing. */
+  static Problem notRead(String group, Errors error) {
+    return error == Errors.INVALID_GROUP_ID
+        ? Problem.badRequest("A group's name has 1 to 255 characters.")
+        : Problem.unavailable("The coordinator of " + group + " cannot answer now.");
+  }
+
+  private static Problem notChanged(String group, Errors error) {
+    return switch (error) {
+      case GROUP_ID_NOT_FOUND -> noSuchGroup(group);
+      case NON_EMPTY_GROUP, UNKNOWN_MEMBER_ID -> hasMembers(group);
+      default ->
+          new Problem(
+              Problem.Kind.OUTCOME_UNKNOWN,
+              "The coordinator of " + group + " did not confirm the change. Try again.");
+    };
+  }
+
+  static Problem noSuchGroup(String group) {
+    return new Problem(Problem.Kind.NO_SUCH_GROUP, "There is no group named '" + group + "'.");
+  }
+
+  static Problem hasMembers(String group) {
+    return new Problem(
+        Problem.Kind.CONFLICT,
+        group
+            + " has members. Stop its consumers first. One that was killed, or that is a static"
+            + " member, stays until its session times out.");
+  }
+}

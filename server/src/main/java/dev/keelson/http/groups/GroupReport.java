@@ -1,0 +1,142 @@
+package dev.keelson.http.groups;
+
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.group.ConsumerBytes;
+import dev.keelson.http.groups.GroupView.Member;
+import dev.keelson.http.groups.GroupView.Partition;
+import dev.keelson.status.StreamView;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.kafka.common.message.ConsumerProtocolAssignment.TopicPartition;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator has said of a group, sorted by stream and partition. It is built off the loop.
+ */
+final class GroupReport {
+  /** A coordinator's answers as they came. */
+  record Answers(GroupView.Type type, DescribedGroup group, OffsetFetchResponseData offsets) {
+    boolean exists() {
+      return !group.groupState().equals("Dead");
+    }
+
+    /** A measure of the work of showing this group: roughly, the partitions that it names. */
+    int size() {
+      return offsets.topics().stream().mapToInt(topic -> topic.partitions().size()).sum()
+          + group.members().stream()
+              .mapToInt(m -> 1 + (m.memberAssignment().length + m.memberMetadata().length) / 8)
+              .sum();
+    }
+  }
+
+  private static final class Position {
+    @Nullable Long committedOffset;
+    @Nullable String member;
+  }
+
+  private final Answers answers;
+  private final SortedMap<String, SortedMap<Integer, Position>> positions = new TreeMap<>();
+
+  /** A client can assign whatever it likes, so only partitions of {@code topics} are kept. */
+  GroupReport(Answers answers, Map<String, Topic> topics) {
+    this.answers = answers;
+    for (var topic : answers.offsets().topics()) {
+      for (var committed : topic.partitions()) {
+        positionIn(topics.get(topic.name()), committed.partitionIndex()).committedOffset =
+            committed.committedOffset();
+      }
+    }
+    if (answers.group().protocolType().equals(ConsumerBytes.PROTOCOL_TYPE)) {
+      for (var member : answers.group().members()) {
+        for (TopicPartition assigned : ConsumerBytes.assignment(member.memberAssignment())) {
+          Topic topic = topics.get(assigned.topic());
+          assigned.partitions().forEach(p -> positionIn(topic, p).member = member.memberId());
+        }
+      }
+    }
+  }
+
+  private Position positionIn(@Nullable Topic topic, int partition) {
+    if (topic == null || topic.partitionId(partition) < 0) {
+      return new Position();
+    }
+    return positions
+        .computeIfAbsent(topic.name(), _ -> new TreeMap<>())
+        .computeIfAbsent(partition, _ -> new Position());
+  }
+
+  static SortedSet<String> streamsOf(List<GroupReport> reports) {
+    var names = new TreeSet<String>();
+    reports.forEach(report -> names.addAll(report.positions.keySet()));
+    return names;
+  }
+
+  /** Shows only the partitions of {@code streams}. */
+  GroupView view(Map<String, StreamView> streams) {
+    List<Partition> partitions = new ArrayList<>();
+    positions.forEach(
+        (name, byNumber) -> {
+          StreamView stream = streams.get(name);
+          if (stream != null) {
+            byNumber.forEach((number, position) -> partitions.add(view(stream, number, position)));
+          }
+        });
+    DescribedGroup group = answers.group();
+    return new GroupView(
+        group.groupId(),
+        answers.type(),
+        GroupView.State.of(group.groupState()),
+        group.protocolType(),
+        group.protocolData(),
+        totalLag(partitions),
+        members(partitions),
+        partitions);
+  }
+
+  private static Partition view(StreamView stream, int number, Position position) {
+    StreamView.Log log = stream.partitions().get(number).log();
+    Long committed = position.committedOffset;
+    if (log == null) {
+      return new Partition(stream.name(), number, committed, null, null, null, position.member);
+    }
+    // The leader's report can be a moment older than the commit.
+    Long lag = committed == null ? null : Math.max(0, log.endOffset() - Math.max(0, committed));
+    return new Partition(
+        stream.name(), number, committed, log.startOffset(), log.endOffset(), lag, position.member);
+  }
+
+  private static @Nullable Long totalLag(List<Partition> partitions) {
+    long total = 0;
+    for (Partition partition : partitions) {
+      if (partition.lag() != null) {
+        total += partition.lag();
+      } else if (partition.committedOffset() != null) {
+        return null;
+      }
+    }
+    return total;
+  }
+
+  private List<Member> members(List<Partition> partitions) {
+    Map<@Nullable String, Integer> counts = new HashMap<>();
+    partitions.forEach(partition -> counts.merge(partition.member(), 1, Integer::sum));
+    return answers.group().members().stream()
+        .map(
+            member ->
+                new Member(
+                    member.memberId(),
+                    member.groupInstanceId(),
+                    member.clientId(),
+                    member.clientHost().replaceFirst("^/", ""),
+                    counts.getOrDefault(member.memberId(), 0)))
+        .toList();
+  }
+}

@@ -1,0 +1,10 @@
+package dev.keelson.http.groups;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The offsets that a reset has committed, or in a dry run would commit. */
+public record ResetResult(boolean dryRun, List<Partition> partitions) {
+  public record Partition(
+      String stream, int partition, @Nullable Long previousOffset, long offset) {}
+}

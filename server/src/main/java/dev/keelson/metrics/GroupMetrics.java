@@ -1,0 +1,111 @@
+package dev.keelson.metrics;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.group.Groups;
+import dev.keelson.group.state.CommittedOffset;
+import dev.keelson.group.state.GroupSurvey;
+import dev.keelson.group.state.GroupSurvey.GroupSize;
+import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.status.NodeMonitor;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The metrics of consumer groups. Lag is computed from two of them: a group's coordinator knows the
+ * committed offset, and a partition's leader knows the end offset. Prometheus subtracts them, so
+ * that no node has to ask the others.
+ */
+public final class GroupMetrics {
+  /** Bounds the memory and the size of a scrape. */
+  private static final int MAX_SERIES = 30_000;
+
+  private record EndOffset(Topic topic, ReplicaStatus led) {
+    /**
+     * The partition's index in its topic. A topic's partition ids ascend, so a binary search finds
+     * it.
+     */
+    int partition() {
+      return Collections.binarySearch(topic.partitionIds(), led.partitionId());
+    }
+  }
+
+  private final Groups groups;
+  private final List<Runnable> awaitingSurvey = new ArrayList<>();
+
+  /** Held only while the scrapes that waited for it take their samples. */
+  private GroupSurvey.Result survey = GroupSurvey.Result.EMPTY;
+
+  private GroupMetrics(Groups groups) {
+    this.groups = groups;
+  }
+
+  public static void register(
+      Metrics metrics, NodeMonitor monitor, Cluster cluster, Groups groups) {
+    metrics.<EndOffset>gauges(
+        "partition_end_offset",
+        "The offset after the last saved message, of each partition led here.",
+        () -> ends(monitor, cluster),
+        end ->
+            new Metrics.Series(
+                labels(end.topic().name(), end.partition()), (double) end.led().endOffset()));
+    new GroupMetrics(groups).registerSurveyed(metrics);
+  }
+
+  private void registerSurveyed(Metrics metrics) {
+    metrics.prepareWith(this::whenSurveyed);
+    metrics.<CommittedOffset>gauges(
+        "group_committed_offset",
+        "The offset that a group coordinated here will read next.",
+        () -> survey.offsets(),
+        at ->
+            new Metrics.Series(
+                labels(at.topic(), at.partition()).add("group", at.group()), (double) at.offset()));
+    metrics.<GroupSize>gauges(
+        "group_members",
+        "The members of each consumer group that is coordinated here.",
+        () -> survey.groups(),
+        size -> new Metrics.Series(Labels.of("group", size.group()), size.members()));
+    metrics.<GroupSize>gauges(
+        "group_rebalancing",
+        "1 while a group's partitions are being given out again, and otherwise 0.",
+        () -> survey.groups(),
+        size -> new Metrics.Series(Labels.of("group", size.group()), size.rebalancing() ? 1 : 0));
+    metrics.gauge(
+        "groups_omitted",
+        "Groups coordinated here that these metrics leave out, because there are too many series.",
+        () -> survey.omittedGroups());
+  }
+
+  private void whenSurveyed(Runnable reader) {
+    awaitingSurvey.add(reader);
+    if (awaitingSurvey.size() == 1) {
+      groups.survey(
+          MAX_SERIES,
+          result -> {
+            List<Runnable> readers = List.copyOf(awaitingSurvey);
+            awaitingSurvey.clear();
+            survey = result;
+            readers.forEach(Runnable::run);
+            survey = GroupSurvey.Result.EMPTY;
+          });
+    }
+  }
+
+  private static List<EndOffset> ends(NodeMonitor monitor, Cluster cluster) {
+    var ends = new ArrayList<EndOffset>();
+    for (ReplicaStatus replica : monitor.replicas()) {
+      Topic topic = cluster.metadata().topicOf(replica.partitionId());
+      if (topic != null && replica.leader() == cluster.self()) {
+        ends.add(new EndOffset(topic, replica));
+      }
+    }
+    return ends;
+  }
+
+  private static Labels labels(String topic, int partition) {
+    return Labels.of("stream", topic, "partition", Integer.toString(partition));
+  }
+}

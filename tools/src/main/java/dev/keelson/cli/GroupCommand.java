@@ -1,0 +1,241 @@
+package dev.keelson.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.Confirmation;
+import dev.keelson.cli.common.Quantities;
+import dev.keelson.cli.common.TextTable;
+import dev.keelson.command.CommandFailure;
+import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.groups.GroupList;
+import dev.keelson.http.groups.GroupView;
+import dev.keelson.http.groups.ResetResult;
+import dev.keelson.status.Words;
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
+
+@Command(name = "group", description = "List, describe, reset and delete consumer groups.")
+final class GroupCommand {
+  private static final int STREAMS_LISTED = 3;
+
+  @Command(name = "list", description = "List consumer groups, with their members and lag.")
+  void list(
+      @Mixin ApiOptions api,
+      @Parameters(
+              paramLabel = "PREFIX",
+              arity = "0..1",
+              defaultValue = "",
+              description = "Only names that begin so.")
+          String prefix)
+      throws IOException {
+    ApiClient client = api.client();
+    ObjectNode all = JsonNodeFactory.instance.objectNode();
+    ArrayNode groups = all.putArray("groups");
+    var table = new TextTable("NAME", "PROTOCOL", "STATE", "MEMBERS", "LAG", "STREAMS");
+    String query = "/v1/groups?limit=500&prefix=" + ApiClient.escape(prefix) + "&after=";
+    boolean complete = true;
+    for (String after = ""; after != null; ) {
+      JsonNode answer = client.get(query + ApiClient.escape(after));
+      answer.path("groups").forEach(groups::add);
+      GroupList page = ApiClient.as(GroupList.class, answer);
+      for (GroupList.Entry group : page.groups()) {
+        table.add(
+            printable(group.name()),
+            lower(group.type()),
+            lower(group.state()),
+            group.members(),
+            Objects.toString(group.lag(), "?"),
+            someOf(group.streams()));
+      }
+      complete &= page.complete();
+      after = page.next();
+    }
+    api.print(all, table.toString());
+    if (!complete) {
+      throw new CommandFailure(
+          "a coordinator did not answer, so groups may be missing. See 'keelson status'.");
+    }
+  }
+
+  @Command(
+      name = "describe",
+      description = "Show a group's members, and its lag in each partition.")
+  void describe(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NAME", description = "Its name.") String name)
+      throws IOException {
+    JsonNode answer = api.client().get(path(name));
+    GroupView group = ApiClient.as(GroupView.class, answer);
+    var text = new StringBuilder(summary(group).toString());
+    if (!group.members().isEmpty()) {
+      text.append("\n\n").append(members(group));
+    }
+    if (!group.partitions().isEmpty()) {
+      text.append("\n\n").append(partitions(group));
+    }
+    api.print(answer, text.toString());
+  }
+
+  @Command(
+      name = "reset",
+      description = "Move a group's offsets. Its consumers must have been stopped.")
+  void reset(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NAME", description = "Its name.") String name,
+      @Option(
+              names = "--to",
+              required = true,
+              paramLabel = "WHERE",
+              description =
+                  "earliest, latest, an offset, a time (2027-01-05T09:30:00Z), or a time ago (2h).")
+          String to,
+      @Option(
+              names = "--stream",
+              paramLabel = "STREAM",
+              description = "Default: wherever the group has committed an offset.")
+          @Nullable String stream,
+      @Option(
+              names = "--partition",
+              paramLabel = "N",
+              split = ",",
+              description = "Default: all of the stream's.")
+          @Nullable List<Integer> partitions,
+      @Option(names = "--dry-run", description = "Show the new offsets, and change nothing.")
+          boolean dryRun)
+      throws IOException {
+    if (partitions != null && stream == null) {
+      throw api.misuse("--partition needs --stream");
+    }
+    ObjectNode wanted = destination(api, to).put("stream", stream).put("dryRun", dryRun);
+    if (partitions != null) {
+      partitions.forEach(wanted.putArray("partitions")::add);
+    }
+    JsonNode answer = api.client().send("POST", path(name) + "/reset", wanted);
+    List<ResetResult.Partition> moved = ApiClient.as(ResetResult.class, answer).partitions();
+    var table = new TextTable("STREAM", "PARTITION", "FROM", "TO");
+    moved.forEach(
+        p -> table.add(p.stream(), p.partition(), orDash(p.previousOffset()), p.offset()));
+    String outcome =
+        dryRun
+            ? "This was a dry run: nothing was changed."
+            : "Reset " + name + " in " + Words.count(moved.size(), "partition") + ".";
+    api.print(answer, table + "\n\n" + outcome);
+  }
+
+  @Command(name = "delete", description = "Delete a group that has no members, and its offsets.")
+  void delete(
+      @Mixin ApiOptions api,
+      @Mixin Confirmation confirmation,
+      @Parameters(paramLabel = "NAME", description = "Its name.") String name)
+      throws IOException {
+    ApiClient client = api.client();
+    if (confirmation.isNeeded()) {
+      GroupView group = ApiClient.as(GroupView.class, client.get(path(name)));
+      // A group with members is refused below, so there is nothing to ask.
+      if (group.members().isEmpty()) {
+        String offsets = Words.count(group.partitions().size(), "committed offset");
+        confirmation.require("the group " + name + " and its " + offsets);
+      }
+    }
+    client.send("DELETE", path(name), null);
+    api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
+  }
+
+  private static ObjectNode destination(ApiOptions api, String to) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    try {
+      if (to.equals("earliest") || to.equals("latest")) {
+        return json.put("to", to);
+      } else if (to.matches("\\d{1,18}")) {
+        return json.put("offset", Long.parseLong(to));
+      } else if (to.matches("[\\d.]+[a-z]+")) {
+        long agoMillis = new Quantities.Millis().convert(to);
+        return json.put("timeMillis", Math.max(0, System.currentTimeMillis() - agoMillis));
+      }
+      return json.put("timeMillis", OffsetDateTime.parse(to).toInstant().toEpochMilli());
+    } catch (DateTimeException | TypeConversionException e) {
+      throw api.misuse(
+          "--to is '"
+              + to
+              + "', which is not like earliest, latest, 1200, 2027-01-05T09:30:00Z or 2h");
+    }
+  }
+
+  private static TextTable summary(GroupView group) {
+    var table = new TextTable("Name", printable(group.name()));
+    table.add("State", lower(group.state()));
+    table.add("Protocol", lower(group.type()));
+    if (!group.assignor().isEmpty()) {
+      table.add("Assignor", printable(group.assignor()));
+    }
+    table.add("Lag", group.lag() == null ? "?" : Words.count(group.lag(), "message"));
+    return table;
+  }
+
+  private static TextTable members(GroupView group) {
+    var table = new TextTable("MEMBER", "INSTANCE", "CLIENT", "HOST", "PARTITIONS");
+    for (GroupView.Member member : group.members()) {
+      table.add(
+          printable(member.id()),
+          orDash(member.instance()),
+          printable(member.clientId()),
+          member.host(),
+          member.partitions());
+    }
+    return table;
+  }
+
+  private static TextTable partitions(GroupView group) {
+    var table = new TextTable("STREAM", "PARTITION", "COMMITTED", "END", "LAG", "MEMBER");
+    for (GroupView.Partition partition : group.partitions()) {
+      table.add(
+          partition.stream(),
+          partition.partition(),
+          orDash(partition.committedOffset()),
+          Objects.toString(partition.endOffset(), "?"),
+          partition.endOffset() == null ? "?" : orDash(partition.lag()),
+          orDash(partition.member()));
+    }
+    return table;
+  }
+
+  private static String someOf(List<String> streams) {
+    if (streams.size() <= STREAMS_LISTED) {
+      return streams.isEmpty() ? "-" : String.join(", ", streams);
+    }
+    return String.join(", ", streams.subList(0, STREAMS_LISTED))
+        + " and %,d more".formatted(streams.size() - STREAMS_LISTED);
+  }
+
+  private static String path(String group) {
+    return "/v1/groups/" + ApiClient.escape(group);
+  }
+
+  private static String orDash(@Nullable Object value) {
+    return value == null ? "-" : printable(value.toString());
+  }
+
+  /**
+   * Clients choose these names, and must not be able to send commands to an operator's terminal.
+   */
+  private static String printable(String name) {
+    return name.replaceAll("\\p{Cc}", "?");
+  }
+
+  private static String lower(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}
