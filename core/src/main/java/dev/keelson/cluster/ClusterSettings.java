@@ -2,6 +2,7 @@ package dev.keelson.cluster;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
+import dev.keelson.schema.Release;
 
 /**
  * The settings with which a node joins the cluster.
@@ -20,7 +21,8 @@ public record ClusterSettings(
     Address http,
     Address peer,
     int maxReplicas,
-    long rebuildAfterNanos) {
+    long rebuildAfterNanos,
+    Release release) {
 
   public static final long DEFAULT_REBUILD_AFTER_NANOS = Nanos.seconds(600);
 }

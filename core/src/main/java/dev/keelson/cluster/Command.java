@@ -83,6 +83,12 @@ public sealed interface Command {
   record DeleteValue(String key) implements Command {}
 
   /**
+   * Begins to raise the feature level, or with the present level calls off a raise that is under
+   * way. {@link Metadata#featureLevel} shows the progress.
+   */
+  record SetFeatureLevel(int level) implements Command {}
+
+  /**
    * Submitted only by {@link Recoveries}. An order is refused as not found if its partition's
    * placement has changed since the plan was made.
    */

@@ -56,6 +56,7 @@ public final class Core {
             settings.node,
             settings.cluster.peer(),
             settings.seeds,
+            settings.cluster.release(),
             settings.restartWaitNanos,
             settings.refusal);
     links = new Links(loop, network, store, peerSettings);

@@ -4,13 +4,17 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.util.List;
 
-/** The outcome of bootstrapping a cluster. It is the same on every node and never changes. */
-public record Founding(long clusterId, List<Founder> founders) {
+/**
+ * The outcome of bootstrapping a cluster. It is the same on every node and never changes.
+ *
+ * @param featureLevel at which the cluster began: the highest that all its founders supported
+ */
+public record Founding(long clusterId, int featureLevel, List<Founder> founders) {
   /** A node that joins stores this and sends it on, so it must fit in that node's hellos too. */
   private static final int MAX_BYTES = 6 << 10;
 
   public Encoder write(Encoder out) {
-    out.bits(clusterId);
+    out.bits(clusterId).number(featureLevel);
     return out.list(
             founders,
             founder ->
@@ -25,6 +29,7 @@ public record Founding(long clusterId, List<Founder> founders) {
     var founding =
         new Founding(
             in.bits(),
+            in.integer(),
             in.list(() -> in.end(new Founder(in.integer(), in.integer(), Address.read(in)))));
     Decoder.require(
         !founding.founders.isEmpty()

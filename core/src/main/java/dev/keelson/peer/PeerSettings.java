@@ -1,5 +1,6 @@
 package dev.keelson.peer;
 
+import dev.keelson.schema.Release;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -14,5 +15,6 @@ public record PeerSettings(
     int node,
     Address address,
     List<Address> seeds,
+    Release release,
     long restartWaitNanos,
     Consumer<String> refusal) {}

@@ -15,6 +15,7 @@ import dev.keelson.group.state.Caller;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.network.SimNetwork;
@@ -82,7 +83,8 @@ final class PeerRig {
       var disk = new SimDisk(new SimLoop(scheduler));
       var store =
           DiskStore.open(loop, disk, disk.queues(loop), SimDisk.settings(id, 256 << 10), _ -> {});
-      var cluster = new ClusterSettings("", at, at, at, 1_000, seconds(600));
+      var cluster =
+          new ClusterSettings("", at, at, at, 1_000, seconds(600), Release.ofThisBuild("test"));
       core =
           new Core(
               loop,

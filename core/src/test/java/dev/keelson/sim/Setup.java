@@ -5,6 +5,7 @@ import dev.keelson.core.Core;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.identity.RestartWait;
+import dev.keelson.schema.Release;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.SimDisk;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Setup {
   long maxProducers = Long.MAX_VALUE;
   long rebuildAfterNanos = ClusterSettings.DEFAULT_REBUILD_AFTER_NANOS;
   public long restartWaitNanos = RestartWait.DEFAULT_NANOS;
+  IntFunction<Release> releaseOf = _ -> Release.ofThisBuild("simulated");
   IntUnaryOperator maxReplicas = _ -> Integer.MAX_VALUE;
   long maxCycleNanos;
   @Nullable Consumer<String> trace;
@@ -82,6 +84,12 @@ public final class Setup {
     return this;
   }
 
+  /** The release that each node runs, given its id. It is asked at every start of the node. */
+  public Setup releases(IntFunction<Release> byNode) {
+    releaseOf = byNode;
+    return this;
+  }
+
   public Setup rebuildAfterNanos(long nanos) {
     rebuildAfterNanos = nanos;
     return this;
@@ -124,7 +132,8 @@ public final class Setup {
             new Address("n" + machine, 8080),
             peerAddress(machine),
             maxReplicas.applyAsInt(id),
-            rebuildAfterNanos);
+            rebuildAfterNanos,
+            releaseOf.apply(id));
     return new Core.Settings(
         id,
         seeds,

@@ -283,7 +283,12 @@ public final class SimNode {
     try {
       opened =
           DiskStore.open(
-              loop, disk, disk.queues(loop), setup.store.apply(id), e -> diskFailed(loop, e));
+              loop,
+              disk,
+              disk.queues(loop),
+              setup.store.apply(id),
+              setup.releaseOf.apply(id).featureLevels(),
+              e -> diskFailed(loop, e));
     } catch (IOException e) {
       loop.kill();
       disk.crash();

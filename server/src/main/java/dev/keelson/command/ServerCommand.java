@@ -4,10 +4,13 @@ import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.NodeSettings;
 import dev.keelson.node.Server;
+import dev.keelson.node.Version;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.node.net.CannotStartException;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.identity.RestartWait;
+import dev.keelson.schema.Feature;
+import dev.keelson.schema.Release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -116,6 +119,13 @@ public final class ServerCommand implements Callable<Integer> {
   int restartWaitSeconds = (int) (RestartWait.DEFAULT_NANOS / Nanos.seconds(1));
 
   @Option(
+      names = "--max-feature-level",
+      paramLabel = "N",
+      description =
+          "Support no higher feature level, as an earlier release would. A new cluster then starts no higher (default: ${DEFAULT-VALUE}).")
+  int maxFeatureLevel = Feature.LEVELS.max();
+
+  @Option(
       names = "--security",
       paramLabel = "DIR",
       description =
@@ -158,6 +168,9 @@ public final class ServerCommand implements Callable<Integer> {
     require(id >= 1, "nodes are numbered from 1. Give another --id.");
     require(rebuildAfterSeconds > 0, "--rebuild-after must be a second or more.");
     require(restartWaitSeconds >= 0, "--restart-wait must be 0 or more.");
+    require(
+        maxFeatureLevel >= Feature.LEVELS.min(),
+        "--max-feature-level must be " + Feature.LEVELS.min() + " or more.");
     require(faults || fsyncDelayMillis == 0, "--fsync-delay-ms needs --faults.");
     require(
         Set.copyOf(seeds).size() == seeds.size(), "--seeds names a node twice. Name each once.");
@@ -176,7 +189,8 @@ public final class ServerCommand implements Callable<Integer> {
             advertised(http, advertisedHttp),
             advertised(peer, advertisedPeer),
             memory().maxReplicas(),
-            Nanos.seconds(rebuildAfterSeconds)),
+            Nanos.seconds(rebuildAfterSeconds),
+            Release.ofThisBuild(Version.current()).limitedTo(maxFeatureLevel)),
         memory(),
         Nanos.seconds(restartWaitSeconds),
         security,

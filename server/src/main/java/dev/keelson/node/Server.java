@@ -69,6 +69,7 @@ public final class Server {
             faults == null ? disk : faults,
             new DiskThreads(loop),
             StoreSettings.of(settings.id(), settings.memory().storeBytes()),
+            settings.cluster().release().featureLevels(),
             Server::onStoreFailure);
     Preload.await(preloaded);
 

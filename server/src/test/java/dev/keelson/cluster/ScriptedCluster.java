@@ -11,6 +11,7 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.peer.Address;
+import dev.keelson.schema.Release;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -44,7 +45,15 @@ public final class ScriptedCluster implements Cluster {
       apply(
           new Change.NodePut(
               new Node(
-                  id, "", 0, address, address, address, Integer.MAX_VALUE, Node.State.ACTIVE)));
+                  id,
+                  "",
+                  0,
+                  address,
+                  address,
+                  address,
+                  Integer.MAX_VALUE,
+                  Release.ofThisBuild("test"),
+                  Node.State.ACTIVE)));
     }
   }
 

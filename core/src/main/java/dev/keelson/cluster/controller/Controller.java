@@ -12,6 +12,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -109,6 +110,7 @@ public final class Controller {
   private void decide() {
     var delta = new MetadataDelta(cache.metadata(), log.nextVersion());
     var logic = new ControllerLogic(delta, placer, health::isUp, loop.random());
+    logic.begin();
     var answers = new ArrayList<Answer>();
     while (!waiting.isEmpty() && !delta.isLarge()) {
       Waiting next = waiting.remove();
@@ -142,11 +144,17 @@ public final class Controller {
     Consumer<ControllerReply> withVerdicts =
         answer ->
             reply.accept(
-                answer instanceof ControllerReply.Decided(long version, _)
-                    ? new ControllerReply.Decided(version, verdicts)
+                answer instanceof ControllerReply.Decided(long version, var ofAccepted)
+                    ? new ControllerReply.Decided(version, merge(verdicts, ofAccepted))
                     : answer);
     waiting.add(new Waiting(new ControllerRequest.Register(accepted), withVerdicts, true));
     step.ask();
+  }
+
+  /** The verdicts on all the nodes, given those on the nodes whose ids were accepted. */
+  private static List<Verdict> merge(List<Verdict> onIds, List<Verdict> ofAccepted) {
+    Iterator<Verdict> next = ofAccepted.iterator();
+    return onIds.stream().map(verdict -> verdict == Verdict.DONE ? next.next() : verdict).toList();
   }
 
   private void answer(List<Answer> answers, boolean succeeded, MetadataDelta delta) {

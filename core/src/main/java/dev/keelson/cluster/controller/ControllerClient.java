@@ -173,7 +173,8 @@ public final class ControllerClient {
           }
           callLater(node, from);
         }
-        case ControllerReply.NotNow _, ControllerReply.IdInUse _ -> callLater(NOBODY, from);
+        case ControllerReply.NotNow _, ControllerReply.IdInUse _, ControllerReply.WrongLevel _ ->
+            callLater(NOBODY, from);
         case ControllerReply.Interrupted _ -> {
           mayBeCarriedOut = true;
           callLater(NOBODY, from);

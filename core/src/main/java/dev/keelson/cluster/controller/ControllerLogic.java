@@ -46,6 +46,7 @@ final class ControllerLogic {
 
   private final MetadataDelta delta;
   private final Placer placer;
+  private final FeatureLevelRules featureLevels;
   private final IntPredicate isUp;
   private final RandomGenerator random;
   private int nodesInService = UNCOUNTED;
@@ -56,6 +57,12 @@ final class ControllerLogic {
     this.delta = delta;
     this.placer = placer;
     this.random = random;
+    featureLevels = new FeatureLevelRules(delta, isUp);
+  }
+
+  /** Adds what is due without a request. Call this before anything is decided. */
+  void begin() {
+    featureLevels.finishRaise();
   }
 
   ControllerReply decide(ControllerRequest request) {
@@ -64,10 +71,10 @@ final class ControllerLogic {
         return decideOnce(submit);
       }
       case ControllerRequest.Register(var nodes) -> {
-        nodes.forEach(this::register);
-        return new ControllerReply.Decided(
-            delta.versionSoFar(), nodes.stream().map(_ -> Verdict.DONE).toList());
+        List<Verdict> verdicts = nodes.stream().map(this::register).toList();
+        return new ControllerReply.Decided(delta.versionSoFar(), verdicts);
       }
+      case ControllerRequest.Prepared report -> featureLevels.prepared(report);
       case ControllerRequest.Settled(var moves) -> moves.forEach(this::settle);
       case ControllerRequest.Checkpointed(int node, long version) -> {
         if (delta.committed().pendingDeletions().awaits(node, version)) {
@@ -139,6 +146,7 @@ final class ControllerLogic {
       case Command.DeleteTopics(var topics) -> topics.stream().map(this::delete).toList();
       case Command.AddPartitions(UUID topic, int total) -> List.of(addPartitions(topic, total));
       case Command.AlterSettings alter -> List.of(alter(alter));
+      case Command.SetFeatureLevel(int level) -> List.of(featureLevels.set(level));
       case Command.DrainNode(int node) -> List.of(drain(node));
       case Command.ResumeNode(int node) -> List.of(resume(node));
       case Command.RemoveNode(int node) -> List.of(remove(node));
@@ -343,7 +351,10 @@ final class ControllerLogic {
     return fits ? done(new Change.ValuePut(key, value)) : Verdict.TOO_LARGE;
   }
 
-  private void register(Node node) {
+  private Verdict register(Node node) {
+    if (!featureLevels.admit(node)) {
+      return Verdict.LEVEL_UNSUPPORTED;
+    }
     Node known = delta.node(node.id());
     State state =
         known == null
@@ -357,6 +368,7 @@ final class ControllerLogic {
     if (!node.withState(state).equals(known)) {
       delta.add(new Change.NodePut(node.withState(state)));
     }
+    return Verdict.DONE;
   }
 
   private void settle(ControllerRequest.SettledMove move) {

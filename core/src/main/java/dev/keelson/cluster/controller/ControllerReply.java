@@ -33,6 +33,9 @@ public sealed interface ControllerReply {
   /** Told to a node that registers: the process at {@code holder} is running under its id. */
   record IdInUse(Address holder) implements ControllerReply {}
 
+  /** Told to a node that registers: its release cannot run at the cluster's feature level. */
+  record WrongLevel(int featureLevel) implements ControllerReply {}
+
   /** The ordinal is sent. */
   enum Kind {
     DECIDED,
@@ -40,7 +43,8 @@ public sealed interface ControllerReply {
     NOT_NOW,
     INTERRUPTED,
     FORGOTTEN,
-    ID_IN_USE
+    ID_IN_USE,
+    WRONG_LEVEL
   }
 
   default ByteBuffer encode() {
@@ -50,6 +54,7 @@ public sealed interface ControllerReply {
           out.constant(Kind.DECIDED).number(version).list(verdicts, out::constant);
       case Elsewhere(int node, Address address) ->
           address.write(out.constant(Kind.ELSEWHERE).number(node));
+      case WrongLevel(int featureLevel) -> out.constant(Kind.WRONG_LEVEL).number(featureLevel);
       case NotNow _ -> out.constant(Kind.NOT_NOW);
       case Interrupted _ -> out.constant(Kind.INTERRUPTED);
       case Forgotten _ -> out.constant(Kind.FORGOTTEN);
@@ -64,6 +69,7 @@ public sealed interface ControllerReply {
         switch (in.constant(Kind.values())) {
           case DECIDED -> new Decided(in.number(), ChangeFormat.readVerdicts(in));
           case ELSEWHERE -> new Elsewhere(in.integer(), Address.read(in));
+          case WRONG_LEVEL -> new WrongLevel(in.integer());
           case NOT_NOW -> new NotNow();
           case INTERRUPTED -> new Interrupted();
           case FORGOTTEN -> new Forgotten();

@@ -32,6 +32,9 @@ public sealed interface ControllerRequest {
   /** See {@link Change.Checkpointed}. */
   record Checkpointed(int node, long version) implements ControllerRequest {}
 
+  /** See {@link Change.Prepared}. {@code raiseVersion} says which raise is meant. */
+  record Prepared(int node, int incarnation, long raiseVersion) implements ControllerRequest {}
+
   /** A partition whose voters are now the slots that it was given at {@code version}. */
   record SettledMove(long partitionId, long version) {}
 
@@ -40,7 +43,8 @@ public sealed interface ControllerRequest {
     SUBMIT,
     REGISTER,
     SETTLED,
-    CHECKPOINTED
+    CHECKPOINTED,
+    PREPARED
   }
 
   /** The ordinal is sent. */
@@ -54,7 +58,8 @@ public sealed interface ControllerRequest {
     REMOVE_NODE,
     PUT_VALUE,
     DELETE_VALUE,
-    RECOVER
+    RECOVER,
+    SET_FEATURE_LEVEL
   }
 
   default ByteBuffer encode() {
@@ -67,6 +72,8 @@ public sealed interface ControllerRequest {
       case Settled(var moves) ->
           out.constant(Kind.SETTLED)
               .list(moves, move -> out.number(move.partitionId).number(move.version).end());
+      case Prepared(int node, int incarnation, long raiseVersion) ->
+          out.constant(Kind.PREPARED).number(node).number(incarnation).number(raiseVersion);
       case Checkpointed(int node, long version) ->
           out.constant(Kind.CHECKPOINTED).number(node).number(version);
     }
@@ -81,6 +88,7 @@ public sealed interface ControllerRequest {
           case REGISTER -> new Register(in.list(() -> ChangeFormat.readNode(in)));
           case SETTLED ->
               new Settled(in.list(() -> in.end(new SettledMove(in.number(), in.number()))));
+          case PREPARED -> new Prepared(in.integer(), in.integer(), in.number());
           case CHECKPOINTED -> new Checkpointed(in.integer(), in.number());
         };
     return in.end(request);
@@ -109,6 +117,8 @@ public sealed interface ControllerRequest {
           out.constant(CommandKind.PUT_VALUE).text(key).bytes(value).flag(onlyIfAbsent);
       case Command.Recover(var orders) ->
           out.constant(CommandKind.RECOVER).list(orders, order -> order.write(out));
+      case Command.SetFeatureLevel(int level) ->
+          out.constant(CommandKind.SET_FEATURE_LEVEL).number(level);
       case Command.DeleteValue(var key) -> out.constant(CommandKind.DELETE_VALUE).text(key);
     }
     out.end();
@@ -135,6 +145,7 @@ public sealed interface ControllerRequest {
           case REMOVE_NODE -> new Command.RemoveNode(in.integer());
           case PUT_VALUE -> new Command.PutValue(in.text(), in.bytes(), in.flag());
           case RECOVER -> new Command.Recover(in.list(() -> RecoveryOrder.read(in)));
+          case SET_FEATURE_LEVEL -> new Command.SetFeatureLevel(in.integer());
           case DELETE_VALUE -> new Command.DeleteValue(in.text());
         };
     return in.end(command);

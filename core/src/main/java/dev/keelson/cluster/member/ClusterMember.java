@@ -92,6 +92,7 @@ public final class ClusterMember implements Cluster {
     cache.onChange(changed -> changed.nodes().forEach(this::locate));
     gossip = new Gossip(loop, peers, cache);
     client = new ControllerClient(loop, peers, cache, gossip.leaders());
+    new FolderMarker(loop, peers, store, cache, client, settings.release().featureLevels());
     reconciler =
         new ReplicaReconciler(
             peers.self(), loop, store, replicaManager, cache, client, relink::ask);
@@ -221,7 +222,8 @@ public final class ClusterMember implements Cluster {
         founders.stream().map(f -> new ReplicaSlot(f.node(), 0).member(f.incarnation())).toList();
     var metadata = new Metadata(founding.clusterId(), 0, 0);
     var placement = new Placement(CONTROLLER_PARTITION, 0, slots, List.of(), members);
-    metadata.apply(0, List.of(new Change.Placed(placement)));
+    var level = new Change.FeatureLevel(founding.featureLevel(), founding.featureLevel(), 0);
+    metadata.apply(0, List.of(level, new Change.Placed(placement)));
     return metadata;
   }
 

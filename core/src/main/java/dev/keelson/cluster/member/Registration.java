@@ -16,6 +16,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.schema.Encoder;
+import dev.keelson.schema.Release;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -86,9 +87,20 @@ final class Registration {
         });
   }
 
+  /**
+   * Whether clients and peers can find this node by the metadata. They do not need its release, so
+   * a node that has been upgraded can serve while there is no controller.
+   */
   boolean isCurrent() {
     Node known = cache.metadata().node(peers.self());
-    return known != null && known.state() != State.AWAY && known.equals(self(known.state()));
+    return known != null
+        && known.state() != State.AWAY
+        && known.equals(self(known.release(), known.state()));
+  }
+
+  private boolean isReleaseRegistered() {
+    Node known = cache.metadata().node(peers.self());
+    return known != null && known.release().equals(settings.release());
   }
 
   /**
@@ -126,7 +138,7 @@ final class Registration {
 
   private boolean isNeeded() {
     boolean isAlone = loop.nanos() - inTouchAtNanos >= ALONE_NANOS;
-    return !isRemoved() && (isAlone || !wasAnswered() || !isCurrent());
+    return !isRemoved() && (isAlone || !wasAnswered() || !isCurrent() || !isReleaseRegistered());
   }
 
   /**
@@ -158,7 +170,7 @@ final class Registration {
     if (registering) {
       int attempt = ++attempts;
       var request = new Encoder();
-      Node claim = self(State.ACTIVE);
+      Node claim = self(settings.release(), State.ACTIVE);
       ChangeFormat.write(request, claim);
       List<Address> hosts = addressesToTry();
       peers
@@ -185,6 +197,8 @@ final class Registration {
         // process.
         && claim.incarnation() == peers.incarnation()) {
       peers.duplicateIds().giveWayTo(holder);
+    } else if (reply instanceof ControllerReply.WrongLevel(int level)) {
+      peers.compatibility().refuseFeatureLevel(level);
     } else if (attempt == attempts) {
       registerAfter(pauses.nextNanos());
     }
@@ -215,7 +229,7 @@ final class Registration {
     return node == null ? null : id == peers.self() ? settings.peer() : node.peer();
   }
 
-  private Node self(State state) {
+  private Node self(Release release, State state) {
     return new Node(
         peers.self(),
         settings.rack(),
@@ -224,6 +238,7 @@ final class Registration {
         settings.http(),
         settings.peer(),
         settings.maxReplicas(),
+        release,
         state);
   }
 }

@@ -91,6 +91,13 @@ final class RegistrationForwarder {
     if (verdict == Verdict.DONE) {
       return new ControllerReply.Decided(cache.version(), List.of(verdict));
     }
+    if (verdict == Verdict.LEVEL_UNSUPPORTED) {
+      int level = cache.metadata().featureLevel().current();
+      // The level may have risen since the verdict, to one that the node supports.
+      return claimant.release().featureLevels().contains(level)
+          ? new ControllerReply.NotNow()
+          : new ControllerReply.WrongLevel(level);
+    }
     Node holder = cache.metadata().node(claimant.id());
     holder = holder != null ? holder : cache.metadata().removedNode(claimant.id());
     return holder == null

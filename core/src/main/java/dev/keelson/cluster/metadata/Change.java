@@ -52,6 +52,21 @@ public sealed interface Change {
     }
   }
 
+  /**
+   * The cluster's feature level. While {@code target} is above {@code current}, the nodes are
+   * marking their data folders for it.
+   *
+   * @param version of the metadata at which this was decided, which tells one raise from another
+   */
+  record FeatureLevel(int current, int target, long version) implements Change {
+    public boolean isRising() {
+      return target > current;
+    }
+  }
+
+  /** The node's data folder is marked for the level that the cluster is rising to. */
+  record Prepared(int node, int incarnation) implements Change {}
+
   /** The node has this version on its disk, so no replica that was deleted by then can return. */
   record Checkpointed(int node, long version) implements Change {}
 }

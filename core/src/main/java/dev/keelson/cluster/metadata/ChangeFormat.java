@@ -5,6 +5,7 @@ import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.peer.Address;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.schema.Release;
 import java.util.List;
 
 /**
@@ -22,7 +23,9 @@ public final class ChangeFormat {
     COPYSETS,
     RECEIPT,
     PENDING_DELETION,
-    CHECKPOINTED
+    CHECKPOINTED,
+    FEATURE_LEVEL,
+    PREPARED
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -52,6 +55,10 @@ public final class ChangeFormat {
         out.constant(Kind.PENDING_DELETION).bits(nameHash).number(version);
         out.list(nodes, node -> out.number(node)).number(quorum);
       }
+      case Change.FeatureLevel(int current, int target, long version) ->
+          out.constant(Kind.FEATURE_LEVEL).number(current).number(target).number(version);
+      case Change.Prepared(int node, int incarnation) ->
+          out.constant(Kind.PREPARED).number(node).number(incarnation);
       case Change.Checkpointed(int node, long version) ->
           out.constant(Kind.CHECKPOINTED).number(node).number(version);
     }
@@ -63,7 +70,8 @@ public final class ChangeFormat {
     node.kafka().write(out);
     node.http().write(out);
     node.peer().write(out);
-    out.number(node.maxReplicas()).constant(node.state());
+    out.number(node.maxReplicas());
+    node.release().write(out).constant(node.state());
     out.end();
   }
 
@@ -109,6 +117,8 @@ public final class ChangeFormat {
           case PENDING_DELETION ->
               new Change.PendingDeletion(
                   in.bits(), in.number(), in.list(in::integer), in.integer());
+          case FEATURE_LEVEL -> new Change.FeatureLevel(in.integer(), in.integer(), in.number());
+          case PREPARED -> new Change.Prepared(in.integer(), in.integer());
           case CHECKPOINTED -> new Change.Checkpointed(in.integer(), in.number());
         };
     return in.end(change);
@@ -124,6 +134,7 @@ public final class ChangeFormat {
             Address.read(in),
             Address.read(in),
             in.integer(),
+            Release.read(in),
             in.constant(Node.State.values())));
   }
 

@@ -3,9 +3,11 @@ package dev.keelson.cluster.metadata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.cluster.metadata.Change.Copysets;
+import dev.keelson.cluster.metadata.Change.FeatureLevel;
 import dev.keelson.cluster.metadata.Change.Receipt;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.ReplicaManager;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,6 +54,8 @@ public final class Metadata {
 
   private final LinkedHashMap<Long, Receipt> receipts = new LinkedHashMap<>();
   private final PendingDeletions pendingDeletions = new PendingDeletions();
+  private FeatureLevel featureLevel = new FeatureLevel(Feature.FIRST_LEVEL, Feature.FIRST_LEVEL, 0);
+  private final Map<Integer, Change.Prepared> preparedNodes = new TreeMap<>();
   private int receiptBytes;
   private long receiptsForgottenUpTo;
 
@@ -69,6 +73,31 @@ public final class Metadata {
   /** Grows with every change, though not always by one. */
   public long version() {
     return version;
+  }
+
+  public FeatureLevel featureLevel() {
+    return featureLevel;
+  }
+
+  /**
+   * Whether this node may use the feature. Every other node can then read what it brings, even one
+   * whose own copy of the metadata is still behind.
+   */
+  public boolean isOn(Feature feature) {
+    return featureLevel.current() >= feature.level();
+  }
+
+  /** Whether the node has marked its data folder for the raise that is under way. */
+  public boolean isPrepared(Node node) {
+    Change.Prepared report = preparedNodes.get(node.id());
+    return report != null && report.incarnation() == node.incarnation();
+  }
+
+  /** The ids of the nodes that a raise of the feature level is waiting for. */
+  public List<Integer> unpreparedNodes() {
+    return featureLevel.isRising()
+        ? nodes.values().stream().filter(node -> !isPrepared(node)).map(Node::id).toList()
+        : List.of();
   }
 
   /** In order of id, without those that have been removed. */
@@ -215,6 +244,8 @@ public final class Metadata {
   /** The changes that turn empty metadata into this version: the content of a snapshot. */
   public List<Change> asChanges() {
     var changes = new ArrayList<Change>(copysets.values());
+    changes.add(featureLevel);
+    changes.addAll(preparedNodes.values());
     nodes.values().forEach(node -> changes.add(new Change.NodePut(node)));
     removedNodes.values().forEach(node -> changes.add(new Change.NodePut(node)));
     placements().forEach(placement -> changes.add(new Change.Placed(placement)));
@@ -238,6 +269,11 @@ public final class Metadata {
       }
       case Change.ValueDeleted(String key) -> delete(key);
       case Copysets table -> copysets.put(table.replicas(), table);
+      case FeatureLevel level -> {
+        featureLevel = level;
+        preparedNodes.clear();
+      }
+      case Change.Prepared report -> preparedNodes.put(report.node(), report);
       case Receipt receipt -> put(receipt);
       case Change.PendingDeletion deletion -> pendingDeletions.add(deletion);
       case Change.Checkpointed(int node, long savedVersion) ->

@@ -109,6 +109,7 @@ public final class MetadataCache {
             partitionIds.addAll(partitionIdsOf(metadata.topic(topic.id())));
         case Change.TopicDeleted(var id) -> partitionIds.addAll(partitionIdsOf(metadata.topic(id)));
         case Change.ValuePut _, Change.ValueDeleted _, Change.Copysets _, Change.Receipt _ -> {}
+        case Change.FeatureLevel _, Change.Prepared _ -> {}
         case Change.PendingDeletion _, Change.Checkpointed _ -> {}
       }
     }

@@ -1,12 +1,14 @@
 package dev.keelson.cluster.metadata;
 
 import dev.keelson.cluster.metadata.Change.Copysets;
+import dev.keelson.cluster.metadata.Change.FeatureLevel;
 import dev.keelson.cluster.metadata.Change.Receipt;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class MetadataDelta {
   private final Map<Integer, Copysets> copysets = new HashMap<>();
   private final Map<Long, Receipt> receipts = new HashMap<>();
   private final Int2IntCounterMap addedPartitionsByNode = new Int2IntCounterMap(0);
+  private FeatureLevel featureLevel;
   private long nextPartitionId;
   private long addedBytes;
   private boolean changesNodes;
@@ -42,6 +45,7 @@ public final class MetadataDelta {
   public MetadataDelta(Metadata committed, long version) {
     this.committed = committed;
     this.version = version;
+    featureLevel = committed.featureLevel();
     nextPartitionId = committed.nextPartitionId();
   }
 
@@ -90,6 +94,17 @@ public final class MetadataDelta {
   /** Records that a partition has been put on other nodes than its layout chose. */
   public void invalidateLayouts() {
     movesPartitions = true;
+  }
+
+  public FeatureLevel featureLevel() {
+    return featureLevel;
+  }
+
+  /** In order of id, without those that have been removed. Each call builds a new list. */
+  public List<Node> nodes() {
+    var all = new TreeMap<>(nodes);
+    committed.nodes().forEach(node -> all.putIfAbsent(node.id(), node));
+    return all.values().stream().filter(node -> node.state() != Node.State.REMOVED).toList();
   }
 
   /** A node in any state, even removed. */
@@ -172,6 +187,8 @@ public final class MetadataDelta {
       }
       case Change.ValueDeleted(String key) -> values.put(key, null);
       case Copysets table -> copysets.put(table.replicas(), table);
+      case FeatureLevel level -> featureLevel = level;
+      case Change.Prepared _ -> {} // The level rises only once that has committed.
       case Receipt receipt -> {
         receipts.put(receipt.request(), receipt);
         addedBytes += receipt.verdicts().size();

@@ -1,6 +1,7 @@
 package dev.keelson.cluster.metadata;
 
 import dev.keelson.peer.Address;
+import dev.keelson.schema.Release;
 
 /**
  * A node, as it last registered.
@@ -16,6 +17,7 @@ public record Node(
     Address http,
     Address peer,
     int maxReplicas,
+    Release release,
     State state) {
 
   /** The ordinal is stored and sent. */
@@ -34,6 +36,6 @@ public record Node(
   }
 
   public Node withState(State newState) {
-    return new Node(id, rack, incarnation, kafka, http, peer, maxReplicas, newState);
+    return new Node(id, rack, incarnation, kafka, http, peer, maxReplicas, release, newState);
   }
 }

@@ -17,7 +17,14 @@ public enum Verdict {
           + " Bring them back or remove them, or use another name."),
   NO_CAPACITY(
       "The nodes cannot run that many partitions. A node runs 80 replicas for each MiB of its"
-          + " --memory. Raise --memory, add nodes, or delete streams.");
+          + " --memory. Raise --memory, add nodes, or delete streams."),
+  FEATURE_OFF(
+      "The cluster's feature level is too low for that. Upgrade every node, and run `keelson feature raise`."),
+  LEVEL_UNSUPPORTED(
+      "Not every node supports that feature level. Upgrade those that `keelson node list` shows."),
+  LEVEL_CANNOT_FALL(
+      "The feature level cannot be lowered, since the nodes may hold data that needs it."),
+  NODES_DOWN("Every node must be up for that. Start the nodes that are down, or remove them.");
 
   private final String explanation;
 

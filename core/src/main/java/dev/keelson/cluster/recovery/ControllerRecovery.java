@@ -88,6 +88,12 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
             newest.clusterId(), newest.nextPartitionId() + jump, newest.receiptsForgottenUpTo());
     metadata.apply(version, newest.asChanges());
 
+    Change.FeatureLevel level = newest.featureLevel();
+    if (level.isRising()) {
+      // The raise may have been called off in a version that is lost, so the nodes prepare again.
+      metadata.apply(
+          version, List.of(new Change.FeatureLevel(level.current(), level.target(), version)));
+    }
     // A leader ignores an assignment that is older than its membership, and a membership may have
     // followed an assignment that is now lost.
     for (Placement old : newest.placements()) {

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class Bootstrap {
   private final BootstrapRpc bootstrapRpc;
   private final Store store;
   private final PeerSettings settings;
+  private final Compatibility compatibility;
   private final IntFunction<Hello> helloTo;
   private final List<Consumer<Founding>> waiting = new ArrayList<>();
   private final List<Address> seedOrder;
@@ -65,11 +67,13 @@ final class Bootstrap {
       BootstrapRpc bootstrapRpc,
       Store store,
       PeerSettings settings,
+      Compatibility compatibility,
       IntFunction<Hello> helloTo) {
     this.loop = loop;
     this.bootstrapRpc = bootstrapRpc;
     this.store = store;
     this.settings = settings;
+    this.compatibility = compatibility;
     this.helloTo = helloTo;
     seedOrder = new ArrayList<>(settings.seeds());
     Collections.shuffle(seedOrder, loop.random());
@@ -135,7 +139,10 @@ final class Bootstrap {
     if (theirs != null
         && (wantsSeed || hello.to() == settings.node())
         && (sameSeeds || wasFoundedByASeed(theirs))) {
-      join(theirs);
+      // Anyone can call, so a caller that is out of reach of this release must not stop the node.
+      if (compatibility.couldJoin(hello)) {
+        join(theirs);
+      }
     } else if (wantsSeed && sameSeeds && !isSeed) {
       isSeed = true;
       if (settings.seeds().size() == 1) {
@@ -197,7 +204,10 @@ final class Bootstrap {
         answer -> {
           if (founding == null && answer != null && hasSameId(answer)) {
             settings.refusal().accept(DuplicateIds.explain(settings.node(), seed));
-          } else if (answer != null && answer.founding() != null) {
+          } else if (founding == null
+              && answer != null
+              && answer.founding() != null
+              && compatibility.requireJoinable(answer)) {
             join(answer.founding());
           }
           done.accept(answer);
@@ -222,6 +232,7 @@ final class Bootstrap {
   private void announce(Founding joined) {
     founding = joined;
     durable = true;
+    compatibility.onFeatureLevel(joined.featureLevel());
     bootstrapRpc.onBootstrapped(joined.clusterId(), helloTo.apply(ANY_SEED));
     List.copyOf(waiting).forEach(callback -> callback.accept(joined));
     waiting.clear();
@@ -244,6 +255,7 @@ final class Bootstrap {
       }
       if (founding != null) {
         refuseIfForeign(founding);
+        refuseIfMostCannotSpeak();
       } else if (!proposing && isFirstOfEmptySeeds()) {
         propose();
       } else if (--unfinished == 0) {
@@ -261,13 +273,30 @@ final class Bootstrap {
     }
 
     private void propose() {
+      OptionalInt level =
+          compatibility.requireCommonLevel(settings.seeds().stream().map(answers::get).toList());
+      if (level.isEmpty()) {
+        return;
+      }
       var founders = new ArrayList<Founder>();
       for (Address address : settings.seeds()) {
         Hello answer = requireNonNull(answers.get(address));
         founders.add(new Founder(answer.node(), answer.incarnation(), address));
       }
       proposing = true; // No other node may hear of the cluster before it is durable.
-      save(new Founding(loop.random().nextLong(), List.copyOf(founders)));
+      save(new Founding(loop.random().nextLong(), level.getAsInt(), List.copyOf(founders)));
+    }
+
+    /** Most seeds stand for the cluster, as far as a node that has just started can tell. */
+    private void refuseIfMostCannotSpeak() {
+      List<Hello> others =
+          settings.seeds().stream()
+              .map(answers::get)
+              .filter(hello -> hello != null && !compatibility.sharesWireVersion(hello))
+              .toList();
+      if (others.size() > settings.seeds().size() / 2) {
+        compatibility.refuseWireVersions(others.getFirst());
+      }
     }
 
     private void refuseIfForeign(Founding own) {

@@ -46,6 +46,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   private final RollbackDetector rollbackDetector;
   private final RestartWait restartWait;
   private final TermCeiling ceiling;
+  private final Compatibility compatibility;
   private final Bootstrap bootstrap;
   private final DuplicateIds duplicateIds;
   private final RecoveryFence fence = new RecoveryFence();
@@ -68,7 +69,8 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     restartWait = new RestartWait(loop, store, settings.restartWaitNanos());
     ceiling = new TermCeiling(store, listener::onCeilingRaised);
     IntFunction<Hello> helloTo = to -> hello(HandshakeMessage.NO_SESSION, to);
-    bootstrap = new Bootstrap(loop, bootstrapRpc, store, settings, helloTo);
+    compatibility = new Compatibility(loop, settings);
+    bootstrap = new Bootstrap(loop, bootstrapRpc, store, settings, compatibility, helloTo);
     duplicateIds =
         new DuplicateIds(
             loop,
@@ -121,6 +123,10 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     return fence;
   }
 
+  public Compatibility compatibility() {
+    return compatibility;
+  }
+
   public DuplicateIds duplicateIds() {
     return duplicateIds;
   }
@@ -160,6 +166,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   @Override
   public Hello hello(long session, int to) {
+    Founding founding = bootstrap.founding();
     return new Hello(
         session,
         settings.node(),
@@ -168,9 +175,11 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         rollbackDetector.boot(),
         settings.address(),
         bootstrap.seedsHash(),
-        bootstrap.founding(),
+        founding,
         fence.lastRecoveryVersion(),
-        rollbackDetector.marksOf(to));
+        rollbackDetector.marksOf(to),
+        settings.release(),
+        Math.max(compatibility.featureLevel(), founding == null ? 0 : founding.featureLevel()));
   }
 
   @Override
@@ -191,7 +200,10 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   /** This is also where the node finds out that its own disk has lost writes. */
   @Override
   public boolean admits(Hello hello) {
-    if (!bootstrap.isInSameCluster(hello) || hello.node() == settings.node() || renewing) {
+    if (!bootstrap.isInSameCluster(hello)
+        || hello.node() == settings.node()
+        || renewing
+        || !compatibility.admits(hello)) {
       return false;
     }
     if (hello.marks().stream().noneMatch(rollbackDetector::provesLoss)) {

@@ -8,6 +8,7 @@ import dev.keelson.peer.Network;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.health.DiskHealth;
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.NodeIdentity;
 import dev.keelson.peer.identity.RecoveryFence;
@@ -19,6 +20,7 @@ import dev.keelson.peer.transport.LinkManager;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.peer.transport.PeerTable;
 import dev.keelson.peer.transport.Service;
+import dev.keelson.schema.Range;
 import dev.keelson.store.Store;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +40,7 @@ public final class Links implements Peers {
   private static final int TICKS_PER_PROBE = 4;
 
   private final Loop loop;
+  private final Range wireVersions;
   private final PeerTable table;
   private final BootstrapRpc bootstrapRpc;
   private final NodeIdentity identity;
@@ -49,6 +52,7 @@ public final class Links implements Peers {
   /** Must be the first thing to write to the store. Nothing happens until the loop next runs. */
   public Links(Loop loop, Network network, Store store, PeerSettings settings) {
     this.loop = loop;
+    wireVersions = settings.release().wireVersions();
     table = new PeerTable(loop, settings.node());
     bootstrapRpc = new BootstrapRpc(loop, network, settings.node());
     identity = new NodeIdentity(loop, store, settings, table, bootstrapRpc, new IdentityChanges());
@@ -113,6 +117,19 @@ public final class Links implements Peers {
   @Override
   public RecoveryFence recoveryFence() {
     return identity.recoveryFence();
+  }
+
+  @Override
+  public Compatibility compatibility() {
+    return identity.compatibility();
+  }
+
+  @Override
+  public int wireVersionWith(int node) {
+    Hello hello = table.helloOf(node);
+    return hello == null
+        ? wireVersions.min()
+        : Math.min(wireVersions.max(), hello.release().wireVersions().max());
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.keelson.peer.Address;
 import dev.keelson.peer.Founding;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.RecoveryFence;
 import dev.keelson.peer.transport.BootstrapRpc;
@@ -66,6 +67,14 @@ public interface Peers {
   void addListener(Listener listener);
 
   RecoveryFence recoveryFence();
+
+  Compatibility compatibility();
+
+  /**
+   * The highest wire version that this node and another both speak. While their link is down it is
+   * this node's lowest, since the other may come back on another release.
+   */
+  int wireVersionWith(int node);
 
   /** For messages and calls over the links. */
   PeerRpc rpc();

@@ -7,14 +7,20 @@ import dev.keelson.peer.Founding;
 import dev.keelson.peer.Network;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
+import dev.keelson.schema.Release;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The first frame on a connection. It starts with the version of the protocol between nodes. */
+/**
+ * The first frame on a connection. Any two releases must be able to read each other's, if only to
+ * say that they have no wire version in common. So these messages grow only by ignorable fields.
+ */
 public sealed interface HandshakeMessage {
   int MAGIC = 0x4b4c534e;
-  short VERSION = 6;
+
+  /** Never changes. Lower numbers are from before the formats were stable. */
+  short LAYOUT = 7;
 
   /** The session of a caller that wants only to know who is there. */
   long NO_SESSION = 0;
@@ -33,6 +39,7 @@ public sealed interface HandshakeMessage {
    * @param seedsHash so that seeds found a cluster only if they agree on who the seeds are
    * @param lastRecoveryVersion the metadata version of the latest recovery that the sender knows of
    * @param marks what the sender remembers of the receiver's disk
+   * @param featureLevel the cluster's, as far as the sender knows
    */
   record Hello(
       long session,
@@ -44,7 +51,9 @@ public sealed interface HandshakeMessage {
       int seedsHash,
       @Nullable Founding founding,
       long lastRecoveryVersion,
-      List<DurableMark> marks)
+      List<DurableMark> marks,
+      Release release,
+      int featureLevel)
       implements HandshakeMessage {}
 
   /**
@@ -89,12 +98,12 @@ public sealed interface HandshakeMessage {
     }
     ByteBuffer record = out.end().written();
     int bytes = Math.max(paddedBytes, Integer.BYTES + Short.BYTES + record.remaining());
-    return ByteBuffer.allocate(bytes).putInt(MAGIC).putShort(VERSION).put(record).clear();
+    return ByteBuffer.allocate(bytes).putInt(MAGIC).putShort(LAYOUT).put(record).clear();
   }
 
   static HandshakeMessage decode(ByteBuffer frame) {
-    if (frame.getInt() != MAGIC || frame.getShort() != VERSION) {
-      throw new IllegalArgumentException("not a Keelson node of protocol version " + VERSION);
+    if (frame.getInt() != MAGIC || frame.getShort() != LAYOUT) {
+      throw new IllegalArgumentException("not a node of Keelson 0.2 or later");
     }
     var in = new Decoder(frame);
     HandshakeMessage message =
@@ -118,6 +127,7 @@ public sealed interface HandshakeMessage {
       hello.founding.write(out);
     }
     out.number(hello.lastRecoveryVersion).list(hello.marks, mark -> write(out, mark));
+    hello.release.write(out).number(hello.featureLevel);
   }
 
   private static Hello readHello(Decoder in) {
@@ -131,7 +141,9 @@ public sealed interface HandshakeMessage {
         in.integer(),
         in.flag() ? Founding.read(in) : null,
         in.number(),
-        in.list(() -> readMark(in)));
+        in.list(() -> readMark(in)),
+        Release.read(in),
+        in.integer());
   }
 
   private static void write(Encoder out, DurableMark mark) {

@@ -1,5 +1,8 @@
 package dev.keelson.store.checkpoint;
 
+import dev.keelson.schema.Feature;
+import dev.keelson.schema.Range;
+import dev.keelson.store.FolderLevel;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
@@ -24,8 +27,11 @@ import org.slf4j.LoggerFactory;
  * do: nothing that the older one needs is given up until both have been replaced.
  */
 public final class CheckpointFiles {
-  /** The version of every format in the folder. */
-  static final int VERSION = 3;
+  /**
+   * The header's version is this plus the folder's feature level, so that a release turns down a
+   * checkpoint that is too new before it reads any more. Versions up to this one were never stable.
+   */
+  private static final int LAST_UNSTABLE_VERSION = 3;
 
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFiles.class);
   private static final List<String> COPIES = List.of("a.checkpoint", "b.checkpoint");
@@ -87,7 +93,8 @@ public final class CheckpointFiles {
         Disk.File second = disk.openOrCreate(DRAFTS.getLast())) {
       var out = new BufferedOutputStream(new Output(List.of(first, second)), bufferBytes);
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-      header.putLong(MAGIC).putInt(VERSION).putInt(nodeId);
+      int level = FolderLevel.decode(checkpoint.notes().get(FolderLevel.NOTE)).level();
+      header.putLong(MAGIC).putInt(LAST_UNSTABLE_VERSION + level).putInt(nodeId);
       out.write(header.putInt(Checksum.of(header, 0, CHECKED_BYTES)).array());
       CheckpointCodec.write(checkpoint, fingerprint, out);
       out.flush();
@@ -114,12 +121,12 @@ public final class CheckpointFiles {
   }
 
   /** The first sound copy among the files {@code present}, if there is one. */
-  public CheckpointCodec.@Nullable Loaded load(List<String> present)
+  public CheckpointCodec.@Nullable Loaded load(List<String> present, Range featureLevels)
       throws UnusableFolderException {
     for (String name : copiesAmong(present)) {
       try (Disk.File file = disk.open(name)) {
         InputStream in = new BufferedInputStream(new Input(file), bufferBytes);
-        checkHeader(ByteBuffer.wrap(in.readNBytes(HEADER_BYTES)));
+        checkHeader(ByteBuffer.wrap(in.readNBytes(HEADER_BYTES)), featureLevels);
         return CheckpointCodec.read(in);
       } catch (UnusableFolderException e) {
         throw e;
@@ -130,18 +137,19 @@ public final class CheckpointFiles {
     return null;
   }
 
-  private void checkHeader(ByteBuffer header) throws IOException {
+  private void checkHeader(ByteBuffer header, Range featureLevels) throws IOException {
     if (header.limit() < HEADER_BYTES
         || header.getLong() != MAGIC
         || header.getInt(CHECKED_BYTES) != Checksum.of(header, 0, CHECKED_BYTES)) {
       throw new IOException("its header is damaged");
     }
-    int version = header.getInt();
-    if (version != VERSION) {
+    int level = header.getInt() - LAST_UNSTABLE_VERSION;
+    if (level < Feature.FIRST_LEVEL) {
       throw new UnusableFolderException(
-          "%s is in format %d, but this release reads format %d. Run the release that wrote it, or give this node an empty folder."
-              .formatted(disk, version, VERSION));
+          disk
+              + " was written before Keelson's formats were stable. Run the release that wrote it, or give this node an empty folder.");
     }
+    FolderLevel.requireNotAbove(level, featureLevels, disk);
     int owner = header.getInt();
     if (owner != nodeId) {
       throw new UnusableFolderException(

@@ -2,6 +2,8 @@ package dev.keelson.store.engine;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.ServiceClock;
+import dev.keelson.schema.Feature;
+import dev.keelson.schema.Range;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
@@ -75,13 +77,7 @@ public final class DiskStore implements Store {
     this.reader = new LogReader(loop, workers, files, wal.memory(), scrubber);
   }
 
-  /**
-   * Recovers what the disk holds, and makes it durable. This blocks, so it is for start-up only.
-   *
-   * @param onFatal told once, on the loop, of a failed write or sync. Nothing becomes durable
-   *     afterwards, and the node must leave service.
-   * @throws UnusableFolderException if the folder is another node's, or in an unknown format
-   */
+  /** Opens a folder at any feature level that this build supports. */
   public static DiskStore open(
       Loop loop,
       Disk disk,
@@ -89,7 +85,26 @@ public final class DiskStore implements Store {
       StoreSettings settings,
       Consumer<Throwable> onFatal)
       throws IOException {
-    StoreRecovery.Result start = new StoreRecovery(loop, disk, settings).run();
+    return open(loop, disk, queues, settings, Feature.LEVELS, onFatal);
+  }
+
+  /**
+   * Recovers what the disk holds, and makes it durable. This blocks, so it is for start-up only.
+   *
+   * @param onFatal told once, on the loop, of a failed write or sync. Nothing becomes durable
+   *     afterwards, and the node must leave service.
+   * @throws UnusableFolderException if the folder is another node's, or at a feature level outside
+   *     {@code featureLevels}. Nothing in it has then been changed.
+   */
+  public static DiskStore open(
+      Loop loop,
+      Disk disk,
+      DiskQueue.Factory queues,
+      StoreSettings settings,
+      Range featureLevels,
+      Consumer<Throwable> onFatal)
+      throws IOException {
+    StoreRecovery.Result start = new StoreRecovery(loop, disk, settings, featureLevels).run();
     DiskStore store = new DiskStore(loop, disk, settings, new DiskWorkers(queues, onFatal), start);
     start.logs().forEach(store::add);
     store.flusher.start();

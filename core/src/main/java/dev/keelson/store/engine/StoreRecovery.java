@@ -3,10 +3,13 @@ package dev.keelson.store.engine;
 import static java.util.function.Predicate.not;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.schema.Range;
+import dev.keelson.store.FolderLevel;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Snapshot;
+import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.checkpoint.Checkpoint;
 import dev.keelson.store.checkpoint.CheckpointCodec;
 import dev.keelson.store.checkpoint.CheckpointFiles;
@@ -58,6 +61,7 @@ final class StoreRecovery {
   private final Loop loop;
   private final Disk disk;
   private final StoreSettings settings;
+  private final Range featureLevels;
   private final SegmentFiles segmentFiles;
   private final CheckpointFiles checkpointFiles;
   private final List<String> foundFiles;
@@ -66,6 +70,7 @@ final class StoreRecovery {
   private final Map<Long, LogState> logs = new TreeMap<>();
   private final Map<String, byte[]> notes = new TreeMap<>();
   private final Set<String> unsynced = new TreeSet<>();
+  private FolderLevel folderLevel = FolderLevel.decode(null);
   private int incarnation;
   private boolean hasNewIncarnation;
   private long position;
@@ -75,10 +80,12 @@ final class StoreRecovery {
   private int nextWalFile;
   private long bytesSinceFlush;
 
-  StoreRecovery(Loop loop, Disk disk, StoreSettings settings) throws IOException {
+  StoreRecovery(Loop loop, Disk disk, StoreSettings settings, Range featureLevels)
+      throws IOException {
     this.loop = loop;
     this.disk = disk;
     this.settings = settings;
+    this.featureLevels = featureLevels;
     this.segmentFiles = new SegmentFiles(disk, settings);
     this.foundFiles = disk.list();
     long lastFingerprint = FolderFingerprint.numbers(foundFiles).stream().reduce(0L, Math::max);
@@ -91,7 +98,7 @@ final class StoreRecovery {
     disk.syncFolder();
     List<Integer> walFiles = WalFiles.numbers(foundFiles);
     walFiles.forEach(number -> nextWalFile = Math.max(nextWalFile, number + 1));
-    CheckpointCodec.Loaded loaded = checkpointFiles.load(foundFiles);
+    CheckpointCodec.Loaded loaded = checkpointFiles.load(foundFiles, featureLevels);
     if (loaded != null) {
       restore(loaded, walFiles);
       checkFingerprint(loaded.fingerprint());
@@ -125,9 +132,12 @@ final class StoreRecovery {
     serviceMillis = checkpoint.serviceMillis();
 
     // Segments newer than the checkpoint can be deleted only if the write-ahead log, which
-    // holds the same entries, is whole. So read the log once before deleting anything.
+    // holds the same entries, is whole. So read the log once before deleting anything. That
+    // also shows whether the folder is too new, while nothing in it has been changed.
     WalReader trial = readerAfter(checkpoint);
-    trial.read(walFiles, (_, _) -> true);
+    folderLevel = FolderLevel.decode(notes.get(FolderLevel.NOTE));
+    trial.read(walFiles, this::inspectFrame);
+    folderLevel.requireWithin(featureLevels, disk);
     if (trial.damage() != null || trial.end() < checkpoint.position()) {
       quarantine.damageFound();
     }
@@ -182,6 +192,29 @@ final class StoreRecovery {
         disk,
         reason);
     drawIncarnation();
+  }
+
+  /** Looks only for signs of a later release. What is malformed is left for the replay to find. */
+  private boolean inspectFrame(long framePosition, ByteBuffer records) throws IOException {
+    while (records.hasRemaining()) {
+      if (WalRecord.isNextOfUnknownKind(records)) {
+        folderLevel.requireWithin(featureLevels, disk);
+        throw new UnusableFolderException(
+            disk
+                + " holds a kind of record that only a later release of Keelson can read. Nothing in it was changed. Start the release that wrote it.");
+      }
+      boolean inCheckpoint = framePosition + records.position() < position;
+      WalRecord record = WalRecord.decode(records);
+      if (record == null) {
+        break;
+      }
+      if (!inCheckpoint
+          && record instanceof WalRecord.Note(String key, ByteBuffer value)
+          && key.equals(FolderLevel.NOTE)) {
+        folderLevel = FolderLevel.decode(WalRecord.copy(value));
+      }
+    }
+    return true;
   }
 
   private boolean replayFrame(long framePosition, ByteBuffer records) throws IOException {

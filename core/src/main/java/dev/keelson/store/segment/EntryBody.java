@@ -46,7 +46,12 @@ public final class EntryBody {
         && body.getLong(0) == index
         && body.getLong(OFFSET) == offset
         && records(body, 0) >= 0
-        && Byte.toUnsignedInt(body.get(KIND)) < KINDS.length;
+        && isOfKnownKind(body, 0);
+  }
+
+  /** Whether this release knows the kind of the entry whose body starts at {@code at}. */
+  public static boolean isOfKnownKind(ByteBuffer bytes, int at) {
+    return Byte.toUnsignedInt(bytes.get(at + KIND)) < KINDS.length;
   }
 
   /** The payload shares the bytes of {@code body}. */

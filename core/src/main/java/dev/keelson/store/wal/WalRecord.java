@@ -92,6 +92,24 @@ public sealed interface WalRecord {
     return bytes.flip();
   }
 
+  /**
+   * Whether the next record of a frame is whole, but is of a type, or holds a kind of entry, that
+   * this release does not know. The frame has passed its checksums, so a later release wrote it.
+   */
+  static boolean isNextOfUnknownKind(ByteBuffer frame) {
+    int at = frame.position();
+    int length = frame.remaining() > Integer.BYTES ? frame.getInt(at) : 0;
+    if (length <= Integer.BYTES || length > frame.remaining()) {
+      return false;
+    }
+    int type = Byte.toUnsignedInt(frame.get(at + Integer.BYTES));
+    Type[] types = Type.values();
+    return type >= types.length
+        || (types[type] == Type.APPEND
+            && length >= APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES
+            && !EntryBody.isOfKnownKind(frame, at + APPEND_PREFIX_BYTES));
+  }
+
   /** Takes the next record from {@code frame}, or returns null if it is malformed. */
   static @Nullable WalRecord decode(ByteBuffer frame) {
     try {

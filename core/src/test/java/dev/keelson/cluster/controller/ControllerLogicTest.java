@@ -160,7 +160,16 @@ class ControllerLogicTest {
     assertThat(rig.metadata().node(4)).isNull();
 
     var emptied =
-        new Node(4, "", 99, old.kafka(), old.http(), old.peer(), old.maxReplicas(), old.state());
+        new Node(
+            4,
+            "",
+            99,
+            old.kafka(),
+            old.http(),
+            old.peer(),
+            old.maxReplicas(),
+            old.release(),
+            old.state());
     rig.decide(new ControllerRequest.Register(List.of(emptied)));
     assertThat(rig.metadata().node(4)).isEqualTo(emptied);
   }
@@ -179,7 +188,9 @@ class ControllerLogicTest {
         2, List.of(new Change.NodePut(PlacementModel.node(1, "").withState(Node.State.REMOVED))));
 
     assertThat(restored.removedNode(Metadata.MAX_REMOVED_NODES + 1)).isNull();
-    assertThat(restored.asChanges()).hasSize(Metadata.MAX_REMOVED_NODES);
+    assertThat(restored.asChanges())
+        .filteredOn(Change.NodePut.class::isInstance)
+        .hasSize(Metadata.MAX_REMOVED_NODES);
   }
 
   @Test

@@ -50,6 +50,7 @@ public final class ControllerRig {
   public List<ControllerReply> decide(ControllerRequest... requests) {
     var delta = new MetadataDelta(metadata(), cache.version() + 1);
     var decider = new ControllerLogic(delta, placer, _ -> true, random);
+    decider.begin();
     List<ControllerReply> replies =
         Stream.of(requests)
             .map(

@@ -17,6 +17,7 @@ import dev.keelson.partition.host.ReplicaHost;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.node.Links;
+import dev.keelson.schema.Release;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.network.SimNetwork;
@@ -48,7 +49,8 @@ class ReplicaReconcilerTest {
 
     Run() throws IOException {
       var network = new SimNetwork(scheduler).host(SEEDS.getFirst()).start(loop);
-      var identity = new PeerSettings(1, SEEDS.getFirst(), SEEDS, 0, _ -> {});
+      var identity =
+          new PeerSettings(1, SEEDS.getFirst(), SEEDS, Release.ofThisBuild("test"), 0, _ -> {});
       var links = new Links(loop, network, store, identity);
       var replicas =
           new ReplicaHost(loop, store, links, HeapAccount.unlimited(), 1 << 20, () -> 100);

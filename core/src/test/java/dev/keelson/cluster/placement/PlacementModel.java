@@ -5,6 +5,7 @@ import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.placement.Rebalance.Move;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.peer.Address;
+import dev.keelson.schema.Release;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -43,7 +44,16 @@ public final class PlacementModel {
 
   public static Node node(int id, String rack) {
     var address = new Address("n" + id, 1);
-    return new Node(id, rack, 0, address, address, address, Integer.MAX_VALUE, Node.State.ACTIVE);
+    return new Node(
+        id,
+        rack,
+        0,
+        address,
+        address,
+        address,
+        Integer.MAX_VALUE,
+        Release.ofThisBuild("test"),
+        Node.State.ACTIVE);
   }
 
   PlacementModel create(int count) {

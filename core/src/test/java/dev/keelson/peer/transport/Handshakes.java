@@ -2,6 +2,7 @@ package dev.keelson.peer.transport;
 
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Boot;
+import dev.keelson.schema.Release;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -22,7 +23,9 @@ public final class Handshakes {
             0,
             null,
             0,
-            List.of())
+            List.of(),
+            Release.ofThisBuild("test"),
+            1)
         .encode();
   }
 }

@@ -195,6 +195,7 @@ public final class SimAdmin {
     int digest =
         Objects.hash(
             metadata.clusterId(),
+            metadata.featureLevel(),
             List.copyOf(metadata.nodes()),
             List.copyOf(metadata.topics()),
             metadata.placements(),

@@ -5,6 +5,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.segment.Segment;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
@@ -432,5 +433,20 @@ public final class SimDisk implements Disk {
 
     @Override
     public void close() {}
+  }
+
+  /** The bytes of each file, by its name. */
+  public Map<String, ByteBuffer> contents() {
+    var contents = new TreeMap<String, ByteBuffer>();
+    for (String name : list()) {
+      try (File file = open(name)) {
+        ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+        file.read(bytes, 0);
+        contents.put(name, bytes.flip());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return contents;
   }
 }

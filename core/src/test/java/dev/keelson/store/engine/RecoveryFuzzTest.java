@@ -86,7 +86,7 @@ public class RecoveryFuzzTest {
     }
   }
 
-  private static void fixChecksums(SimDisk disk) throws IOException {
+  static void fixChecksums(SimDisk disk) throws IOException {
     for (String name : disk.list()) {
       try (Disk.File file = disk.open(name)) {
         ByteBuffer bytes = ByteBuffer.allocate((int) file.size());

@@ -180,6 +180,6 @@ class StoreTest {
 
     assertThatThrownBy(rig::start)
         .cause()
-        .hasMessageContaining("is in format 1, but this release reads format 3");
+        .hasMessageContaining("was written before Keelson's formats were stable");
   }
 }

@@ -43,7 +43,16 @@ public record CommandSubmitter(Cluster cluster) {
     switch (verdict) {
       case DONE -> {}
       case NOT_FOUND -> throw missing;
-      case ALREADY_EXISTS, NOT_ENOUGH_NODES, NOT_DRAINED, TOO_LARGE, BEING_DELETED, NO_CAPACITY ->
+      case FEATURE_OFF,
+          LEVEL_UNSUPPORTED,
+          LEVEL_CANNOT_FALL,
+          NODES_DOWN,
+          ALREADY_EXISTS,
+          NOT_ENOUGH_NODES,
+          NOT_DRAINED,
+          TOO_LARGE,
+          BEING_DELETED,
+          NO_CAPACITY ->
           throw new Problem(Problem.Kind.CONFLICT, verdict.explanation());
       case INVALID_NAME, INVALID_PARTITIONS, INVALID_REPLICAS, INVALID_SETTINGS ->
           throw Problem.badRequest(verdict.explanation());
