@@ -264,6 +264,8 @@ public class PeerFuzzTest extends PortFuzzing {
     }
     frames.add(
         frame(true, Service.REPAIR, ByteBuffer.allocate(16).putLong(partitionId).putLong(1)));
+    frames.add(
+        frame(true, Service.FIND_BY_TIME, ByteBuffer.allocate(16).putLong(partitionId).putLong(1)));
     frames.add(frame(true, Service.CATCH_UP_ACK, ByteBuffer.allocate(0)));
     frames.add(frame(false, Service.EVICT_PRODUCERS, ByteBuffer.allocate(4)));
     for (long group :

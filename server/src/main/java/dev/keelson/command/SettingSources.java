@@ -32,8 +32,8 @@ public final class SettingSources implements IDefaultValueProvider {
           new-password-file no-wait nodes out partition partitions password-file patience
           percent plot prefix producer-id producers rate read replay-at replicas
           request-timeout reread restored retention retention-size seconds seed serve server
-          sha-512 shard size size-max size-sigma skew source stall-at start-at stream streams threads
-          title to topic-setting under user version warmup watch window write yes
+          sha-512 shard size size-max size-sigma since skew source stall-at start-at stream streams
+          threads title to topic-setting total under user version warmup watch window write yes
           """
               .strip()
               .split("\\s+"));

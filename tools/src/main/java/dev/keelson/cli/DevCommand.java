@@ -1,6 +1,6 @@
 package dev.keelson.cli;
 
-import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.ServerOptions;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
@@ -83,19 +83,16 @@ final class DevCommand implements Callable<Integer> {
   }
 
   private static String hints(LocalNode node) {
-    boolean usual = node.http().toString().equals(ApiOptions.USUAL_SERVER);
+    boolean usual = node.http().toString().equals(ServerOptions.USUAL_SERVER);
     return """
           Watch it:       open http://%1$s/ in a browser
           Make a stream:  bin/keelson stream create scans%2$s
           Publish:        bin/keelson publish scans 'parcel 7 left the depot'%2$s
           Read:           bin/keelson tail scans%2$s
-          Add a load:     bin/keelson bench --create --rate 500 --warmup 5 --seconds 120%3$s
+          Add a load:     bin/keelson bench --create --rate 500 --warmup 5 --seconds 120%2$s
           Slow a disk:    bin/keelson fault slow 1 --delay 2s%2$s
           See its effect: bin/keelson status%2$s
         """
-        .formatted(
-            node.http(),
-            usual ? "" : " -s " + node.http(),
-            usual ? "" : " --bootstrap " + node.kafka());
+        .formatted(node.http(), usual ? "" : " -s " + node.http());
   }
 }

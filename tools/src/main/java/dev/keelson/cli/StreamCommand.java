@@ -7,19 +7,23 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.Confirmation;
 import dev.keelson.cli.common.Quantities;
 import dev.keelson.cli.common.TextTable;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.status.StreamList;
 import dev.keelson.status.StreamView;
+import dev.keelson.status.StreamView.Condition;
 import dev.keelson.status.StreamView.Log;
 import dev.keelson.status.StreamView.Partition;
 import dev.keelson.status.StreamView.Replica;
 import dev.keelson.status.StreamView.Role;
 import dev.keelson.status.Words;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +126,8 @@ final class StreamCommand {
       throws IOException {
     JsonNode answer = api.client().get(ApiClient.streamPath(name));
     StreamView stream = ApiClient.as(StreamView.class, answer);
-    var table = new TextTable("PARTITION", "LEADER", "EPOCH", "START", "END", "SIZE", "REPLICAS");
+    var table =
+        new TextTable("PARTITION", "LEADER", "EPOCH", "START", "END", "SIZE", "STATE", "REPLICAS");
     stream.partitions().forEach(partition -> addDetail(table, partition));
     var settings = new TextTable("Name", name);
     settings.add("Retention", Quantities.Millis.format(stream.retentionMillis()));
@@ -146,39 +151,96 @@ final class StreamCommand {
     api.print(JsonNodeFactory.instance.objectNode().put("changed", name), "Changed " + name + ".");
   }
 
+  @Command(
+      name = "add-partitions",
+      description = {
+        "Raise a stream's number of partitions. It can never be lowered.",
+        "Saved messages stay where they are, so a key's new messages may go to another partition."
+      })
+  void addPartitions(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NAME", description = "Its name.") String name,
+      @Option(
+              names = "--total",
+              required = true,
+              paramLabel = "N",
+              description = "How many it is to have in all.")
+          int total)
+      throws IOException {
+    api.client()
+        .send("PUT", ApiClient.streamPath(name) + "/partitions", Map.of("partitions", total));
+    api.print(
+        JsonNodeFactory.instance.objectNode().put("name", name).put("partitions", total),
+        name + " has " + Words.count(total, "partition") + ".");
+  }
+
   @Command(name = "delete", description = "Delete a stream and all its messages, for good.")
   void delete(
       @Mixin ApiOptions api,
-      @Parameters(paramLabel = "NAME", description = "Its name.") String name)
+      @Parameters(paramLabel = "NAME", description = "Its name.") String name,
+      @Mixin Confirmation confirmation)
       throws IOException {
-    api.client().send("DELETE", ApiClient.streamPath(name), null);
+    ApiClient client = api.client();
+    if (confirmation.isNeeded()) {
+      confirmation.require(contentsOf(client, name));
+    }
+    client.send("DELETE", ApiClient.streamPath(name), null);
     api.print(JsonNodeFactory.instance.objectNode().put("deleted", name), "Deleted " + name + ".");
   }
 
+  private static String contentsOf(ApiClient client, String name) throws IOException {
+    StreamView stream = ApiClient.as(StreamView.class, client.get(ApiClient.streamPath(name)));
+    List<Log> logs = logsOf(stream);
+    return "the stream %s, with %s%s in %s"
+        .formatted(
+            name,
+            logs.size() < stream.partitions().size() ? "at least " : "",
+            Words.size(logs.stream().mapToLong(Log::sizeBytes).sum()),
+            Words.count(stream.partitions().size(), "partition"));
+  }
+
+  private static List<Log> logsOf(StreamView stream) {
+    return stream.partitions().stream().map(Partition::log).filter(Objects::nonNull).toList();
+  }
+
+  /** The gravest condition, and how many partitions are in it if there are several. */
+  private static String stateOf(StreamView stream) {
+    List<Condition> all = stream.partitions().stream().map(Partition::condition).toList();
+    Condition worst = Collections.min(all);
+    return worst == Condition.OK || all.size() == 1
+        ? text(worst)
+        : "%s (%d of %d)".formatted(text(worst), Collections.frequency(all, worst), all.size());
+  }
+
+  private static String text(Condition condition) {
+    return switch (condition) {
+      case NO_LEADER -> "no leader";
+      case STUCK -> "saving nothing";
+      case UNDER_REPLICATED -> "too few replicas";
+      case OK -> "ok";
+    };
+  }
+
   private static void addSummary(TextTable table, StreamView stream) {
-    List<Log> logs =
-        stream.partitions().stream().map(Partition::log).filter(Objects::nonNull).toList();
+    List<Log> logs = logsOf(stream);
     if (logs.size() < stream.partitions().size()) {
-      table.add(stream.name(), stream.partitions().size(), "?", "?", "no leader");
+      table.add(stream.name(), stream.partitions().size(), "?", "?", stateOf(stream));
       return;
     }
-    boolean whole =
-        stream.partitions().stream()
-            .flatMap(partition -> partition.replicas().stream())
-            .allMatch(replica -> replica.role() == Role.LEADER || replica.role() == Role.FOLLOWER);
     table.add(
         stream.name(),
         logs.size(),
         logs.stream().mapToLong(log -> log.endOffset() - log.startOffset()).sum(),
         Words.size(logs.stream().mapToLong(Log::sizeBytes).sum()),
-        whole ? "ok" : "a replica is down or joining");
+        stateOf(stream));
   }
 
   private static void addDetail(TextTable table, Partition partition) {
     String replicas = partition.replicas().stream().map(StreamCommand::text).collect(joining(", "));
     Log log = partition.log();
     if (log == null) {
-      table.add(partition.partition(), "none", "?", "?", "?", "?", replicas);
+      table.add(
+          partition.partition(), "none", "?", "?", "?", "?", text(partition.condition()), replicas);
     } else {
       table.add(
           partition.partition(),
@@ -187,6 +249,7 @@ final class StreamCommand {
           log.startOffset(),
           log.endOffset(),
           Words.size(log.sizeBytes()),
+          text(partition.condition()),
           replicas);
     }
   }

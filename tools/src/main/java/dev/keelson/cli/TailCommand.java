@@ -3,26 +3,57 @@ package dev.keelson.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cli.common.ApiOptions;
+import dev.keelson.cli.common.Quantities;
+import dev.keelson.command.CommandFailure;
 import dev.keelson.http.client.ApiClient;
+import dev.keelson.http.client.ApiException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "tail", description = "Print a stream's newest messages, one a line.")
+@Command(
+    name = "tail",
+    description = {
+      "Print a stream's newest messages, one a line.",
+      "Each partition's messages keep their order. Those already saved are merged by timestamp."
+    })
 final class TailCommand implements Callable<Integer> {
+  /** One page of each partition is held while they are merged, so the pages share this limit. */
+  private static final int MESSAGES_HELD = 10_000;
+
+  private static final int MIN_PAGE_MESSAGES = 10;
+  private static final int FIRST_READS_AT_ONCE = 64;
+  private static final int WAIT_SECONDS = 20;
+  private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+  private static final Duration NEW_PARTITIONS_INTERVAL = Duration.ofSeconds(10);
+
   @Mixin ApiOptions api = new ApiOptions();
 
   @Parameters(paramLabel = "STREAM", description = "Its name.")
   String stream = "";
 
-  @Option(names = "--partition", paramLabel = "N", description = "Needed if there are several.")
+  @Option(names = "--partition", paramLabel = "N", description = "Only this one (default: all).")
   @Nullable Integer partition;
 
   @Option(
@@ -33,58 +64,244 @@ final class TailCommand implements Callable<Integer> {
 
   @Option(
       names = "--from",
-      paramLabel = "OFFSET",
-      description = "Begin at this offset instead, or at 'start'.")
+      paramLabel = "WHERE",
+      description = "Begin at 'start', an offset, or a time such as 2027-01-05T09:30:00Z.")
   @Nullable String from;
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      converter = Quantities.Millis.class,
+      description = "Begin this long ago, such as 10m.")
+  @Nullable Long sinceMillis;
 
   @Option(
       names = {"-f", "--follow"},
       description = "Go on printing messages as they are saved.")
   boolean follow;
 
+  private final OutputStream out = new BufferedOutputStream(System.out);
+
+  /** Completed when following must stop: normally if the output was closed. */
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+
   @Override
   public Integer call() throws Exception {
+    String first = firstPosition();
+    ApiClient client = api.client();
+    List<Integer> numbers =
+        partition != null
+            ? List.of(partition)
+            : IntStream.range(0, countPartitions(client)).boxed().toList();
+    if (numbers.size() > 1 && first.matches("\\d+")) {
+      throw api.misuse("Each partition has its own offsets. Add --partition");
+    }
+    int limit = Math.max(MIN_PAGE_MESSAGES, MESSAGES_HELD / numbers.size());
+    List<Cursor> cursors = numbers.stream().map(n -> new Cursor(client, n, first, limit)).toList();
+
+    List<Cursor> opened = open(cursors);
+    if (!printSaved(opened, from == null && sinceMillis == null && cursors.size() > 1)) {
+      return 0;
+    }
+    if (follow) {
+      follow(client, cursors, limit);
+    } else if (opened.size() < cursors.size()) {
+      throw new CommandFailure("some partitions could not be read. See 'keelson status'.");
+    }
+    return 0;
+  }
+
+  private String firstPosition() {
     if (last < 0) {
       throw api.misuse("--last cannot be negative");
     }
-    ApiClient client = api.client();
-    var out = new BufferedOutputStream(System.out);
-    String first = from != null ? from : last == 0 ? "end" : "-" + last;
-    JsonNode page = read(client, first, 0);
-    long endOffset = page.path("endOffset").asLong();
-    while (true) {
-      for (JsonNode message : page.path("messages")) {
-        print(message, out);
+    if (sinceMillis == null) {
+      return from != null ? from : last == 0 ? "end" : "-" + last;
+    }
+    if (from != null) {
+      throw api.misuse("Give --from or --since, but not both");
+    }
+    return sinceMillis < 0 ? "start" : Instant.now().minusMillis(sinceMillis).toString();
+  }
+
+  private int countPartitions(ApiClient client) throws Exception {
+    return api.persist(() -> client.get(ApiClient.streamPath(stream))).path("partitions").size();
+  }
+
+  /**
+   * Reads each partition's first page, and returns the cursors for which that worked. One partition
+   * that is down must not hold back the others, so only a lone one is waited for.
+   */
+  private List<Cursor> open(List<Cursor> cursors) throws Exception {
+    if (cursors.size() == 1) {
+      cursors.getFirst().readPatiently(0);
+      return cursors;
+    }
+    var opened = new ArrayList<Cursor>();
+    try (var readers =
+        Executors.newFixedThreadPool(FIRST_READS_AT_ONCE, Thread.ofVirtual().factory())) {
+      var reads = cursors.stream().map(cursor -> readers.submit(() -> cursor.tryRead(0))).toList();
+      for (int i = 0; i < cursors.size(); i++) {
+        if (reads.get(i).get()) {
+          opened.add(cursors.get(i));
+        }
       }
-      out.flush();
-      long next = page.path("next").asLong();
-      // An error here is a closed pipe, as in 'keelson tail | head'.
-      if (System.out.checkError() || (!follow && next >= endOffset)) {
-        return 0;
+    } catch (ExecutionException e) {
+      throw causeOf(e);
+    }
+    return opened;
+  }
+
+  /**
+   * Prints what was saved before the command began. With {@code onlyLast}, each partition gives its
+   * last few, and only the last few of all those are printed. False if the output was closed.
+   */
+  private boolean printSaved(List<Cursor> cursors, boolean onlyLast) throws Exception {
+    var oldestFirst =
+        new PriorityQueue<>(
+            Comparator.comparingLong(Cursor::nextTimestamp).thenComparingInt(each -> each.number));
+    for (Cursor cursor : cursors) {
+      if (cursor.hasSaved()) {
+        oldestFirst.add(cursor);
       }
-      page = read(client, Long.toString(next), 20);
+    }
+    var held = new ArrayDeque<JsonNode>();
+    for (Cursor cursor; (cursor = oldestFirst.poll()) != null; ) {
+      held.addLast(cursor.unprinted.removeFirst());
+      if (onlyLast && held.size() > last) {
+        held.removeFirst();
+      } else if (!onlyLast && cursor.unprinted.isEmpty() && !print(held)) {
+        return false;
+      }
+      if (cursor.hasSaved()) {
+        oldestFirst.add(cursor);
+      }
+    }
+    return print(held);
+  }
+
+  private void follow(ApiClient client, List<Cursor> cursors, int limit) throws Exception {
+    cursors.forEach(this::startFollowing);
+    for (int known = cursors.size(); ; ) {
+      try {
+        ended.get(NEW_PARTITIONS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        return;
+      } catch (ExecutionException e) {
+        throw causeOf(e);
+      } catch (TimeoutException _) {
+        for (int total = partition == null ? countPartitions(client) : 0; known < total; known++) {
+          startFollowing(new Cursor(client, known, "start", limit));
+        }
+      }
     }
   }
 
-  private JsonNode read(ApiClient client, String position, int waitSeconds) throws Exception {
-    String path =
-        "%s/messages?from=%s&wait=%d%s"
-            .formatted(
-                ApiClient.streamPath(stream),
-                ApiClient.escape(position),
-                waitSeconds,
-                partition == null ? "" : "&partition=" + partition);
-    return api.persist(() -> client.get(path));
+  private void startFollowing(Cursor cursor) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            while (!ended.isDone() && print(cursor.unprinted)) {
+              if (partition != null) {
+                cursor.readPatiently(WAIT_SECONDS);
+              } else if (!cursor.tryRead(WAIT_SECONDS)) {
+                Thread.sleep(RETRY_PAUSE);
+              }
+            }
+            ended.complete(true);
+          } catch (Exception e) {
+            ended.completeExceptionally(e);
+          }
+        });
   }
 
-  private void print(JsonNode message, OutputStream out) throws IOException {
-    if (api.json) {
-      out.write(message.toString().getBytes(UTF_8));
-    } else if (message.has("valueBase64")) {
-      out.write(message.path("valueBase64").binaryValue());
-    } else {
-      out.write(message.path("value").asText("").getBytes(UTF_8));
+  private static Exception causeOf(ExecutionException failure) {
+    return failure.getCause() instanceof Exception cause ? cause : failure;
+  }
+
+  /** Empties the queue. False if the output was closed, as in 'keelson tail | head'. */
+  private synchronized boolean print(ArrayDeque<JsonNode> messages) throws IOException {
+    for (JsonNode message; (message = messages.poll()) != null; out.write('\n')) {
+      if (api.json) {
+        out.write(message.toString().getBytes(UTF_8));
+      } else if (message.has("valueBase64")) {
+        out.write(message.path("valueBase64").binaryValue());
+      } else {
+        out.write(message.path("value").asText("").getBytes(UTF_8));
+      }
     }
-    out.write('\n');
+    out.flush();
+    return !System.out.checkError();
+  }
+
+  /** A place in one partition. For one thread at a time. */
+  private final class Cursor {
+    final int number;
+    final ArrayDeque<JsonNode> unprinted = new ArrayDeque<>();
+    private final ApiClient client;
+    private final int limit;
+    private String position;
+    private long nextOffset;
+    private long firstEndOffset = -1;
+    private boolean failing;
+
+    Cursor(ApiClient client, int number, String position, int limit) {
+      this.client = client;
+      this.number = number;
+      this.position = position;
+      this.limit = limit;
+    }
+
+    long nextTimestamp() {
+      return unprinted.getFirst().path("timestamp").asLong();
+    }
+
+    /** Whether a message is left from before the first read, which it reads if need be. */
+    boolean hasSaved() throws Exception {
+      while (unprinted.isEmpty() && nextOffset < firstEndOffset) {
+        readPatiently(0);
+      }
+      return !unprinted.isEmpty();
+    }
+
+    void readPatiently(int waitSeconds) throws Exception {
+      take(api.persist(() -> get(waitSeconds)));
+    }
+
+    /** False if the partition cannot be read just now, which is said once for each outage. */
+    boolean tryRead(int waitSeconds) throws IOException {
+      try {
+        take(get(waitSeconds));
+        failing = false;
+        return true;
+      } catch (IOException e) {
+        if (ApiException.isFinal(e)) {
+          throw e;
+        }
+        if (!failing) {
+          api.err().println("keelson: partition " + number + ": " + e.getMessage());
+        }
+        failing = true;
+        return false;
+      }
+    }
+
+    private JsonNode get(int waitSeconds) throws IOException {
+      return client.get(
+          "%s/messages?partition=%d&from=%s&limit=%d&wait=%d"
+              .formatted(
+                  ApiClient.streamPath(stream),
+                  number,
+                  ApiClient.escape(position),
+                  limit,
+                  waitSeconds));
+    }
+
+    private void take(JsonNode page) {
+      page.path("messages")
+          .forEach(each -> unprinted.add(((ObjectNode) each).put("partition", number)));
+      nextOffset = page.path("next").asLong();
+      position = Long.toString(nextOffset);
+      firstEndOffset = firstEndOffset < 0 ? page.path("endOffset").asLong() : firstEndOffset;
+    }
   }
 }

@@ -1,9 +1,11 @@
 package dev.keelson.cli;
 
-import dev.keelson.cli.common.AccessOptions;
 import dev.keelson.cli.common.Output;
+import dev.keelson.cli.common.ServerOptions;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.security.client.ClientAccess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,21 +30,15 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** Reads and changes a cluster's users, through the calls that Kafka's own tools make. */
 final class UserAdmin extends Output implements AutoCloseable {
   private static final int ITERATIONS = 4_096;
   private static final int TIMEOUT_MILLIS = 20_000;
 
-  @Option(
-      names = "--bootstrap",
-      paramLabel = "HOST:PORT,...",
-      description = "Kafka addresses of the cluster (default: ${DEFAULT-VALUE}).")
-  String bootstrapServers = "127.0.0.1:9092";
+  @Mixin ServerOptions server = new ServerOptions();
 
-  @Mixin AccessOptions accessOptions = new AccessOptions();
-
+  private String bootstrapServers = "";
   private @Nullable Admin admin;
 
   Collection<String> users() {
@@ -102,10 +98,15 @@ final class UserAdmin extends Output implements AutoCloseable {
 
   private Admin admin() {
     if (admin == null) {
-      ClientAccess access = accessOptions.access();
+      ClientAccess access = server.access();
       if (access == null) {
         throw new CommandFailure(
             "only a secured cluster has users. Add --config with admin.conf from `keelson secure`.");
+      }
+      try {
+        bootstrapServers = server.bootstrapServers();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
       var settings = new HashMap<String, Object>(access.kafkaSettings());
       settings.put("bootstrap.servers", bootstrapServers);
@@ -133,7 +134,9 @@ final class UserAdmin extends Output implements AutoCloseable {
     String message =
         switch (cause) {
           case TimeoutException _ ->
-              "no answer from " + bootstrapServers + ". Check --bootstrap, and `keelson status`.";
+              "no answer from the nodes' Kafka ports, "
+                  + bootstrapServers
+                  + ". Check that they can be reached from here, and `keelson status`.";
           case SslAuthenticationException _ ->
               "cannot trust the node at " + bootstrapServers + ". Check --ca, and the node's name.";
           case AuthorizationException _ -> "you may not do that. Sign in as the administrator.";

@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.keelson.cli.common.AccessOptions;
+import dev.keelson.cli.common.Confirmation;
 import dev.keelson.cli.common.Output;
 import dev.keelson.cli.common.TextTable;
 import dev.keelson.command.CommandFailure;
 import dev.keelson.security.setup.Keyring;
+import dev.keelson.status.Words;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,10 +116,13 @@ final class UserCommand {
       description = "Delete a user and the user's rules, and end their sessions.")
   void delete(
       @Parameters(paramLabel = "NAME", description = "The user.") String user,
+      @Mixin Confirmation confirmation,
       @Mixin UserAdmin admin) {
     try (admin) {
       var rules = admin.rules(user);
-      admin.deletePassword(user, existing(admin, user));
+      List<ScramMechanism> mechanisms = existing(admin, user);
+      confirmation.require("the user " + user + ", with " + Words.count(rules.size(), "rule"));
+      admin.deletePassword(user, mechanisms);
       admin.revoke(rules);
       admin.print(about(user), "Deleted " + user + ".");
     }

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,7 +43,9 @@ class OperatorIT {
         .contains(" 150m\n", " 1GiB\n", " 16KiB\n", "5001");
     assertThat(keelson("stream list").output()).containsPattern("scans +1 +5001 ");
 
-    keelson("stream delete scans").output();
+    assertThat(keelson("stream delete scans").err()).contains("the stream scans, with", "--yes");
+    assertThat(typed("stream delete scans", "n").out()).contains("[y/N]", "nothing was deleted");
+    assertThat(typed("stream delete scans", "y").output()).contains("Deleted scans.");
     assertThat(piped("tail scans", ""))
         .isEqualTo(new Ran(1, "", "keelson: There is no stream named 'scans'.\n"));
     assertThat(keelson("stream create scans --retention soon").exitCode()).isEqualTo(2);
@@ -71,6 +76,45 @@ class OperatorIT {
     assertThat(keelson("group delete night/shift").err()).contains("1 committed offset", "--yes");
     keelson("group delete night/shift --yes").output();
     assertThat(keelson("group describe night/shift").err()).contains("no group named");
+  }
+
+  @Test
+  void partitionsAreAddedAndAllAreTailed() throws IOException {
+    keelson("stream create scans --partitions 2 --replicas 1").output();
+    assertThat(keelson("stream add-partitions scans --total 4").output())
+        .isEqualTo("scans has 4 partitions.\n");
+    assertThat(keelson("stream add-partitions scans --total 3").err()).contains("only grow");
+    var api = new ApiClient(cluster.node(1).httpUri("/"));
+    for (int second = 0; second < 8; second++) {
+      var message = Map.of("value", "at " + second, "timestamp", 1000 * second);
+      api.send(
+          "POST",
+          "/v1/streams/scans/batches?partition=" + second % 4,
+          Map.of("messages", List.of(message)));
+    }
+
+    assertThat(piped("tail scans -n 3", "").output()).isEqualTo("at 5\nat 6\nat 7\n");
+    assertThat(piped("tail scans --from 1970-01-01T00:00:03Z", "").output().lines())
+        .containsExactly("at 3", "at 4", "at 5", "at 6", "at 7");
+    assertThat(keelson("tail scans --from 1").err()).contains("Add --partition");
+
+    Process follower = new ProcessBuilder(launched("tail scans -n 1 --follow --json")).start();
+    try (var lines = follower.inputReader()) {
+      assertThat(lines.readLine()).contains("at 7", "\"partition\":3");
+      keelson("publish scans later --partition 1").output();
+      assertThat(lines.readLine()).contains("later", "\"partition\":1");
+      keelson("stream add-partitions scans --total 5").output();
+      keelson("publish scans latest --partition 4").output();
+      assertThat(lines.readLine()).contains("latest", "\"partition\":4");
+    } finally {
+      follower.destroy();
+    }
+
+    cluster.node(4).kill();
+    Ran partial = piped("tail scans --from start", "");
+    assertThat(partial.exitCode()).isEqualTo(1);
+    assertThat(partial.err()).contains("keelson: partition ", "could not be read");
+    assertThat(partial.out()).contains("at ");
   }
 
   @Test
@@ -110,9 +154,19 @@ class OperatorIT {
 
   /** Through bin/keelson, for the commands that use standard input and output as bytes. */
   private Ran piped(String words, String input) {
+    return Ran.program(input.getBytes(UTF_8), launched(words));
+  }
+
+  /** On a terminal, which util-linux's script provides. */
+  private Ran typed(String words, String line) {
+    return Ran.program(
+        line + "\n", "script", "-qec", String.join(" ", launched(words)), "/dev/null");
+  }
+
+  private List<String> launched(String words) {
     var command = new ArrayList<>(List.of(LocalCluster.launcher().toString()));
     command.addAll(List.of(arguments(words)));
-    return Ran.program(input.getBytes(UTF_8), command);
+    return command;
   }
 
   private String[] arguments(String words) {

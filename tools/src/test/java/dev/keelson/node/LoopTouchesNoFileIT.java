@@ -60,7 +60,7 @@ class LoopTouchesNoFileIT {
       third.start();
       watch(third);
       third.awaitReady();
-      cluster.keelson("stream delete scans");
+      cluster.keelson("stream delete scans --yes");
       second.stop();
     }
 

@@ -88,9 +88,7 @@ public final class SecureCluster implements AutoCloseable {
   public Ran attempt(String line) {
     var words = new ArrayList<>(List.of(line.split(" +")));
     words.addAll(List.of("--config", keyring.commandSettings().toString()));
-    boolean speaksKafka = line.startsWith("user ");
-    words.add(speaksKafka ? "--bootstrap" : "--server");
-    words.add((speaksKafka ? nodes.node(1).kafka() : nodes.node(1).http()).toString());
+    words.addAll(List.of("--server", nodes.node(1).http().toString()));
     return Ran.keelson(words.toArray(String[]::new));
   }
 

@@ -219,10 +219,11 @@ class SecureClusterIT {
       cluster.keelson("user revoke leaver --monitor");
       assertThat(cluster.http(after, "GET /metrics").statusCode()).isEqualTo(403);
 
-      cluster.keelson("user delete leaver");
+      assertThat(cluster.attempt("user delete leaver").err()).contains("add --yes");
+      cluster.keelson("user delete leaver --yes");
       assertThat(cluster.http(after, "GET /metrics").statusCode()).isEqualTo(401);
     }
-    assertThat(cluster.attempt("user delete admin").err()).contains("cannot be deleted");
+    assertThat(cluster.attempt("user delete admin --yes").err()).contains("cannot be deleted");
   }
 
   @Test

@@ -185,7 +185,7 @@ public final class BenchCommand implements Callable<Integer> {
       return new Job(
           Job.Protocol.KAFKA,
           workload,
-          run.clients(requestTimeoutMillis, streams.signIn.access(), readers),
+          run.clients(requestTimeoutMillis, streams.server.access(), readers),
           watches,
           topics.brokers(),
           topics.targets(workload, run.shardIndex(), run.shardCount()),

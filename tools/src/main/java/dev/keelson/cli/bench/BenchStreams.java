@@ -2,21 +2,27 @@ package dev.keelson.cli.bench;
 
 import dev.keelson.bench.Topics;
 import dev.keelson.bench.result.Numbers;
-import dev.keelson.cli.common.AccessOptions;
+import dev.keelson.cli.common.ServerOptions;
 import java.io.IOException;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Which streams a benchmark uses, and where they are. */
 final class BenchStreams {
+  private static final String USUAL_BOOTSTRAP = "127.0.0.1:9092";
+
   @Option(
       names = "--bootstrap",
       paramLabel = "HOST:PORT,...",
-      description = "Kafka addresses of the cluster (default: 127.0.0.1:9092).")
-  String bootstrapServers = "127.0.0.1:9092";
+      description =
+          "Kafka addresses of any cluster, in place of --server (default: "
+              + USUAL_BOOTSTRAP
+              + ").")
+  @Nullable String bootstrapServers;
 
-  @Mixin AccessOptions signIn = new AccessOptions();
+  @Mixin ServerOptions server = new ServerOptions();
 
   @Option(names = "--streams", paramLabel = "N", description = "How many streams (default: 100).")
   int count = 100;
@@ -40,7 +46,10 @@ final class BenchStreams {
   Map<String, String> settings = Map.of();
 
   Topics open() throws IOException {
-    return new Topics(bootstrapServers, signIn.access(), prefix, count);
+    if (bootstrapServers == null) {
+      bootstrapServers = server.isGiven() ? server.bootstrapServers() : USUAL_BOOTSTRAP;
+    }
+    return new Topics(bootstrapServers, server.access(), prefix, count);
   }
 
   /** Returns a line that says how long it took. */

@@ -22,13 +22,12 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A client of the HTTP API that calls the first reachable node of a list. For one thread at a time.
- */
+/** A client of the HTTP API that calls the first reachable node of a list. Threads may share it. */
 public final class ApiClient {
   /** Longer than any node takes to answer, even with "outcome unknown". */
   private static final Duration TIMEOUT = Duration.ofSeconds(45);
@@ -42,7 +41,7 @@ public final class ApiClient {
   private final List<URI> nodes;
   private final HttpClient http;
   private final Map<String, String> headers;
-  private int current;
+  private final AtomicInteger current = new AtomicInteger();
 
   /** Plain HTTP, and no sign-in. */
   public ApiClient(URI node) {
@@ -119,9 +118,9 @@ public final class ApiClient {
       request.header("Content-Type", "application/json");
       request.method(method, BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)));
     }
-    for (int left = nodes.size(); left > 0; left--) {
-      URI node = nodes.get(current);
-      HttpResponse<byte[]> response = exchange(request.uri(node.resolve(path)).build());
+    for (int first = current.get(), tried = 0; tried < nodes.size(); tried++) {
+      URI node = nodes.get((first + tried) % nodes.size());
+      HttpResponse<byte[]> response = exchange(request.uri(node.resolve(path)).build(), node);
       if (response != null) {
         return bodyOf(response, node);
       }
@@ -132,14 +131,15 @@ public final class ApiClient {
   }
 
   /** Null if there was no connection. */
-  private @Nullable HttpResponse<byte[]> exchange(HttpRequest request) throws IOException {
+  private @Nullable HttpResponse<byte[]> exchange(HttpRequest request, URI node)
+      throws IOException {
     try {
       return http.send(request, HttpResponse.BodyHandlers.ofByteArray());
     } catch (ConnectException | HttpConnectTimeoutException e) {
-      moveOn();
+      moveOn(node);
       return null;
     } catch (IOException e) {
-      moveOn();
+      moveOn(node);
       throw explain(e, request);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -183,12 +183,12 @@ public final class ApiClient {
     }
     var refusal = new ApiException(status, body.path("detail").asText());
     if (refusal.isTransient()) {
-      moveOn();
+      moveOn(node);
     }
     throw refusal;
   }
 
-  private void moveOn() {
-    current = (current + 1) % nodes.size();
+  private void moveOn(URI failed) {
+    current.set((nodes.indexOf(failed) + 1) % nodes.size());
   }
 }
