@@ -39,7 +39,7 @@ class ArchitectureTest {
       """
       command
       node node.net node.memory
-      kafka kafka.admin kafka.fetch kafka.groups kafka.produce kafka.routing kafka.security
+      kafka kafka.audit kafka.admin kafka.fetch kafka.groups kafka.produce kafka.routing kafka.security
         kafka.network kafka.budget
       http http.groups http.routes http.network
       metrics
@@ -52,7 +52,7 @@ class ArchitectureTest {
       """
       core
       group group.state
-      cluster.member cluster.recovery cluster.controller cluster.gossip cluster.placement
+      cluster.member cluster.recovery cluster.controller cluster.audit cluster.gossip cluster.placement
         cluster cluster.metadata
       record
       partition.host partition.fetch partition.leadership partition.produce

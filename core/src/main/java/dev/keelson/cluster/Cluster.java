@@ -62,9 +62,12 @@ public interface Cluster {
 
   /**
    * Has the controller carry out a command, at most once however often it must be resent. {@code
-   * done} is called once, later, within half a minute.
+   * done} is called once, later, within half a minute. What it changes is recorded in the audit log
+   * under the name of {@code actor}.
    */
-  void submit(Command command, Consumer<CommandResult> done);
+  void submit(Actor actor, Command command, Consumer<CommandResult> done);
+
+  AuditLog audit();
 
   /** For partitions that have lost their majority, the controller's included. */
   Recoveries recoveries();

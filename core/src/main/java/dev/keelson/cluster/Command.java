@@ -82,6 +82,9 @@ public sealed interface Command {
 
   record DeleteValue(String key) implements Command {}
 
+  /** Adds to the audit log what a node has seen. Submitted only by {@link AuditLog}. */
+  record Report(List<AuditRecord> records) implements Command {}
+
   /**
    * Begins to raise the feature level, or with the present level calls off a raise that is under
    * way. {@link Metadata#featureLevel} shows the progress.

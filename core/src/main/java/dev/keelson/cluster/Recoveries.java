@@ -36,5 +36,5 @@ public interface Recoveries {
   void plan(Scope scope, Consumer<Outcome> done);
 
   /** Makes the plan again, and carries it out if it still has this id. */
-  void carryOut(Scope scope, String planId, Consumer<Outcome> done);
+  void carryOut(Actor actor, Scope scope, String planId, Consumer<Outcome> done);
 }

@@ -1,5 +1,6 @@
 package dev.keelson.group;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command.CreateTopics;
 import dev.keelson.cluster.Command.NewTopic;
@@ -116,6 +117,7 @@ public final class Groups {
       var settings = new TopicSettings(-1, -1, Partitions.MAX_BATCH_BYTES, true);
       var topic = new NewTopic(TOPIC, PARTITIONS, NewTopic.DEFAULT_REPLICAS, settings);
       cluster.submit(
+          Actor.KEELSON,
           new CreateTopics(List.of(topic)),
           _ -> {
             List<Runnable> waiting = List.copyOf(awaitingTopic);

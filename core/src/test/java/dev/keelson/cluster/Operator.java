@@ -18,6 +18,8 @@ import java.util.Objects;
 
 /** Someone who recovers a simulated cluster, and sees whether that has worked. */
 public record Operator(Simulation cluster) {
+  public static final Actor ACTOR = new Actor("operator", "10.0.0.1", "http", 1);
+
   public Outcome tryToPlan(SimNode via, Scope scope) {
     var outcomes = new ArrayList<Outcome>();
     via.<Outcome>request(
@@ -40,7 +42,7 @@ public record Operator(Simulation cluster) {
   public List<Outcome> begin(SimNode via, Scope scope, RecoveryPlan plan) {
     var outcomes = new ArrayList<Outcome>();
     via.<Outcome>request(
-        (core, reply) -> core.cluster().recoveries().carryOut(scope, plan.id(), reply),
+        (core, reply) -> core.cluster().recoveries().carryOut(ACTOR, scope, plan.id(), reply),
         new Recoveries.Interrupted(),
         outcomes::add);
     return outcomes;

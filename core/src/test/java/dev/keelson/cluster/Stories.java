@@ -28,7 +28,7 @@ public final class Stories {
   public static List<CommandResult> submitAndCarryOn(SimNode via, Command command) {
     var results = new ArrayList<CommandResult>();
     via.<CommandResult>request(
-        (core, reply) -> core.cluster().submit(command, reply),
+        (core, reply) -> core.cluster().submit(Actor.KEELSON, command, reply),
         new CommandResult.Unknown(),
         results::add);
     return results;

@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
@@ -123,8 +124,12 @@ final class PeerRig {
         core.partitions().publish(partitionId, core.peers().self(), batch(), _ -> {});
         core.partitions().read(partitionId, 0, 1000, millis(50), _ -> {});
       }
-      core.cluster().submit(new Command.PutValue("key", ByteBuffer.allocate(2), false), _ -> {});
-      core.cluster().submit(new Command.CreateTopics(List.of(NewTopic.named("more"))), _ -> {});
+      core.cluster()
+          .submit(
+              Actor.KEELSON, new Command.PutValue("key", ByteBuffer.allocate(2), false), _ -> {});
+      core.cluster()
+          .submit(
+              Actor.KEELSON, new Command.CreateTopics(List.of(NewTopic.named("more"))), _ -> {});
       call(new JoinGroupRequestData().setProtocolType("consumer").setSessionTimeoutMs(10_000));
       call(new HeartbeatRequestData());
       call(new OffsetCommitRequestData());
@@ -155,7 +160,8 @@ final class PeerRig {
     var cluster = first.core.cluster();
     await(() -> cluster.isReady() && cluster.metadata().nodes().size() == 2);
     var topic = new NewTopic("scans", 2, 2, TopicSettings.DEFAULT);
-    first.loop.execute(() -> cluster.submit(new Command.CreateTopics(List.of(topic)), _ -> {}));
+    first.loop.execute(
+        () -> cluster.submit(Actor.KEELSON, new Command.CreateTopics(List.of(topic)), _ -> {}));
     first.loop.execute(() -> first.groups.prepare(() -> {}));
     runFor(millis(150));
     partitionIds = requireNonNull(cluster.metadata().topic("scans")).partitionIds();

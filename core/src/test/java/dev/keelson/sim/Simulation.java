@@ -4,6 +4,7 @@ import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
@@ -321,7 +322,7 @@ public final class Simulation {
   public CommandResult submit(SimNode via, Command command) {
     var results = new ArrayList<CommandResult>();
     via.<CommandResult>request(
-        (core, reply) -> core.cluster().submit(command, reply),
+        (core, reply) -> core.cluster().submit(Actor.KEELSON, command, reply),
         new CommandResult.Unknown(),
         results::add);
     await("an answer from the controller", () -> !results.isEmpty());

@@ -12,6 +12,7 @@ import dev.keelson.http.network.HttpConnection;
 import dev.keelson.http.network.HttpWorkers;
 import dev.keelson.http.network.Route;
 import dev.keelson.http.network.Router;
+import dev.keelson.http.routes.AuditRoutes;
 import dev.keelson.http.routes.CommandSubmitter;
 import dev.keelson.http.routes.FaultRoutes;
 import dev.keelson.http.routes.FileRoutes;
@@ -114,6 +115,7 @@ public final class HttpListener {
         new GroupRoutes(loop, cluster, node.partitions(), node.groups(), collector, scanner)
             .routes());
     routes.addAll(new NodeRoutes(new CommandSubmitter(cluster), collector).routes());
+    routes.addAll(new AuditRoutes(cluster.audit()).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, collector).routes());
     routes.addAll(new FaultRoutes(node.peers(), cluster, faults).routes());
@@ -121,6 +123,7 @@ public final class HttpListener {
     shared =
         new HttpConnection.Shared(
             loop,
+            cluster,
             new Router(routes),
             new HttpWorkers(background, onLoop),
             new AdmissionQueue(loop, node.partitions()::isCongested),

@@ -9,6 +9,7 @@ import dev.keelson.kafka.admin.DescribeClusterApi;
 import dev.keelson.kafka.admin.DescribeConfigsApi;
 import dev.keelson.kafka.admin.IncrementalAlterConfigsApi;
 import dev.keelson.kafka.admin.MetadataApi;
+import dev.keelson.kafka.audit.AuditedApi;
 import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.kafka.budget.RequestHeap;
 import dev.keelson.kafka.budget.RequestThrottle;
@@ -114,7 +115,7 @@ public final class KafkaListener implements ApiRegistry {
             account.lastingShare(limitBytes + limitBytes / 4)));
     register(new ListOffsetsApi(loop, routing, validator));
     register(new OffsetForLeaderEpochApi(routing));
-    register(new DeleteRecordsApi(routing));
+    register(new DeleteRecordsApi(cluster, routing));
     register(
         new MetadataApi(
             cluster, routing, metadataWaiters, new SlowResponses(loop, background, onLoop)));
@@ -129,7 +130,7 @@ public final class KafkaListener implements ApiRegistry {
 
   @Override
   public void register(Api<?> api) {
-    dispatcher.register(api);
+    dispatcher.register(AuditedApi.of(api, cluster));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.security;
 
+import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,12 @@ public final class Accounts {
     Account account = account(user);
     if (account == null || isAdministrator(user)) {
       return account != null;
+    }
+    // A rule for every stream must not open the audit log.
+    if (operation == AclOperation.READ
+        && type == ResourceType.TOPIC
+        && name.equals(AuditLog.TOPIC)) {
+      return allows(user, AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     }
     Rules.Ruling ruling = account.own().on(operation, type, name);
     return ruling.and(account.everyones().on(operation, type, name)) == Rules.Ruling.ALLOW;

@@ -1,5 +1,6 @@
 package dev.keelson.security;
 
+import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.Metadata;
 import java.nio.ByteBuffer;
@@ -81,6 +82,42 @@ public final class StoredAccounts {
       return "The cluster's name is " + Resource.CLUSTER_NAME + ".";
     }
     return null;
+  }
+
+  /** Words an audit record of a change to one of these values. Any other is returned as it is. */
+  public static AuditRecord explain(AuditRecord record) {
+    boolean isPut = record.action().equals(Command.PutValue.class.getSimpleName());
+    if (!isPut && !record.action().equals(Command.DeleteValue.class.getSimpleName())) {
+      return record;
+    }
+    AuditRecord.Item item = record.items().getFirst();
+    String key = item.target();
+    String action;
+    if (key.startsWith(USERS)) {
+      int slash = key.lastIndexOf('/');
+      var mechanism =
+          org.apache.kafka.clients.admin.ScramMechanism.fromType(
+              Byte.parseByte(key.substring(slash + 1)));
+      action = isPut ? "SetPassword" : "DeletePassword";
+      item =
+          new AuditRecord.Item(
+              key.substring(USERS.length(), slash), mechanism.mechanismName(), item.result());
+    } else if (key.startsWith(RULES)) {
+      AclBinding rule = rule(key);
+      String details =
+          "%s %s on %s %s%s"
+              .formatted(
+                  rule.entry().permissionType(),
+                  rule.entry().operation(),
+                  rule.pattern().resourceType(),
+                  rule.pattern().name(),
+                  rule.pattern().patternType() == PatternType.PREFIXED ? "*" : "");
+      action = isPut ? "AddRule" : "DeleteRule";
+      item = new AuditRecord.Item(userOf(rule), details, item.result());
+    } else {
+      return record;
+    }
+    return new AuditRecord(record.id(), record.timeMillis(), record.actor(), action, List.of(item));
   }
 
   static List<Credential> credentials(Metadata metadata, String user) {

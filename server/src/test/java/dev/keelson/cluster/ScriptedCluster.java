@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Three nodes as node 1 sees them, where the test says what happens. Commands are only noted. */
 public final class ScriptedCluster implements Cluster {
   public final List<Command> commands = new ArrayList<>();
+  public final List<AuditRecord> reported = new ArrayList<>();
   public final Set<Integer> down = new HashSet<>();
   public boolean ready = true;
   public boolean checked = true;
@@ -132,13 +133,40 @@ public final class ScriptedCluster implements Cluster {
   }
 
   @Override
-  public void submit(Command command, Consumer<CommandResult> done) {
+  public void submit(Actor actor, Command command, Consumer<CommandResult> done) {
     commands.add(command);
     loop.schedule(
         0,
         () ->
             done.accept(
                 new CommandResult.Decided(Collections.nCopies(command.items(), Verdict.DONE))));
+  }
+
+  @Override
+  public AuditLog audit() {
+    return new AuditLog() {
+      @Override
+      public void report(Actor actor, String action, List<AuditRecord.Item> items) {
+        reported.add(new AuditRecord(0, 0, actor, action, items));
+      }
+
+      @Override
+      public void reportFirst(
+          Actor actor, String action, List<AuditRecord.Item> items, Runnable change) {
+        report(actor, action, items);
+        change.run();
+      }
+
+      @Override
+      public List<AuditRecord> newest(int limit) {
+        return List.of();
+      }
+
+      @Override
+      public void readAfter(long id, int limit, Consumer<@Nullable List<AuditRecord>> done) {
+        done.accept(List.of());
+      }
+    };
   }
 
   @Override

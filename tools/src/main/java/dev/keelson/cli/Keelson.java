@@ -32,6 +32,7 @@ import picocli.CommandLine.Command;
       FaultCommand.class,
       SecureCommand.class,
       UserCommand.class,
+      AuditCommand.class,
       VersionCommand.class,
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,

@@ -1,5 +1,9 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.audit.AuditArchiver;
+import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;
@@ -10,6 +14,7 @@ import dev.keelson.loop.CoalescedTask;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.Partitions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -45,12 +50,14 @@ public final class Controller {
   private final Placer placer;
   private final ReplicaMover mover;
   private final CoalescedTask step;
+  private final AuditArchiver archiver;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private boolean busy;
 
   public Controller(
       Loop loop,
       LeaderHandle leadership,
+      Partitions partitions,
       MetadataCache cache,
       NodeHealth health,
       IdClaims idClaims,
@@ -64,6 +71,7 @@ public final class Controller {
     placer = new Placer(health::canTakeReplicas);
     mover = new ReplicaMover(loop, health, placer, rebuildAfterNanos);
     step = new CoalescedTask(loop, DELTA_GAP_NANOS, this::step);
+    archiver = new AuditArchiver(loop, partitions, step::ask);
     leadership.watch(step::ask);
     step.ask();
   }
@@ -109,8 +117,10 @@ public final class Controller {
 
   private void decide() {
     var delta = new MetadataDelta(cache.metadata(), log.nextVersion());
-    var logic = new ControllerLogic(delta, placer, health::isUp, loop.random());
+    var audit = new AuditRecorder(delta, loop.wallMillis());
+    var logic = new ControllerLogic(delta, placer, health::isUp, loop.random(), audit);
     logic.begin();
+    archiver.contribute(delta, audit, topic -> logic.create(topic, false));
     var answers = new ArrayList<Answer>();
     while (!waiting.isEmpty() && !delta.isLarge()) {
       Waiting next = waiting.remove();
@@ -118,6 +128,8 @@ public final class Controller {
           && next.request() instanceof ControllerRequest.Register(var nodes)
           && nodes.stream().anyMatch(node -> IdClaims.isTakeover(node, delta))) {
         idClaims.check(nodes, delta, verdicts -> registerChecked(nodes, verdicts, next.reply()));
+      } else if (archiver.isBehind() && addsAuditRecords(next.request())) {
+        next.reply().accept(new ControllerReply.NotNow());
       } else {
         answers.add(new Answer(logic.decide(next.request()), next.reply()));
       }
@@ -132,6 +144,11 @@ public final class Controller {
     } else {
       busy = false;
     }
+  }
+
+  private static boolean addsAuditRecords(ControllerRequest request) {
+    return request instanceof ControllerRequest.Submit submit
+        && (!submit.actor().equals(Actor.KEELSON) || submit.command() instanceof Command.Report);
   }
 
   private void registerChecked(

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
@@ -61,10 +62,11 @@ public final class ControllerClient {
         });
   }
 
-  public void submit(Command command, Consumer<CommandResult> done) {
+  public void submit(Actor actor, Command command, Consumer<CommandResult> done) {
     long id = loop.random().nextLong();
     long sinceVersion = cache.version();
-    start(repeated -> new ControllerRequest.Submit(id, sinceVersion, repeated, command), done);
+    start(
+        repeated -> new ControllerRequest.Submit(id, sinceVersion, repeated, command, actor), done);
   }
 
   /** For requests that do no harm if they are carried out twice. */

@@ -3,9 +3,11 @@ package dev.keelson.cluster.controller;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Change.Receipt;
 import dev.keelson.cluster.metadata.Metadata;
@@ -49,10 +51,17 @@ final class ControllerLogic {
   private final FeatureLevelRules featureLevels;
   private final IntPredicate isUp;
   private final RandomGenerator random;
+  private final AuditRecorder audit;
   private int nodesInService = UNCOUNTED;
   private int widestCreated;
 
-  ControllerLogic(MetadataDelta delta, Placer placer, IntPredicate isUp, RandomGenerator random) {
+  ControllerLogic(
+      MetadataDelta delta,
+      Placer placer,
+      IntPredicate isUp,
+      RandomGenerator random,
+      AuditRecorder audit) {
+    this.audit = audit;
     this.isUp = isUp;
     this.delta = delta;
     this.placer = placer;
@@ -100,6 +109,9 @@ final class ControllerLogic {
     }
     int changesBefore = delta.changes().size();
     List<Verdict> verdicts = carryOut(submit.command());
+    if (delta.changes().size() > changesBefore) {
+      audit.carriedOut(submit.actor(), submit.command(), verdicts);
+    }
     // A refusal needs a receipt only if an earlier attempt may still arrive. That attempt could
     // otherwise succeed after the client was told that the command had failed.
     if (delta.changes().size() > changesBefore || submit.repeated()) {
@@ -153,18 +165,24 @@ final class ControllerLogic {
       case Command.PutValue(var key, var value, boolean onlyIfAbsent) ->
           List.of(putValue(key, value, onlyIfAbsent));
       case Command.Recover(var orders) -> orders.stream().map(this::recover).toList();
+      case Command.Report(var records) -> {
+        records.forEach(audit::add);
+        yield List.of(Verdict.DONE);
+      }
       case Command.DeleteValue(String key) ->
           List.of(delta.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.NOT_FOUND);
     };
   }
 
-  private Verdict create(NewTopic topic, boolean validateOnly) {
+  Verdict create(NewTopic topic, boolean validateOnly) {
     int replicas =
         topic.replicas() == NewTopic.DEFAULT_REPLICAS
             ? Math.clamp(nodesInService(), 1, USUAL_REPLICAS)
             : topic.replicas();
     if (!Topic.isValidName(topic.name())) {
       return Verdict.INVALID_NAME;
+    } else if (topic.name().equals(AuditLog.TOPIC) && !topic.settings().internal()) {
+      return Verdict.ALREADY_EXISTS; // The name is taken, even before the topic is needed.
     } else if (delta.topic(topic.name()) != null) {
       return Verdict.ALREADY_EXISTS;
     } else if (isReserved(topic.name())) {

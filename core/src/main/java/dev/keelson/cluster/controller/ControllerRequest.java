@@ -1,5 +1,7 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.AuditRecord;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.ChangeFormat;
@@ -21,7 +23,7 @@ public sealed interface ControllerRequest {
    *     newer.
    * @param repeated whether an earlier attempt may have been carried out
    */
-  record Submit(long id, long sinceVersion, boolean repeated, Command command)
+  record Submit(long id, long sinceVersion, boolean repeated, Command command, Actor actor)
       implements ControllerRequest {}
 
   /** Answered with a verdict for each node. */
@@ -59,14 +61,17 @@ public sealed interface ControllerRequest {
     PUT_VALUE,
     DELETE_VALUE,
     RECOVER,
-    SET_FEATURE_LEVEL
+    SET_FEATURE_LEVEL,
+    REPORT
   }
 
   default ByteBuffer encode() {
     var out = new Encoder();
     switch (this) {
-      case Submit(long id, long sinceVersion, boolean repeated, Command command) ->
-          write(out.constant(Kind.SUBMIT).bits(id).number(sinceVersion).flag(repeated), command);
+      case Submit(long id, long sinceVersion, boolean repeated, Command command, Actor actor) -> {
+        write(out.constant(Kind.SUBMIT).bits(id).number(sinceVersion).flag(repeated), command);
+        actor.write(out);
+      }
       case Register(var nodes) ->
           out.constant(Kind.REGISTER).list(nodes, node -> ChangeFormat.write(out, node));
       case Settled(var moves) ->
@@ -84,7 +89,8 @@ public sealed interface ControllerRequest {
     var in = new Decoder(bytes);
     ControllerRequest request =
         switch (in.constant(Kind.values())) {
-          case SUBMIT -> new Submit(in.bits(), in.number(), in.flag(), readCommand(in));
+          case SUBMIT ->
+              new Submit(in.bits(), in.number(), in.flag(), readCommand(in), Actor.read(in));
           case REGISTER -> new Register(in.list(() -> ChangeFormat.readNode(in)));
           case SETTLED ->
               new Settled(in.list(() -> in.end(new SettledMove(in.number(), in.number()))));
@@ -119,6 +125,8 @@ public sealed interface ControllerRequest {
           out.constant(CommandKind.RECOVER).list(orders, order -> order.write(out));
       case Command.SetFeatureLevel(int level) ->
           out.constant(CommandKind.SET_FEATURE_LEVEL).number(level);
+      case Command.Report(var records) ->
+          out.constant(CommandKind.REPORT).list(records, record -> record.write(out));
       case Command.DeleteValue(var key) -> out.constant(CommandKind.DELETE_VALUE).text(key);
     }
     out.end();
@@ -146,6 +154,7 @@ public sealed interface ControllerRequest {
           case PUT_VALUE -> new Command.PutValue(in.text(), in.bytes(), in.flag());
           case RECOVER -> new Command.Recover(in.list(() -> RecoveryOrder.read(in)));
           case SET_FEATURE_LEVEL -> new Command.SetFeatureLevel(in.integer());
+          case REPORT -> new Command.Report(in.list(() -> AuditRecord.read(in)));
           case DELETE_VALUE -> new Command.DeleteValue(in.text());
         };
     return in.end(command);

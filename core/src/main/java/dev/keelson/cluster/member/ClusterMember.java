@@ -1,10 +1,13 @@
 package dev.keelson.cluster.member;
 
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.ClusterSettings;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Recoveries;
+import dev.keelson.cluster.audit.NodeAuditLog;
 import dev.keelson.cluster.controller.Controller;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerReply;
@@ -61,6 +64,7 @@ public final class ClusterMember implements Cluster {
 
   private final Loop loop;
   private final Peers peers;
+  private final Partitions partitions;
   private final ReplicaManager replicaManager;
   private final ClusterSettings settings;
   private final MetadataCache cache = new MetadataCache();
@@ -70,6 +74,7 @@ public final class ClusterMember implements Cluster {
   private final ControllerClient client;
   private final Registration registration;
   private final Recoveries recoveries;
+  private final AuditLog audit;
   private @Nullable Controller controller;
   private List<Integer> down = List.of();
   private boolean caughtUp;
@@ -86,6 +91,7 @@ public final class ClusterMember implements Cluster {
       ClusterSettings settings) {
     this.loop = loop;
     this.peers = peers;
+    this.partitions = partitions;
     this.replicaManager = replicaManager;
     this.settings = settings;
     relink = new CoalescedTask(loop, RELINK_GAP_NANOS, this::chooseNeighbours);
@@ -109,6 +115,7 @@ public final class ClusterMember implements Cluster {
     var controllerRecovery = new ControllerRecovery(loop, cache, replicaManager.recovery());
     recoveries =
         new RecoveryCoordinator(peers, this, replicaManager.recovery(), controllerRecovery);
+    audit = new NodeAuditLog(loop, this, partitions);
     partitions.onLeadership(this::leadershipBegan);
     peers
         .rpc()
@@ -178,14 +185,22 @@ public final class ClusterMember implements Cluster {
   }
 
   @Override
-  public void submit(Command command, Consumer<CommandResult> done) {
+  public void submit(Actor actor, Command command, Consumer<CommandResult> done) {
     if (command.items() > Command.MAX_ITEMS) {
       var refusal =
           new CommandResult.Decided(Collections.nCopies(command.items(), Verdict.TOO_LARGE));
       loop.schedule(0, () -> done.accept(refusal));
     } else {
-      loop.runOrFail(() -> CommandSplitter.submit(command, client::submit, done));
+      loop.runOrFail(
+          () ->
+              CommandSplitter.submit(
+                  command, (part, then) -> client.submit(actor, part, then), done));
     }
+  }
+
+  @Override
+  public AuditLog audit() {
+    return audit;
   }
 
   @Override
@@ -271,7 +286,13 @@ public final class ClusterMember implements Cluster {
       var idClaims = new IdClaims(peers.duplicateIds(), gossip.health());
       controller =
           new Controller(
-              loop, leadership, cache, gossip.health(), idClaims, settings.rebuildAfterNanos());
+              loop,
+              leadership,
+              partitions,
+              cache,
+              gossip.health(),
+              idClaims,
+              settings.rebuildAfterNanos());
     }
   }
 

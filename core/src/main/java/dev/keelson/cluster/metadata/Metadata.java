@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -177,6 +178,14 @@ public final class Metadata {
       found.put(entry.getKey(), entry.getValue().asReadOnlyBuffer());
     }
     return found;
+  }
+
+  /**
+   * A view of the values whose keys lie strictly between two others. It copies nothing, so the
+   * buffers must be duplicated before they are read.
+   */
+  public NavigableMap<String, ByteBuffer> valuesBetween(String low, String high) {
+    return Collections.unmodifiableNavigableMap(values.subMap(low, false, high, false));
   }
 
   public @Nullable Node removedNode(int id) {

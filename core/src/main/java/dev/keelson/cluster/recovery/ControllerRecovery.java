@@ -2,13 +2,18 @@ package dev.keelson.cluster.recovery;
 
 import static dev.keelson.cluster.Cluster.CONTROLLER_PARTITION;
 
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.controller.ControllerLog;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
+import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.MetadataUpdate;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.RecoveryOrder;
+import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaRecovery;
 import java.nio.ByteBuffer;
@@ -41,7 +46,7 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
    * stays there while the log is read. A change shows that a controller or another recovery is at
    * work.
    */
-  void carryOut(long plannedVersion, RecoveryOrder order, Consumer<Boolean> done) {
+  void carryOut(Actor actor, long plannedVersion, RecoveryOrder order, Consumer<Boolean> done) {
     if (cache.version() != plannedVersion
         || cache.metadata().placement(CONTROLLER_PARTITION) == null) {
       done.accept(false);
@@ -55,7 +60,7 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
         () -> {
           boolean unchanged = cache.version() == plannedVersion;
           if (unchanged) {
-            cache.replace(recovered(newest.metadata(), order));
+            cache.replace(audited(recovered(newest.metadata(), order), actor, order));
             LOG.warn(
                 "Recovered the controller from version {} of the metadata, as version {}",
                 newest.version(),
@@ -78,6 +83,15 @@ public record ControllerRecovery(Loop loop, MetadataCache cache, ReplicaRecovery
           long nextOffset = next;
           loop.schedule(0, batches.isEmpty() ? done : () -> readFrom(nextOffset, into, done));
         });
+  }
+
+  /** The version that recovers the controller also says who asked for that. */
+  private Metadata audited(Metadata metadata, Actor actor, RecoveryOrder order) {
+    var delta = new MetadataDelta(metadata, metadata.version());
+    new AuditRecorder(delta, loop.wallMillis())
+        .carriedOut(actor, new Command.Recover(List.of(order)), List.of(Verdict.DONE));
+    metadata.apply(metadata.version(), delta.changes());
+    return metadata;
   }
 
   private Metadata recovered(Metadata newest, RecoveryOrder order) {

@@ -1,5 +1,6 @@
 package dev.keelson.cluster.recovery;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
@@ -50,7 +51,7 @@ public final class RecoveryCoordinator implements Recoveries {
 
   private record ListLogs() implements PeerRequest {}
 
-  private record RecoverController(long plannedVersion, RecoveryOrder order)
+  private record RecoverController(long plannedVersion, RecoveryOrder order, Actor actor)
       implements PeerRequest {}
 
   private final Peers peers;
@@ -84,7 +85,7 @@ public final class RecoveryCoordinator implements Recoveries {
   }
 
   @Override
-  public void carryOut(Scope scope, String planId, Consumer<Outcome> done) {
+  public void carryOut(Actor actor, Scope scope, String planId, Consumer<Outcome> done) {
     plan(
         scope,
         done,
@@ -100,6 +101,7 @@ public final class RecoveryCoordinator implements Recoveries {
                 planId,
                 planned.plan().unreachable());
             carryOut(
+                actor,
                 planned,
                 finished -> done.accept(finished ? new Done(planned.plan()) : new Interrupted()));
           }
@@ -159,14 +161,15 @@ public final class RecoveryCoordinator implements Recoveries {
     }
   }
 
-  private void carryOut(Planned planned, Consumer<Boolean> done) {
+  private void carryOut(Actor actor, Planned planned, Consumer<Boolean> done) {
     List<RecoveryOrder> orders = planned.orders();
     if (orders.getFirst().partitionId() != Cluster.CONTROLLER_PARTITION) {
-      submit(orders, done);
+      submit(actor, orders, done);
       return;
     }
     Encoder request = request(Kind.RECOVER_CONTROLLER).number(cluster.metadata().version());
     orders.getFirst().write(request);
+    actor.write(request);
     call(
         planned.plan().partitions().getFirst().survivor(),
         request,
@@ -177,23 +180,24 @@ public final class RecoveryCoordinator implements Recoveries {
         recovered -> {
           if (Boolean.TRUE.equals(recovered)) {
             // Even with no further orders, the answer shows that the new controller works.
-            submit(orders.subList(1, orders.size()), done);
+            submit(actor, orders.subList(1, orders.size()), done);
           } else {
             done.accept(false);
           }
         });
   }
 
-  private void submit(List<RecoveryOrder> orders, Consumer<Boolean> done) {
+  private void submit(Actor actor, List<RecoveryOrder> orders, Consumer<Boolean> done) {
     int count = Math.min(orders.size(), ORDERS_PER_COMMAND);
     cluster.submit(
+        actor,
         new Command.Recover(orders.subList(0, count)),
         result -> {
           boolean allDone =
               result instanceof CommandResult.Decided(var verdicts)
                   && verdicts.stream().allMatch(Verdict.DONE::equals);
           if (allDone && count < orders.size()) {
-            submit(orders.subList(count, orders.size()), done);
+            submit(actor, orders.subList(count, orders.size()), done);
           } else {
             done.accept(allDone);
           }
@@ -216,7 +220,8 @@ public final class RecoveryCoordinator implements Recoveries {
     PeerRequest decoded =
         switch (in.constant(Kind.values())) {
           case LIST_LOGS -> new ListLogs();
-          case RECOVER_CONTROLLER -> new RecoverController(in.number(), RecoveryOrder.read(in));
+          case RECOVER_CONTROLLER ->
+              new RecoverController(in.number(), RecoveryOrder.read(in), Actor.read(in));
         };
     return in.end(decoded);
   }
@@ -231,8 +236,9 @@ public final class RecoveryCoordinator implements Recoveries {
                       cluster.metadata().version(),
                       replicaRecovery)
                   .encode());
-      case RecoverController(long plannedVersion, var order) ->
+      case RecoverController(long plannedVersion, var order, var actor) ->
           controllerRecovery.carryOut(
+              actor,
               plannedVersion,
               order,
               recovered -> reply.accept(new Encoder().flag(recovered).end().written()));

@@ -248,6 +248,7 @@ class ControllerLogicTest {
   }
 
   private static ControllerRequest repeat(ControllerRequest.Submit first) {
-    return new ControllerRequest.Submit(first.id(), first.sinceVersion(), true, first.command());
+    return new ControllerRequest.Submit(
+        first.id(), first.sinceVersion(), true, first.command(), first.actor());
   }
 }

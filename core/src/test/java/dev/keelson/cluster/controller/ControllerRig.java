@@ -1,6 +1,8 @@
 package dev.keelson.cluster.controller;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
+import dev.keelson.cluster.audit.AuditRecorder;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataCache;
@@ -39,7 +41,8 @@ public final class ControllerRig {
   }
 
   public ControllerRequest.Submit firstSending(Command command) {
-    return new ControllerRequest.Submit(random.nextLong(), cache.version(), false, command);
+    return new ControllerRequest.Submit(
+        random.nextLong(), cache.version(), false, command, Actor.KEELSON);
   }
 
   public List<Verdict> submit(Command command) {
@@ -49,7 +52,8 @@ public final class ControllerRig {
   /** Decides the requests in one delta. */
   public List<ControllerReply> decide(ControllerRequest... requests) {
     var delta = new MetadataDelta(metadata(), cache.version() + 1);
-    var decider = new ControllerLogic(delta, placer, _ -> true, random);
+    var decider =
+        new ControllerLogic(delta, placer, _ -> true, random, new AuditRecorder(delta, 0));
     decider.begin();
     List<ControllerReply> replies =
         Stream.of(requests)

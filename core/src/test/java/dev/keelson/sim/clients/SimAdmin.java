@@ -3,6 +3,7 @@ package dev.keelson.sim.clients;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.sim.checks.Invariant.METADATA_AGREES;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
@@ -167,7 +168,7 @@ public final class SimAdmin {
   private void submit(SimNode via, Command command, Consumer<CommandResult> done) {
     via.trace(() -> "is asked for " + command);
     via.<CommandResult>request(
-        (core, reply) -> core.cluster().submit(command, reply),
+        (core, reply) -> core.cluster().submit(Actor.KEELSON, command, reply),
         new CommandResult.Unknown(),
         result -> {
           via.trace(() -> "answers " + command + " with " + result);

@@ -129,7 +129,12 @@ public final class GroupRoutes {
     String name = exchange.request().name();
     exchange.offLoop(
         () -> Json.read(exchange.body().bytes(), ResetRequest.class).checked(),
-        request -> read(client, new OffsetReset(loop, client, finder, name, request)::start));
+        request -> {
+          if (request.dryRun()) {
+            exchange.changesNothing();
+          }
+          read(client, new OffsetReset(loop, client, finder, name, request)::start);
+        });
   }
 
   private static void readExisting(GroupClient client, Consumer<Answers> done) {

@@ -2,7 +2,9 @@ package dev.keelson.http.network;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keelson.cluster.Actor;
 import io.netty.buffer.ByteBuf;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class Exchange {
   private final Route route;
   private final HttpAuthorizer.Admitted admitted;
   private final Body body;
+  private final @Nullable RequestAudit audit;
   private @Nullable HttpConnection connection;
   private @Nullable Request request;
   private Runnable onAnswer = () -> {};
@@ -34,7 +37,9 @@ public final class Exchange {
       HttpWorkers workers,
       Request request,
       HttpAuthorizer.Admitted admitted,
-      Body body) {
+      Body body,
+      @Nullable RequestAudit audit) {
+    this.audit = audit;
     this.connection = connection;
     this.workers = workers;
     this.request = request;
@@ -89,7 +94,30 @@ public final class Exchange {
     }
   }
 
+  /**
+   * Who is asking for a change. The caller passes this on to the controller or the audit log, so
+   * from now on only a failure of the request is left to be reported.
+   */
+  public Actor actor() {
+    Objects.requireNonNull(audit, "this route is not audited").skipSuccess();
+    return audit.actor(user());
+  }
+
+  /** Says that the request only tries a change out, so that its success is not audited. */
+  public void changesNothing() {
+    if (audit != null) {
+      audit.skipSuccess();
+    }
+  }
+
   public void reply(Response response) {
+    answer(response, null);
+  }
+
+  private void answer(Response response, @Nullable Problem problem) {
+    if (audit != null && !answered) {
+      audit.answered(user(), response.message().status(), problem);
+    }
     if (end() && connection != null) {
       connection.reply(response);
     }
@@ -169,7 +197,7 @@ public final class Exchange {
               Problem.Kind.INTERNAL, "This is a bug; see the node's log. The outcome is unknown.");
     }
     if (!streaming) {
-      reply(problem.response());
+      answer(problem.response(), problem);
     } else if (end() && connection != null) {
       String event = "event: problem\ndata: " + new String(problem.json(), UTF_8) + "\n\n";
       connection.endEvents(event.getBytes(UTF_8));

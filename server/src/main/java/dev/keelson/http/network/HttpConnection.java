@@ -1,5 +1,6 @@
 package dev.keelson.http.network;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import io.netty.buffer.ByteBuf;
@@ -42,6 +43,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** What all connections of a node have in common. */
   public record Shared(
       Loop loop,
+      Cluster cluster,
       Router router,
       HttpWorkers workers,
       AdmissionQueue congestion,
@@ -237,14 +239,20 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   void admit(
       Request request, Consumer<HttpAuthorizer.Admitted> admitted, Consumer<Problem> refused) {
     Permission needed = request.needed();
+    var audit = RequestAudit.of(shared.cluster(), request, channel);
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
     Consumer<HttpAuthorizer.Decision> decided =
         decision -> {
           switch (decision) {
             case HttpAuthorizer.Admitted user -> admitted.accept(user);
             case HttpAuthorizer.Unidentified() -> refused.accept(Problem.unidentified());
-            case HttpAuthorizer.Forbidden(String user) ->
-                refused.accept(Problem.forbidden(user, needed));
+            case HttpAuthorizer.Forbidden(String user) -> {
+              Problem problem = Problem.forbidden(user, needed);
+              if (audit != null) {
+                audit.denied(user, problem);
+              }
+              refused.accept(problem);
+            }
             case HttpAuthorizer.Busy() -> refused.accept(Problem.cannotSignIn());
           }
         };
@@ -275,7 +283,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       bodyUnread = false;
       body.end();
       enter(new Busy(), NO_DEADLINE);
-      var begun = new Exchange(this, shared.workers(), awaited.request(), awaited.user(), body);
+      var audit = RequestAudit.of(shared.cluster(), awaited.request(), channel);
+      var begun =
+          new Exchange(this, shared.workers(), awaited.request(), awaited.user(), body, audit);
       exchange = begun;
       begun.attempt(() -> awaited.request().route().handler().accept(begun));
     }

@@ -12,7 +12,10 @@ import java.util.function.Consumer;
 /** Submits a request's command to the controller, and turns a failure into an HTTP problem. */
 public record CommandSubmitter(Cluster cluster) {
   void submit(Exchange exchange, Command command, Consumer<Verdict> decided) {
-    cluster.submit(command, result -> exchange.attempt(() -> decided.accept(verdictOf(result))));
+    cluster.submit(
+        exchange.actor(),
+        command,
+        result -> exchange.attempt(() -> decided.accept(verdictOf(result))));
   }
 
   /** Submits the command, and answers 204 once it has been carried out. */

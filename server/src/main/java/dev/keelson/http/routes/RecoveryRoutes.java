@@ -34,7 +34,11 @@ public record RecoveryRoutes(Cluster cluster) {
     }
     cluster
         .recoveries()
-        .carryOut(scopeOf(exchange.request()), plan, outcome -> answer(exchange, outcome));
+        .carryOut(
+            exchange.actor(),
+            scopeOf(exchange.request()),
+            plan,
+            outcome -> answer(exchange, outcome));
   }
 
   private Recoveries.Scope scopeOf(Request request) {

@@ -58,6 +58,7 @@ public final class CreatePartitionsApi implements Api<CreatePartitionsRequestDat
       if (refusal == null && topic != null && !request.validateOnly()) {
         commands.begin();
         cluster.submit(
+            call.actor(),
             new Command.AddPartitions(topic.id(), asked.count()),
             result -> {
               fill(answer, TopicRefusals.onItem(result, 0));

@@ -74,6 +74,7 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
     }
     call.holdLaterRequests();
     cluster.submit(
+        call.actor(),
         new Command.CreateTopics(topics, request.validateOnly()),
         result -> {
           for (int item = 0; item < answers.size(); item++) {

@@ -1,5 +1,7 @@
 package dev.keelson.kafka.admin;
 
+import dev.keelson.cluster.AuditRecord;
+import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
@@ -9,6 +11,8 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
@@ -17,13 +21,21 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTo
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the start of partitions forward. */
 public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
+  private static final int TOPICS_PER_AUDIT_RECORD = 50;
+
+  /** More than an audit record has room for. */
+  private static final int MAX_AUDITED_PARTITIONS = 300;
+
+  private final Cluster cluster;
   private final Routing routing;
 
-  public DeleteRecordsApi(Routing routing) {
+  public DeleteRecordsApi(Cluster cluster, Routing routing) {
+    this.cluster = cluster;
     this.routing = routing;
   }
 
@@ -35,6 +47,34 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
   @Override
   public void handle(Call call, DeleteRecordsRequestData request) {
     call.holdLaterRequests();
+    // No command is involved, so the audit record is made first: this node may not outlive the
+    // trim.
+    var records = new Countdown(() -> trimAll(call, request));
+    request.topics().stream()
+        .filter(topic -> routing.topic(topic.name()) != null)
+        .filter(topic -> call.may(AclOperation.DELETE, ResourceType.TOPIC, topic.name()))
+        .map(DeleteRecordsApi::describe)
+        .gather(Gatherers.windowFixed(TOPICS_PER_AUDIT_RECORD))
+        .forEach(
+            items -> {
+              records.begin();
+              cluster
+                  .audit()
+                  .reportFirst(call.actor(), signature().key().name, items, records::end);
+            });
+    records.seal();
+  }
+
+  private static AuditRecord.Item describe(DeleteRecordsRequestData.DeleteRecordsTopic topic) {
+    String offsets =
+        topic.partitions().stream()
+            .limit(MAX_AUDITED_PARTITIONS)
+            .map(partition -> partition.partitionIndex() + ":" + partition.offset())
+            .collect(Collectors.joining(",", "before=[", "]"));
+    return new AuditRecord.Item(topic.name(), offsets, AuditRecord.Result.STARTED);
+  }
+
+  private void trimAll(Call call, DeleteRecordsRequestData request) {
     var response = new DeleteRecordsResponseData();
     var parts = new Countdown(() -> call.reply(response));
     for (var topic : request.topics()) {

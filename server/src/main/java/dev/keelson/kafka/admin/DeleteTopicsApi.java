@@ -86,6 +86,7 @@ public final class DeleteTopicsApi implements Api<DeleteTopicsRequestData> {
       return;
     }
     cluster.submit(
+        call.actor(),
         new Command.DeleteTopics(doomed),
         result -> {
           for (int item = 0; item < answers.size(); item++) {

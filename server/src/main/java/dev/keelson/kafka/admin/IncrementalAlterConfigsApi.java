@@ -81,6 +81,7 @@ public final class IncrementalAlterConfigsApi implements Api<IncrementalAlterCon
       if (refusal == null && topic != null && !request.validateOnly()) {
         commands.begin();
         cluster.submit(
+            call.actor(),
             changes.applyTo(topic),
             result -> {
               fill(answer, TopicRefusals.onItem(result, 0));

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.cluster.Actor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -40,6 +41,26 @@ public final class Call {
   private @Nullable ByteBuf answer;
 
   private @Nullable Call next;
+
+  /** Null unless the request changes something. */
+  private @Nullable Audit audit;
+
+  /** Hears the answer to a request that changes something. */
+  public interface Auditor {
+    /** {@code isRecorded} if {@link #actor} was called. */
+    void answered(ApiMessage response, boolean isRecorded);
+  }
+
+  private static final class Audit {
+    final Actor actor;
+    final Auditor auditor;
+    boolean isRecorded;
+
+    Audit(Actor actor, Auditor auditor) {
+      this.actor = actor;
+      this.auditor = auditor;
+    }
+  }
 
   /**
    * One connection's calls, in the order of their requests. They are linked through the calls
@@ -139,6 +160,19 @@ public final class Call {
     return connection.authorizer().allows(client(), operation, type, name);
   }
 
+  public void audit(Actor actor, Auditor auditor) {
+    audit = new Audit(actor, auditor);
+  }
+
+  /**
+   * Who is asking for a change. The caller passes this on to the controller or the audit log, so
+   * from now on only the request's failures are left to be reported.
+   */
+  public Actor actor() {
+    Objects.requireNonNull(audit, "this API is not audited").isRecorded = true;
+    return audit.actor;
+  }
+
   /** Answers. The response is encoded at once, and fields that the version lacks must be unset. */
   public void reply(ApiMessage response) {
     reply(response, version());
@@ -214,6 +248,9 @@ public final class Call {
   void reply(ApiMessage response, short version) {
     if (!answered) {
       answered = true;
+      if (audit != null) {
+        audit.auditor.answered(response, audit.isRecorded);
+      }
       connection.answer(this, response, version);
     }
   }

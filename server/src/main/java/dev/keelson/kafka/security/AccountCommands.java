@@ -1,5 +1,6 @@
 package dev.keelson.kafka.security;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
@@ -18,10 +19,12 @@ final class AccountCommands {
   private record Edit(Command command, Consumer<ApiError> onFailure) {}
 
   private final Cluster cluster;
+  private final Actor actor;
   private final ArrayDeque<Edit> unsent = new ArrayDeque<>();
   private int inFlight;
 
-  AccountCommands(Cluster cluster) {
+  AccountCommands(Cluster cluster, Actor actor) {
+    this.actor = actor;
     this.cluster = cluster;
   }
 
@@ -37,6 +40,7 @@ final class AccountCommands {
       Edit edit = unsent.remove();
       inFlight++;
       cluster.submit(
+          actor,
           edit.command(),
           result -> {
             inFlight--;

@@ -44,7 +44,7 @@ record AlterUsersApi(Cluster cluster, Accounts accounts)
       plans.computeIfAbsent(upsertion.name(), user -> plan(call, user)).put(upsertion);
     }
     var response = new AlterUserScramCredentialsResponseData();
-    var commands = new AccountCommands(cluster);
+    var commands = new AccountCommands(cluster, call.actor());
     for (Plan plan : plans.values()) {
       response.results().add(plan.result);
       if (!plan.isRefused()) {

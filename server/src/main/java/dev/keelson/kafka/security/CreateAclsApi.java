@@ -29,7 +29,7 @@ record CreateAclsApi(Cluster cluster) implements Api<CreateAclsRequestData> {
   public void handle(Call call, CreateAclsRequestData request) {
     boolean allowed = call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     var response = new CreateAclsResponseData();
-    var commands = new AccountCommands(cluster);
+    var commands = new AccountCommands(cluster, call.actor());
     for (AclCreation creation : request.creations()) {
       var result = new AclCreationResult();
       response.results().add(result);

@@ -34,7 +34,7 @@ record DeleteAclsApi(Cluster cluster, Accounts accounts) implements Api<DeleteAc
   public void handle(Call call, DeleteAclsRequestData request) {
     boolean allowed = call.may(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
     var response = new DeleteAclsResponseData();
-    var commands = new AccountCommands(cluster);
+    var commands = new AccountCommands(cluster, call.actor());
     for (DeleteAclsFilter filter : request.filters()) {
       var result = new DeleteAclsFilterResult();
       response.filterResults().add(result);

@@ -467,6 +467,49 @@ paths:
       x-needs: ALTER on the cluster
       responses: *done
 
+  /v1/audit:
+    get:
+      operationId: readAuditLog
+      summary: Who changed streams, users, rules and nodes, and who tried to
+      description: >
+        With neither `from` nor `after`, the newest records, which any node has even with no controller.
+        A page may have fewer than `limit`, but is empty only at the log's end.
+      x-needs: ALTER on the cluster
+      parameters:
+        - {name: from, in: query, description: "`start`, or a time like 2027-01-05T09:30:00Z.", schema: {type: string}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: Records, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  next: {type: integer}
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: integer}
+                        time: {type: string, format: date-time}
+                        user: {type: string}
+                        address: {type: string}
+                        protocol: {enum: [kafka, http, ""]}
+                        node: {type: integer, description: The node that the client asked.}
+                        action: {type: string}
+                        items:
+                          type: array
+                          items:
+                            type: object
+                            properties:
+                              target: {type: string}
+                              details: {type: string}
+                              result: {enum: [done, started, denied, refused, unknown]}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/recovery:
     description: For partitions that have lost their majority. The controller is always included if it needs it.
     parameters:

@@ -1,0 +1,135 @@
+package dev.keelson.cluster.audit;
+
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.AuditRecord;
+import dev.keelson.cluster.AuditRecord.Result;
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.loop.CoalescedTask;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Carries this node's reports to the controller, in order, and keeps them until it has them.
+ *
+ * <p>A user needs no permission to be refused, so refusals must not be a way to fill the disks, or
+ * to crowd others out of the log. Each user has an allowance for them, and those beyond it are only
+ * counted. So is anything that finds the queue full.
+ */
+final class ReportQueue {
+  private static final int MAX_QUEUED_BYTES = 1 << 20;
+  private static final int BATCH_BYTES = 32 << 10;
+  private static final long GAP_NANOS = Nanos.millis(50);
+  private static final long PERIOD_NANOS = Nanos.seconds(60);
+
+  /** For each user and period: about a hundred ordinary refusals. */
+  private static final int ALLOWANCE_BYTES = 16 << 10;
+
+  private record Report(AuditRecord record, Runnable onSaved) {}
+
+  /** What one user has done in this period. */
+  private static final class Usage {
+    int refusalBytes;
+    long unrecorded;
+    Actor lastUnrecorded = Actor.KEELSON;
+  }
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final CoalescedTask send;
+  private final ArrayDeque<Report> queue = new ArrayDeque<>();
+
+  /** Only users who have signed in are here, so the metadata's size bounds it. */
+  private final Map<String, Usage> usageByUser = new TreeMap<>();
+
+  private int queuedBytes;
+  private boolean sending;
+
+  ReportQueue(Loop loop, Cluster cluster) {
+    this.loop = loop;
+    this.cluster = cluster;
+    send = new CoalescedTask(loop, GAP_NANOS, this::send);
+  }
+
+  /** {@code onSaved} is never run for a record that is only counted. */
+  void add(AuditRecord record, Runnable onSaved) {
+    if (usageByUser.isEmpty()) {
+      loop.schedule(PERIOD_NANOS, this::endPeriod);
+    }
+    Usage usage = usageByUser.computeIfAbsent(record.actor().user(), _ -> new Usage());
+    boolean isRefusal =
+        record.items().stream()
+            .noneMatch(item -> item.result() == Result.DONE || item.result() == Result.STARTED);
+    if ((isRefusal && usage.refusalBytes >= ALLOWANCE_BYTES) || isFull()) {
+      usage.unrecorded++;
+      usage.lastUnrecorded = record.actor();
+    } else {
+      usage.refusalBytes += isRefusal ? record.sizeBytes() : 0;
+      enqueue(record, onSaved);
+    }
+  }
+
+  private boolean isFull() {
+    return queuedBytes >= MAX_QUEUED_BYTES;
+  }
+
+  private void enqueue(AuditRecord record, Runnable onSaved) {
+    queue.add(new Report(record, onSaved));
+    queuedBytes += record.sizeBytes();
+    send.ask();
+  }
+
+  /** A count that finds the queue full is carried into the next period. */
+  private void endPeriod() {
+    for (var all = usageByUser.values().iterator(); all.hasNext(); ) {
+      Usage usage = all.next();
+      if (usage.unrecorded == 0) {
+        all.remove();
+      } else if (!isFull()) {
+        String details = usage.unrecorded + " more requests by this user were only counted";
+        var items = List.of(new AuditRecord.Item("", details, Result.UNKNOWN));
+        enqueue(
+            new AuditRecord(0, loop.wallMillis(), usage.lastUnrecorded, "CountRequests", items),
+            () -> {});
+        all.remove();
+      }
+    }
+    if (!usageByUser.isEmpty()) {
+      loop.schedule(PERIOD_NANOS, this::endPeriod);
+    }
+  }
+
+  private void send() {
+    if (sending || queue.isEmpty()) {
+      return;
+    }
+    var batch = new ArrayList<AuditRecord>();
+    int bytes = 0;
+    for (Report report : queue) {
+      if (bytes >= BATCH_BYTES) {
+        break;
+      }
+      batch.add(report.record());
+      bytes += report.record().sizeBytes();
+    }
+    sending = true;
+    cluster.submit(Actor.KEELSON, new Command.Report(batch), result -> sent(batch.size(), result));
+  }
+
+  /** A batch whose outcome is unknown is sent again: twice in the log is better than never. */
+  private void sent(int count, CommandResult result) {
+    sending = false;
+    for (int i = 0; i < count && result instanceof CommandResult.Decided; i++) {
+      Report report = queue.remove();
+      queuedBytes -= report.record().sizeBytes();
+      report.onSaved().run();
+    }
+    send.ask();
+  }
+}

@@ -1,0 +1,265 @@
+package dev.keelson.cluster.audit;
+
+import static dev.keelson.cluster.Stories.controllerOf;
+import static dev.keelson.cluster.Stories.createTopic;
+import static dev.keelson.loop.Nanos.millis;
+import static dev.keelson.loop.Nanos.seconds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.AuditLog;
+import dev.keelson.cluster.AuditRecord;
+import dev.keelson.cluster.AuditRecord.Item;
+import dev.keelson.cluster.AuditRecord.Result;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.Operator;
+import dev.keelson.cluster.Stories;
+import dev.keelson.sim.SimNode;
+import dev.keelson.sim.Simulation;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AuditLogTest {
+  private static final Actor ANN = new Actor("ann", "10.0.0.7", "kafka", 1);
+  private static final List<Item> DENIED = List.of(new Item("payroll", "", Result.DENIED));
+
+  private final Simulation cluster = Simulation.ofNodes(3).withStream("scans");
+  private SimNode via = cluster.node(1);
+
+  @Test
+  void whatACommandChangedIsRecordedByNameAndWithNoSecret() {
+    var scans = requireNonNull(cluster.metadata().topic("scans")).id();
+    submit(new Command.CreateTopics(List.of(NewTopic.named("orders"), NewTopic.named("scans"))));
+    submit(new Command.CreateTopics(List.of(NewTopic.named("trial")), true));
+    submit(new Command.AddPartitions(scans, 3));
+    submit(new Command.PutValue("u/bob/1", UTF_8.encode("hunter2"), false));
+    submit(new Command.DeleteTopics(List.of(scans)));
+
+    List<AuditRecord> log = readAll(cluster.node(1));
+    assertThat(log).allMatch(record -> record.actor().equals(ANN));
+    assertThat(lines(log))
+        .satisfiesExactly(
+            line -> assertThat(line).startsWith("CreateTopics orders partitions=1 "),
+            line -> assertThat(line).isEqualTo("AddPartitions scans total=3"),
+            line -> assertThat(line).isEqualTo("PutValue u/bob/1 value=(hidden)"),
+            line -> assertThat(line).isEqualTo("DeleteTopics scans"));
+  }
+
+  /** The keys are long, so that records move to the topic all through the faults. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void everyChangeIsRecordedExactlyOnceWhicheverNodesDie(long seed) {
+    var random = new Random(seed);
+    int sent = 0;
+    for (int round = 0; round < 12; round++) {
+      for (int i = 0; i < 100; i++) {
+        submitAndCarryOn(cluster.node(1 + random.nextInt(3)), put(sent++));
+        cluster.runFor(random.nextLong(millis(1)));
+      }
+      cluster.runFor(random.nextLong(millis(10)));
+      SimNode victim =
+          random.nextBoolean() ? controllerOf(cluster) : cluster.node(1 + random.nextInt(3));
+      victim.cutPower();
+      cluster.runFor(random.nextLong(seconds(2)));
+      victim.start();
+      cluster.awaitReady();
+    }
+    cluster.runFor(seconds(30));
+
+    assertThat(cluster.metadata().topic(AuditLog.TOPIC)).isNotNull();
+    for (SimNode node : cluster.nodes()) {
+      assertThat(targets(readAll(node)))
+          .containsExactlyInAnyOrderElementsOf(node.metadata().values("key/").keySet());
+    }
+  }
+
+  @Test
+  void aBurstWaitsForTheTopicAndLosesNothing() {
+    var results = new ArrayList<List<CommandResult>>();
+    IntStream.range(0, 5_000)
+        .forEach(i -> results.add(submitAndCarryOn(cluster.node(1), put(i % 100))));
+    cluster.await("every answer", () -> results.stream().noneMatch(List::isEmpty));
+    cluster.runFor(seconds(1));
+
+    assertThat(results).allMatch(List.of(Stories.DONE)::equals);
+    List<AuditRecord> log = readAll(cluster.node(2));
+    assertThat(log).hasSize(5_000).doesNotHaveDuplicates();
+    assertThat(recentBytes()).isLessThanOrEqualTo(128 << 10);
+    for (int at : new int[] {0, 1_234, 4_990}) {
+      assertThat(readAfter(cluster.node(3), log.get(at).id()).getFirst())
+          .isEqualTo(log.get(at + 1));
+    }
+  }
+
+  @Test
+  void changesGoOnWhenTheTopicIsLostAndTheLogSaysWhatIsMissing() {
+    // With one replica, the topic can be lost while the controller keeps its majority.
+    var single = new NewTopic(AuditLog.TOPIC, 1, 1, AuditArchiver.TOPIC.settings());
+    SimNode holder = cluster.withTopics(List.of(single)).leaderOf(AuditLog.TOPIC);
+    via = cluster.node(holder.id() % 3 + 1);
+    holder.crash();
+
+    for (int i = 0; i < 2_000; i++) {
+      assertThat(submit(put(i))).isEqualTo(Stories.DONE);
+    }
+    assertThat(recentBytes()).isLessThan(600 << 10);
+
+    holder.start();
+    cluster.awaitReady();
+    cluster.runFor(seconds(35));
+    List<AuditRecord> log = readAll(cluster.node(1));
+    int admitted =
+        log.stream()
+            .filter(record -> record.action().equals("LoseRecords"))
+            .mapToInt(r -> Integer.parseInt(r.items().getFirst().details().split(" ", 2)[0]))
+            .sum();
+    long kept = log.stream().filter(record -> record.action().equals("PutValue")).count();
+    assertThat(admitted).isPositive();
+    assertThat(kept + admitted).isGreaterThanOrEqualTo(2_000);
+  }
+
+  @Test
+  void aFrozenDiskOnTheControllerHoldsUpNoRecord() {
+    controllerOf(cluster).disk().freeze();
+
+    List<CommandResult> result = submitAndCarryOn(cluster.node(1), put(0));
+    cluster.runFor(millis(20));
+
+    assertThat(result).containsExactly(Stories.DONE);
+    assertThat(cluster.node(1).core().cluster().audit().newest(10)).hasSize(1);
+  }
+
+  @Test
+  void aRecoveryOfTheControllerKeepsTheLogAndIsInIt() {
+    submit(createTopic("orders"));
+    cluster.runFor(seconds(1));
+    for (SimNode lost : List.of(cluster.node(1), cluster.node(2))) {
+      lost.wipe();
+    }
+    cluster.node(1).start();
+    cluster.node(2).start();
+    cluster.runFor(seconds(5));
+
+    new Operator(cluster).recover(cluster.node(1));
+
+    List<AuditRecord> log = readAll(cluster.node(1));
+    assertThat(targets(log)).containsExactly("orders", "(controller)", "scans/0", "orders/0");
+    assertThat(log.subList(1, log.size()))
+        .allMatch(r -> r.action().equals("Recover") && r.actor().equals(Operator.ACTOR));
+  }
+
+  @Test
+  void aReportWaitsForAControllerButItsChangeDoesNotWaitForLong() {
+    SimNode node = cluster.node(1);
+    cluster.node(2).crash();
+    cluster.node(3).crash();
+    var ran = new ArrayList<String>();
+    node.loop()
+        .execute(() -> auditOf(node).reportFirst(ANN, "Trim", DENIED, () -> ran.add("once")));
+    cluster.runFor(seconds(4));
+    assertThat(ran).isEmpty();
+    cluster.runFor(seconds(60));
+    assertThat(ran).hasSize(1);
+
+    cluster.node(2).start();
+    cluster.runFor(seconds(40));
+    assertThat(targets(readAll(cluster.node(2)))).contains("payroll");
+    assertThat(ran).hasSize(1);
+  }
+
+  @Test
+  void aFloodOfRefusalsIsCountedAndHidesNobodyElses() {
+    SimNode node = cluster.node(1);
+    var mallory = new Actor("mallory", "10.0.0.66", "http", 1);
+    node.loop()
+        .execute(
+            () -> {
+              IntStream.range(0, 10_000).forEach(_ -> auditOf(node).report(mallory, "X", DENIED));
+              auditOf(node).report(ANN, "X", DENIED);
+            });
+    cluster.runFor(seconds(61));
+
+    List<AuditRecord> log = readAll(node);
+    int recorded = log.size() - 2;
+    assertThat(recorded).isBetween(100, 200);
+    assertThat(log.get(recorded).actor()).isEqualTo(ANN);
+    assertThat(log.getLast().actor()).isEqualTo(mallory);
+    assertThat(log.getLast().items().getFirst().details()).startsWith(10_000 - recorded + " more");
+  }
+
+  @Test
+  void aNameCannotForgeALine() {
+    assertThat(new Item("a\n\u001b[2Jb", "", Result.REFUSED).target()).isEqualTo("a??[2Jb");
+  }
+
+  private static Command put(int number) {
+    return new Command.PutValue("key/" + number + "x".repeat(300), ByteBuffer.allocate(0), false);
+  }
+
+  private CommandResult submit(Command command) {
+    List<CommandResult> results = submitAndCarryOn(via, command);
+    cluster.await("an answer", () -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  private static List<CommandResult> submitAndCarryOn(SimNode via, Command command) {
+    var results = new ArrayList<CommandResult>();
+    via.<CommandResult>request(
+        (core, reply) -> core.cluster().submit(ANN, command, reply),
+        new CommandResult.Unknown(),
+        results::add);
+    return results;
+  }
+
+  private List<AuditRecord> readAll(SimNode via) {
+    var all = new ArrayList<AuditRecord>();
+    for (var page = readAfter(via, 0); !page.isEmpty(); page = readAfter(via, all.getLast().id())) {
+      all.addAll(page);
+    }
+    return all;
+  }
+
+  private List<AuditRecord> readAfter(SimNode via, long id) {
+    var pages = new ArrayList<Optional<List<AuditRecord>>>();
+    via.<Optional<List<AuditRecord>>>request(
+        (_, reply) -> auditOf(via).readAfter(id, 70, p -> reply.accept(Optional.ofNullable(p))),
+        Optional.empty(),
+        pages::add);
+    cluster.await("a page", () -> !pages.isEmpty());
+    return pages.getFirst().orElseThrow();
+  }
+
+  private long recentBytes() {
+    var recent = RecentRecords.all(cluster.metadata());
+    return recent.values().stream().mapToLong(ByteBuffer::remaining).sum();
+  }
+
+  private static AuditLog auditOf(SimNode node) {
+    return node.core().cluster().audit();
+  }
+
+  private static List<String> targets(List<AuditRecord> log) {
+    return log.stream().flatMap(record -> record.items().stream()).map(Item::target).toList();
+  }
+
+  private static List<String> lines(List<AuditRecord> log) {
+    return log.stream()
+        .flatMap(
+            record ->
+                record.items().stream()
+                    .map(item -> String.join(" ", record.action(), item.target(), item.details())))
+        .map(String::strip)
+        .toList();
+  }
+}

@@ -1,0 +1,69 @@
+package dev.keelson.kafka.audit;
+
+import dev.keelson.cluster.Actor;
+import dev.keelson.cluster.AuditRecord.Item;
+import dev.keelson.cluster.AuditRecord.Result;
+import dev.keelson.cluster.Cluster;
+import dev.keelson.kafka.network.Api;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.ClientContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/** An API that changes something, with its outcomes read from its responses. */
+public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
+  /** Kafka's names are regular enough that an API which is added later is covered too. */
+  private static final Pattern CHANGES =
+      Pattern.compile("Create|Delete|Alter|Update|Elect|Unregister");
+
+  /** Returns an API that changes nothing as it is. */
+  public static <R> Api<R> of(Api<R> api, Cluster cluster) {
+    boolean changes = CHANGES.matcher(api.signature().key().name).find();
+    return changes ? new AuditedApi<>(api, cluster) : api;
+  }
+
+  @Override
+  public Signature<R> signature() {
+    return api.signature();
+  }
+
+  @Override
+  public void handle(Call call, R request) {
+    String user = call.client().user();
+    var actor =
+        new Actor(
+            user.equals(ClientContext.ANONYMOUS) ? "ANONYMOUS" : user,
+            call.client().host(),
+            "kafka",
+            cluster.self());
+    String named = MessageFields.namesIn(request);
+    call.audit(actor, (response, isRecorded) -> report(actor, named, response, isRecorded));
+    api.handle(call, request);
+  }
+
+  private void report(Actor actor, String named, ApiMessage response, boolean isRecorded) {
+    List<Item> items = new ArrayList<>();
+    for (MessageFields.Failure failure : MessageFields.failuresIn(response)) {
+      String target = failure.names().isEmpty() ? named : failure.names();
+      items.add(new Item(target, failure.error().name(), resultOf(failure.error())));
+    }
+    // Without a command, the parts that succeeded have no other record.
+    String succeeded = items.isEmpty() ? named : MessageFields.successesIn(response);
+    if (!isRecorded && !succeeded.isEmpty()) {
+      items.add(new Item(succeeded, "", Result.DONE));
+    }
+    if (!items.isEmpty()) {
+      cluster.audit().report(actor, signature().key().name, items);
+    }
+  }
+
+  private static Result resultOf(Errors error) {
+    if (error.name().endsWith("_AUTHORIZATION_FAILED")) {
+      return Result.DENIED;
+    }
+    return error == Errors.REQUEST_TIMED_OUT ? Result.UNKNOWN : Result.REFUSED;
+  }
+}
