@@ -32,6 +32,7 @@ public final class Setup {
   IntFunction<Release> releaseOf = _ -> Release.ofThisBuild("simulated");
   IntUnaryOperator maxReplicas = _ -> Integer.MAX_VALUE;
   long maxCycleNanos;
+  double cpuSlowness;
   @Nullable Consumer<String> trace;
 
   Setup(int nodes) {
@@ -103,6 +104,12 @@ public final class Setup {
   /** See {@link SimLoop#setMaxCycleNanos}. By default a cycle takes no time. */
   public Setup maxCycleNanos(long nanos) {
     maxCycleNanos = nanos;
+    return this;
+  }
+
+  /** Every node's usual {@linkplain SimCpu#starve slowness}: 1 for an ordinary core. Default: 0. */
+  public Setup cpuSlowness(double factor) {
+    cpuSlowness = factor;
     return this;
   }
 

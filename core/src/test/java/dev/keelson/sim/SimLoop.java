@@ -5,6 +5,7 @@ import dev.keelson.loop.Lanes;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -37,6 +38,7 @@ public final class SimLoop implements Loop, Executor {
   private long maxCycleNanos;
   private long busyUntilNanos;
   private long wallSkewMillis;
+  private long tasksRun;
   private boolean inCycle;
   private boolean waking;
   private boolean paused;
@@ -78,6 +80,7 @@ public final class SimLoop implements Loop, Executor {
 
   /** Runs the lanes one after another, beginning at any of them and going either way. */
   private void runLanes(List<Runnable> round, int[] tasks) {
+    tasksRun += Arrays.stream(tasks).sum();
     int first = laneOrder.nextInt(tasks.length);
     int step = laneOrder.nextBoolean() ? 1 : -1;
     for (int i = 0; i < tasks.length && !dead; i++) {
@@ -137,6 +140,16 @@ public final class SimLoop implements Loop, Executor {
   /** As SIGSTOP: time passes and work piles up. */
   public void pause() {
     paused = true;
+  }
+
+  /** Begins no cycle for this long. */
+  public void standStill(long nanos) {
+    busyUntilNanos = Math.max(busyUntilNanos, scheduler.nanos() + nanos);
+  }
+
+  /** How many tasks have run so far, timers and the lanes' tasks included. */
+  public long tasksRun() {
+    return tasksRun;
   }
 
   public void resume() {
@@ -204,8 +217,9 @@ public final class SimLoop implements Loop, Executor {
     }
   }
 
-  private static void run(ArrayDeque<Runnable> tasks, int most) {
+  private void run(ArrayDeque<Runnable> tasks, int most) {
     for (int i = 0; i < most && !tasks.isEmpty(); i++) {
+      tasksRun++;
       tasks.remove().run();
     }
   }

@@ -42,6 +42,7 @@ public final class SimNode {
   private final int machine;
   private final SimDisk disk;
   private final SimNetwork.Host host;
+  private final SimCpu cpu;
   private final PendingRequests requests = new PendingRequests(this);
   private final List<NodeEvent> events = new ArrayList<>();
   private boolean mayDiverge;
@@ -60,6 +61,7 @@ public final class SimNode {
     this.machine = machine;
     this.disk = new SimDisk(simulation.world);
     this.host = simulation.network().host(Setup.peerAddress(machine));
+    this.cpu = new SimCpu(simulation.scheduler, host, simulation.setup.cpuSlowness);
   }
 
   public int id() {
@@ -74,6 +76,15 @@ public final class SimNode {
   /** The node's machine on the simulated network, for cutting and slowing its connections. */
   public SimNetwork.Host host() {
     return host;
+  }
+
+  /** The node's processor, for starving it or making it stutter. */
+  public SimCpu cpu() {
+    return cpu;
+  }
+
+  public String rack() {
+    return simulation.setup.rackOf.apply(id);
   }
 
   public boolean isRunning() {
@@ -277,6 +288,7 @@ public final class SimNode {
     var loop = new SimLoop(simulation.scheduler, toString());
     lastLoop = loop;
     loop.setMaxCycleNanos(setup.maxCycleNanos);
+    cpu.run(loop);
     simulation.scheduler.nowRunning(toString());
     exitReason = null;
     DiskStore opened;

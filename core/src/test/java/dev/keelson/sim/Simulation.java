@@ -183,6 +183,18 @@ public final class Simulation {
     return Collections.unmodifiableList(nodes);
   }
 
+  /** The nodes in the same rack as this one, itself included. */
+  public List<SimNode> rackOf(SimNode member) {
+    return nodes.stream().filter(node -> node.rack().equals(member.rack())).toList();
+  }
+
+  /** Cuts these nodes off from all others, though not from each other, until the network heals. */
+  public void cutOff(List<SimNode> side) {
+    nodes.stream()
+        .filter(node -> !side.contains(node))
+        .forEach(node -> side.forEach(node::cutFrom));
+  }
+
   public SimNetwork network() {
     return network;
   }
@@ -272,7 +284,11 @@ public final class Simulation {
   }
 
   public SimProducer producer(long partitionId) {
-    return new SimProducer(this, partitionId, ++producers);
+    return new SimProducer(this, partitionId, newProducerId());
+  }
+
+  public long newProducerId() {
+    return ++producers;
   }
 
   /** Reads at the leader all that is saved and still kept. It takes a little simulated time. */

@@ -58,7 +58,11 @@ public final class FinalChecks {
           FaultKind.STALLED_CONNECTION,
           FaultKind.STALLED_DATA,
           FaultKind.BLOCKED_DATA,
-          FaultKind.LARGE_PACKETS_LOST);
+          FaultKind.LARGE_PACKETS_LOST,
+          FaultKind.LOSSY,
+          FaultKind.STUTTER,
+          FaultKind.STARVED_CPU,
+          FaultKind.RACK_CUT);
 
   private final Simulation simulation;
   private final Nemesis nemesis;

@@ -51,8 +51,8 @@ public final class Liveness {
   private static final long RECONNECT_NANOS = seconds(1);
 
   /**
-   * A node with a slow network may go on leading. Linking again and holding an election take up to
-   * this many round trips.
+   * A node with a slow network or processor may go on leading. Linking again and holding an
+   * election take up to this many round trips.
    */
   private static final int ROUND_TRIPS_WITH_LAG = 10;
 
@@ -228,7 +228,10 @@ public final class Liveness {
       probe.deadlineNanos = 0;
     }
     long lagNanos =
-        simulation.nodes().stream().mapToLong(node -> node.host().lagNanos()).max().orElse(0);
+        simulation.nodes().stream()
+            .mapToLong(node -> node.host().lagNanos() + node.cpu().delayNanos())
+            .max()
+            .orElse(0);
     boolean mayWait = majorities.stream().allMatch(any -> any.mayAwaitAbsentReplica(faults));
     long deadlineNanos =
         Math.max(startNanos, faults.mendedAtNanos() + RECONNECT_NANOS)

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to publish a batch through one node, and what became of it. */
@@ -90,13 +91,23 @@ public final class Publish {
   }
 
   public void send(SimNode node, List<byte[]> values) {
+    send(node, values, _ -> false);
+  }
+
+  /** {@code redirects} stands for a listener that may refuse the batch rather than forward it. */
+  void send(SimNode node, List<byte[]> values, Predicate<Core> redirects) {
     ByteBuffer batch = prepare(node, values);
     long producerKey = sequence == null ? Partitions.NO_PRODUCER : sequence.producer();
     via = node.processId();
     request(
         node,
-        (core, reply) ->
-            core.partitions().publish(partition.partitionId, producerKey, batch, reply));
+        (core, reply) -> {
+          if (redirects.test(core)) {
+            reply.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));
+          } else {
+            core.partitions().publish(partition.partitionId, producerKey, batch, reply);
+          }
+        });
   }
 
   void append(SimNode node, LeaderHandle leadership, List<byte[]> values) {

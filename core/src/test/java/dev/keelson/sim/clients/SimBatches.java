@@ -58,6 +58,10 @@ public final class SimBatches {
     return WrittenEntry.checksum(batch.duplicate().position(batch.position() + UNSTAMPED_AT));
   }
 
+  static ByteBuffer firstValue(ByteBuffer batch) {
+    return MemoryRecords.readableRecords(batch.slice()).records().iterator().next().value();
+  }
+
   public static List<String> texts(ByteBuffer batch) {
     var texts = new ArrayList<String>();
     for (var message : MemoryRecords.readableRecords(batch.slice()).records()) {

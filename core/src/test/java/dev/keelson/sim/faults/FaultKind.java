@@ -35,6 +35,13 @@ public enum FaultKind {
   BLOCKED_DATA,
   LARGE_PACKETS_LOST,
   LAG,
+  /** A share of the packets that a node sends is lost. */
+  LOSSY,
+  /** A node stands still again and again. */
+  STUTTER,
+  STARVED_CPU,
+  /** A rack is cut off from the others. In a cluster without racks, every third node is. */
+  RACK_CUT,
   CONNECTION_RESET,
   WIPED_DISK,
   /** A copied folder or a rolled-back volume, while all else is healed for a moment. */

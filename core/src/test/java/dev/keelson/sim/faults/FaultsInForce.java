@@ -211,6 +211,8 @@ public final class FaultsInForce {
             && !node.loop().isPaused()
             && !node.disk().isFrozen()
             && node.host().lagNanos() == 0
+            && node.host().lossShare() == 0
+            && !node.cpu().isSick()
             && machine.ailments.isEmpty();
     boolean healthy = faultless && node.disk().busyForNanos() <= OVERLOADED_NANOS;
     if (faultless && !healthy && machine.healthy) {
@@ -277,6 +279,9 @@ public final class FaultsInForce {
       }
       if (node.disk().isFrozen()) {
         own.add("frozen disk");
+      }
+      if (node.cpu().isSick()) {
+        own.add(node.cpu());
       }
       if (node.isRunning()) {
         own.addAll(node.host().describeFaults());

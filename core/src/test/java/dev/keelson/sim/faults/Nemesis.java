@@ -122,6 +122,8 @@ public final class Nemesis {
   public void heal(SimNode node) {
     healDisk(node);
     node.host().setLagNanos(0);
+    node.host().setLossShare(0);
+    node.cpu().heal();
     node.resume();
     outages.remove(node.id());
     node.start();
@@ -282,6 +284,19 @@ public final class Nemesis {
         node.host().setLagNanos(dice.scaled(millis(2), millis(300)));
         undo(forNanos, () -> node.host().setLagNanos(0));
       }
+      case LOSSY -> {
+        node.host().setLossShare((double) dice.scaled(5, 300) / 1000);
+        undo(forNanos, () -> node.host().setLossShare(0));
+      }
+      case STUTTER -> {
+        node.cpu().stutter(dice.scaled(millis(5), millis(600)));
+        undo(forNanos, node.cpu()::heal);
+      }
+      case STARVED_CPU -> {
+        node.cpu().starve((double) dice.scaled(5, 500));
+        undo(forNanos, node.cpu()::heal);
+      }
+      case RACK_CUT -> separate(rackOf(node), simulation.nodes(), forNanos);
       case CONNECTION_RESET -> {
         if (dice.chance(0.5)) {
           node.host().resetOneConnection();
@@ -374,7 +389,16 @@ public final class Nemesis {
   }
 
   private void split(List<SimNode> nodes, long forNanos) {
-    List<SimNode> side = nodes.stream().filter(_ -> dice.chance(0.5)).toList();
+    separate(nodes.stream().filter(_ -> dice.chance(0.5)).toList(), nodes, forNanos);
+  }
+
+  private List<SimNode> rackOf(SimNode node) {
+    return node.rack().isEmpty()
+        ? simulation.nodes().stream().filter(any -> any.id() % 3 == node.id() % 3).toList()
+        : simulation.rackOf(node);
+  }
+
+  private void separate(List<SimNode> side, List<SimNode> nodes, long forNanos) {
     for (SimNode one : side) {
       for (SimNode other : nodes) {
         if (!side.contains(other)) {

@@ -63,6 +63,7 @@ public final class SimNetwork {
       host.dataBlockedTo.clear();
       host.losesLargePacketsTo.clear();
       host.isolated = false;
+      host.lossShare = 0;
       host.sockets.forEach(socket -> socket.stalled = false);
     }
     hosts.values().forEach(Host::retransmit);
@@ -100,6 +101,7 @@ public final class SimNetwork {
     private boolean isolated;
     private boolean powered = true;
     private long lagNanos;
+    private double lossShare;
     private long sentFrames;
     private long sentBytes;
 
@@ -205,6 +207,30 @@ public final class SimNetwork {
       lagNanos = nanos;
     }
 
+    /**
+     * Loses this share, below 1, of the packets that this machine sends to others. Its connections
+     * stall and recover as TCP's do: see {@link dev.keelson.peer.fault.Retransmissions}.
+     */
+    public void setLossShare(double share) {
+      lossShare = share;
+    }
+
+    public double lossShare() {
+      return lossShare;
+    }
+
+    double lossShareTo(Host other) {
+      return other.equals(this) ? 0 : lossShare;
+    }
+
+    boolean losesPacketTo(Host other) {
+      return lossShareTo(other) > 0 && random.nextDouble() < lossShare;
+    }
+
+    public boolean isPowered() {
+      return powered;
+    }
+
     /** Makes each packet cost this machine time, and the first with each peer take a while. */
     public Tunnel putBehindTunnel(long packetNanos, long firstContactNanos) {
       tunnel = new Tunnel(scheduler, packetNanos, firstContactNanos);
@@ -267,6 +293,9 @@ public final class SimNetwork {
       var faults = new ArrayList<String>();
       if (isolated || lagNanos > 0) {
         faults.add(isolated ? "isolated" : "lag of " + lagNanos / millis(1) + " ms");
+      }
+      if (lossShare > 0) {
+        faults.add("loses %.1f%% of its packets".formatted(100 * lossShare));
       }
       for (Host other : hosts.values()) {
         String name = other.address.host();

@@ -2,7 +2,10 @@ package dev.keelson.sim.network;
 
 import static dev.keelson.loop.Nanos.seconds;
 
+import dev.keelson.loop.Loop;
 import dev.keelson.peer.Network;
+import dev.keelson.peer.fault.Retransmissions;
+import dev.keelson.peer.fault.Retransmissions.Hold;
 import dev.keelson.sim.network.SimNetwork.Endpoint;
 import dev.keelson.sim.network.SimNetwork.Host;
 import java.nio.ByteBuffer;
@@ -20,7 +23,12 @@ final class SimSocket implements Network.Connection {
   private static final int KERNEL_BUFFER_BYTES = 1 << 20;
 
   /** A frame on its way, or with no bytes the news that this end has closed. */
-  private record Packet(long arrivalNanos, byte @Nullable [] frame) {}
+  private record Packet(
+      long usualArrivalNanos, Hold hold, long delayNanos, byte @Nullable [] frame) {
+    long arrivalNanos() {
+      return Math.max(usualArrivalNanos, hold.untilNanos() + delayNanos);
+    }
+  }
 
   /** While this is set nothing that this end sends arrives, not even the news of a close. */
   boolean stalled;
@@ -29,11 +37,13 @@ final class SimSocket implements Network.Connection {
   private final Endpoint process;
   private final Host remote;
   private final ArrayDeque<Packet> outbound = new ArrayDeque<>(2);
+  private final Retransmissions retransmissions;
   private final Runnable pump = this::pump;
   private Network.@Nullable Handler handler;
   private @Nullable SimSocket other;
   private boolean open = true;
   private boolean pumping;
+  private Loop.@Nullable Timer pumpTimer;
   private long unreadBytes;
   private long readBytes;
   private long sentFrames;
@@ -44,6 +54,7 @@ final class SimSocket implements Network.Connection {
     this.network = network;
     this.process = process;
     this.remote = remote;
+    this.retransmissions = new Retransmissions(network.random);
     process.host.sockets.add(this);
   }
 
@@ -90,7 +101,7 @@ final class SimSocket implements Network.Connection {
     if (next == null || next.frame == null || !getsThrough(next)) {
       return 0;
     }
-    long leftNanos = Math.max(0, next.arrivalNanos - network.scheduler.nanos());
+    long leftNanos = Math.max(0, next.arrivalNanos() - network.scheduler.nanos());
     return Math.max(
         0,
         next.frame.length - leftNanos / Math.max(process.host.nanosPerByte, remote.nanosPerByte));
@@ -154,7 +165,10 @@ final class SimSocket implements Network.Connection {
     if (!open) {
       return;
     }
-    if (!process.host.reaches(remote) || !remote.reaches(process.host)) {
+    if (!process.host.reaches(remote)
+        || !remote.reaches(process.host)
+        || process.host.losesPacketTo(remote)
+        || remote.losesPacketTo(process.host)) {
       if (network.scheduler.nanos() >= giveUpNanos) {
         reset();
       } else {
@@ -201,27 +215,35 @@ final class SimSocket implements Network.Connection {
 
   private void enqueue(byte @Nullable [] frame, int bytes) {
     long nowNanos = network.scheduler.nanos();
-    long arrivalNanos = nowNanos + network.delayNanos(process.host, remote);
-    arrivalNanos += network.queueNanos(process.host, remote, 1);
+    long delayNanos = network.delayNanos(process.host, remote);
+    long arrivalNanos = nowNanos + delayNanos + network.queueNanos(process.host, remote, 1);
     if (!outbound.isEmpty()) {
-      arrivalNanos = Math.max(arrivalNanos, outbound.getLast().arrivalNanos);
+      arrivalNanos = Math.max(arrivalNanos, outbound.getLast().usualArrivalNanos);
     }
     arrivalNanos += bytes * Math.max(process.host.nanosPerByte, remote.nanosPerByte);
-    outbound.add(new Packet(arrivalNanos, frame));
+    Hold hold =
+        retransmissions.send(nowNanos, bytes, process.host.lossShareTo(remote), 2 * delayNanos);
+    outbound.add(new Packet(arrivalNanos, hold, delayNanos, frame));
+    Packet first = outbound.getFirst();
     if (outbound.size() == 1 && other != null && !pumping) {
-      pumpAfter(arrivalNanos - nowNanos);
+      pumpAfter(first.arrivalNanos() - nowNanos);
+    } else if (pumping && pumpTimer != null && !first.hold.equals(Hold.NONE)) {
+      // This packet may have revealed the loss, so that the first frame comes sooner.
+      pumpTimer.cancel();
+      pumpAfter(first.arrivalNanos() - nowNanos);
     }
   }
 
   private void pumpAfter(long delayNanos) {
     pumping = true;
-    network.scheduler.after(delayNanos, pump);
+    pumpTimer = network.scheduler.after(delayNanos, pump);
   }
 
   /** Hands over what has arrived. If the way is cut it stops, until the network restarts it. */
   private void pump() {
+    pumpTimer = null;
     while (other != null && !outbound.isEmpty() && getsThrough(outbound.getFirst())) {
-      long waitNanos = outbound.getFirst().arrivalNanos - network.scheduler.nanos();
+      long waitNanos = outbound.getFirst().arrivalNanos() - network.scheduler.nanos();
       if (waitNanos > 0) {
         pumpAfter(waitNanos);
         return;

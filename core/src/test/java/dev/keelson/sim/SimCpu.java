@@ -1,0 +1,101 @@
+package dev.keelson.sim;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.sim.network.SimNetwork;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One machine's processor, which outlives the processes that run on it. By default work takes no
+ * time. Once it does, a cycle's work delays the next cycle, so queues build under load.
+ */
+public final class SimCpu {
+  /** With these two, a publish of 1 KB costs its three replicas about 100 µs in all. */
+  private static final long TASK_NANOS = Nanos.micros(3);
+
+  private static final long SENT_BYTE_NANOS = 10;
+
+  /** The running between two stalls lasts a random time, up to this many times the stall. */
+  private static final int MAX_GAP_IN_STALLS = 8;
+
+  private final Scheduler scheduler;
+  private final SimNetwork.Host host;
+  private final double usualSlowness;
+  private @Nullable SimLoop loop;
+  private Loop.@Nullable Timer nextStall;
+  private double slowness;
+  private long stallNanos;
+  private long chargedTasks;
+  private long chargedBytes;
+  private long lastCycleNanos;
+
+  SimCpu(Scheduler scheduler, SimNetwork.Host host, double usualSlowness) {
+    this.scheduler = scheduler;
+    this.host = host;
+    this.usualSlowness = usualSlowness;
+    this.slowness = usualSlowness;
+  }
+
+  /** Makes every task take {@code factor} times as long as on one ordinary core. */
+  public void starve(double factor) {
+    slowness = factor;
+  }
+
+  /** Stands still for {@code nanos} at a time, at random, for a fifth of the time in all. */
+  public void stutter(long nanos) {
+    stopStuttering();
+    stallNanos = nanos;
+    stall(scheduler.newRandom());
+  }
+
+  /** Ends starving and stuttering. A stall or a cycle that has begun still takes its time. */
+  public void heal() {
+    slowness = usualSlowness;
+    stopStuttering();
+  }
+
+  public boolean isSick() {
+    return slowness != usualSlowness || stallNanos > 0;
+  }
+
+  /** How long work that arrives may have to wait for a stall and for a cycle like the last. */
+  public long delayNanos() {
+    return stallNanos + lastCycleNanos;
+  }
+
+  void run(SimLoop process) {
+    loop = process;
+    chargedTasks = 0;
+    process.setCycleCost(() -> charge(process));
+  }
+
+  private long charge(SimLoop process) {
+    long tasks = process.tasksRun() - chargedTasks;
+    long bytes = host.sentBytes() - chargedBytes;
+    chargedTasks += tasks;
+    chargedBytes += bytes;
+    lastCycleNanos = (long) (slowness * (double) (tasks * TASK_NANOS + bytes * SENT_BYTE_NANOS));
+    return lastCycleNanos;
+  }
+
+  private void stall(SplittableRandom random) {
+    if (loop != null) {
+      loop.standStill(stallNanos);
+    }
+    long gapNanos = random.nextLong(MAX_GAP_IN_STALLS * stallNanos);
+    nextStall = scheduler.after(stallNanos + gapNanos, () -> stall(random));
+  }
+
+  private void stopStuttering() {
+    stallNanos = 0;
+    if (nextStall != null) {
+      nextStall.cancel();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "CPU %.0f times slower, stalls of %d ms".formatted(slowness, Nanos.toMillis(stallNanos));
+  }
+}
