@@ -42,6 +42,7 @@ class ArchitectureTest {
       kafka kafka.audit kafka.admin kafka.fetch kafka.groups kafka.produce kafka.routing kafka.security
         kafka.network kafka.budget
       http http.groups http.routes http.network
+      fault
       metrics
       status
       security
@@ -57,7 +58,7 @@ class ArchitectureTest {
       record
       partition.host partition.fetch partition.leadership partition.produce
         partition.replication partition.replica partition.state partition
-      peer.node peer.identity peer.transport peer peer.health
+      peer.node peer.identity peer.transport peer.fault peer peer.health
       store.engine store.checkpoint store.log store.wal store.segment store.disk store
       raft
       schema

@@ -135,7 +135,9 @@ public final class ServerCommand implements Callable<Integer> {
   @Option(names = "--insecure", description = "Listen beyond loopback without --security.")
   boolean insecure;
 
-  @Option(names = "--faults", description = "Let `keelson fault` slow this node's disk.")
+  @Option(
+      names = "--faults",
+      description = "Let `keelson fault` slow this node's disk, network or CPU.")
   boolean faults;
 
   @Option(

@@ -3,6 +3,7 @@ package dev.keelson.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.http.groups.GroupRoutes;
 import dev.keelson.http.network.AdmissionQueue;
@@ -31,7 +32,6 @@ import dev.keelson.peer.node.Peers;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.StatusCollector;
-import dev.keelson.store.disk.FaultyDisk;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -85,7 +85,7 @@ public final class HttpListener {
    *     Other answers get a quarter of it, and so do the batches shared by readers at a partition's
    *     end.
    * @param account the heap account that all those budgets borrow from
-   * @param faults the disk's fault layer, or null if the node was not started with one
+   * @param faults the fault layer, or null if the node was not started with one
    * @param background where request bodies are parsed and answers rendered
    * @param onLoop runs a task on the loop, from any thread
    */
@@ -93,7 +93,7 @@ public final class HttpListener {
       Parts node,
       long bufferBytes,
       HeapAccount account,
-      @Nullable FaultyDisk faults,
+      @Nullable FaultLayer faults,
       Executor background,
       Executor onLoop) {
     Loop loop = node.loop();

@@ -1,6 +1,7 @@
 package dev.keelson.node;
 
 import dev.keelson.core.Core;
+import dev.keelson.fault.FaultLayer;
 import dev.keelson.group.Groups;
 import dev.keelson.http.HttpListener;
 import dev.keelson.http.PasswordAuthorizer;
@@ -24,7 +25,6 @@ import dev.keelson.security.CertificateWatcher;
 import dev.keelson.security.Passwords;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.store.Store;
-import dev.keelson.store.disk.FaultyDisk;
 import dev.keelson.store.engine.DiskStore;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -49,7 +49,7 @@ final class Listeners {
       Memory memory,
       HeapDivision heap,
       @Nullable Accounts accounts,
-      @Nullable FaultyDisk faults) {
+      @Nullable FaultLayer faults) {
     // Not shared with the HTTP listener, whose readers could otherwise delay a large publish.
     Executor workers = threads("keelson-work-", 2);
 

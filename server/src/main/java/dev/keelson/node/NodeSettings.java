@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster includes the addresses by which others reach the node
  * @param security the folder of its certificates, or null to trust everyone
- * @param faults null unless the disk is to be made slow on command
+ * @param faults null unless the node is to be made sick on command
  */
 public record NodeSettings(
     int id,

@@ -1,6 +1,8 @@
 package dev.keelson.node;
 
 import dev.keelson.core.Core;
+import dev.keelson.fault.FaultLayer;
+import dev.keelson.fault.FaultyCpu;
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.memory.HeapDivision;
@@ -9,6 +11,7 @@ import dev.keelson.node.net.ConnectionBudget;
 import dev.keelson.node.net.EventLoop;
 import dev.keelson.node.net.TcpNetwork;
 import dev.keelson.node.net.Wire;
+import dev.keelson.peer.fault.FaultyNetwork;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.Links;
 import dev.keelson.security.Accounts;
@@ -59,14 +62,14 @@ public final class Server {
     loop = new EventLoop(Server::crash, laneCount());
 
     Disk disk = FileDisk.lock(settings.data());
-    FaultyDisk faults =
+    FaultyDisk faultyDisk =
         settings.faults() == null
             ? null
             : new FaultyDisk(disk, settings.faults().baseSyncDelayNanos());
     DiskStore store =
         DiskStore.open(
             loop,
-            faults == null ? disk : faults,
+            faultyDisk == null ? disk : faultyDisk,
             new DiskThreads(loop),
             StoreSettings.of(settings.id(), settings.memory().storeBytes()),
             settings.cluster().release().featureLevels(),
@@ -78,6 +81,10 @@ public final class Server {
         ConnectionBudget.forUnauthenticated(
             heap.account(), settings.memory().unauthenticatedPeerBytes());
     var network = new TcpNetwork(loop, settings.listen().peer(), wire, callers);
+    FaultLayer faults =
+        faultyDisk == null
+            ? null
+            : new FaultLayer(faultyDisk, new FaultyNetwork(loop, network), new FaultyCpu(loop));
     var coreSettings =
         new Core.Settings(
             settings.id(),
@@ -88,7 +95,7 @@ public final class Server {
             heap::maxProducers,
             settings.restartWaitNanos(),
             Server::quit);
-    core = new Core(loop, network, store, coreSettings);
+    core = new Core(loop, faults == null ? network : faults.network(), store, coreSettings);
     loop.every(Links.TICK_NANOS, this::tick);
     var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
     var listeners = new Listeners(loop, store, core, settings.memory(), heap, accounts, faults);

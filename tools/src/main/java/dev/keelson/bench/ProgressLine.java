@@ -11,6 +11,8 @@ import java.util.List;
 
 /** One line about the second that has just ended. */
 public final class ProgressLine {
+  private static final int MAX_WATCHES_ALWAYS_SHOWN = 2;
+
   private ProgressLine() {}
 
   public static String line(Tick tick, List<Watch> watches) {
@@ -20,8 +22,10 @@ public final class ProgressLine {
     line.append("  p50 %8s  p99 %8s".formatted(quantileSoFar(all, 0.5), quantileSoFar(all, 0.99)));
     for (int i = 0; i < watches.size(); i++) {
       Slice exposed = tick.soFar().sum(ResultReport.exposedTo(i));
-      line.append(
-          "  on node %d %8s".formatted(watches.get(i).node(), quantileSoFar(exposed, 0.99)));
+      Watch watch = watches.get(i);
+      if (watches.size() <= MAX_WATCHES_ALWAYS_SHOWN || watch.covers(tick.second())) {
+        line.append("  on %s %8s".formatted(watch.nodes(), quantileSoFar(exposed, 0.99)));
+      }
     }
     line.append("  late %7s".formatted(duration(tick.soFar().lateness().quantileMillis(0.99))));
     line.append("  waiting %s".formatted(count(tick.waiting())));

@@ -9,9 +9,12 @@ import dev.keelson.local.LocalNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /** Runs a load on a local cluster, while injecting faults into it and metering its nodes. */
@@ -53,7 +56,7 @@ public final class Testbed {
   private boolean injectAll(Instant from, Instant to) throws IOException, InterruptedException {
     if (!faults.isEmpty()) {
       // The first HTTP call takes a good part of a second, which would delay the first fault.
-      new ApiClient(cluster.node(1).httpUri("/")).nodeStatus();
+      api(cluster.node(1)).nodeStatus();
     }
     for (Fault fault : faults) {
       Thread.sleep(Duration.between(Instant.now(), from.plusSeconds(fault.second())));
@@ -64,24 +67,49 @@ public final class Testbed {
   }
 
   private void inject(Fault fault, Instant end) throws IOException, InterruptedException {
-    List<Integer> numbers = fault.arguments();
-    switch (fault.verb()) {
-      case SLOW -> api(fault).slowDisk(fault.node(), Duration.ofMillis(numbers.get(1)), 100);
-      case SPIKY ->
-          api(fault).slowDisk(fault.node(), Duration.ofMillis(numbers.get(1)), numbers.get(2));
-      case FREEZE -> api(fault).stallDisk(fault.node());
-      case HEAL -> api(fault).healDisk(fault.node());
-      case KILL -> cluster.node(fault.node()).kill();
-      case STOP -> cluster.node(fault.node()).stop();
-      case START -> cluster.node(fault.node()).start();
-      case PAUSE -> cluster.node(fault.node()).pause();
-      case RESUME -> cluster.node(fault.node()).resume();
-      case ROLL -> roll(Duration.ofSeconds(numbers.getFirst()), end);
+    if (fault.verb() == Fault.Verb.ROLL) {
+      roll(Duration.ofSeconds(fault.amount()), end);
+    }
+    var injections = new ArrayList<Callable<Boolean>>();
+    fault.nodes().ids().forEach(id -> injections.add(() -> inject(fault, cluster.node(id))));
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Boolean> injection : threads.invokeAll(injections)) {
+        injection.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(fault + ": " + e.getCause(), e);
     }
   }
 
-  private ApiClient api(Fault fault) {
-    return new ApiClient(cluster.node(fault.node()).httpUri("/"));
+  private boolean inject(Fault fault, LocalNode node) throws IOException {
+    int id = node.id();
+    switch (fault.verb()) {
+      case SLOW -> api(node).slowDisk(id, Duration.ofMillis(fault.amount()), 100);
+      case SPIKY ->
+          api(node).slowDisk(id, Duration.ofMillis(fault.amount()), fault.arguments().getLast());
+      case FREEZE -> api(node).stallDisk(id);
+      case HEAL -> api(node).healDisk(id);
+      case KILL -> node.kill();
+      case STOP -> node.stop();
+      case START -> node.start();
+      case PAUSE -> node.pause();
+      case STUTTER -> api(node).stutter(id, fault.amount());
+      case STARVE -> api(node).starve(id, fault.amount());
+      case RESUME -> {
+        node.resume();
+        api(node).healCpu(id);
+      }
+      case CUT -> api(node).cutOff(id);
+      case LOSSY -> api(node).losePackets(id, fault.amount());
+      case DELAY, DISTANT -> api(node).delayPackets(id, fault.amount());
+      case JOIN -> api(node).healNetwork(id);
+      case ROLL -> throw new IllegalArgumentException("a rolling restart names no nodes");
+    }
+    return true;
+  }
+
+  private static ApiClient api(LocalNode node) {
+    return new ApiClient(node.httpUri("/"));
   }
 
   private void roll(Duration gap, Instant end) throws IOException, InterruptedException {

@@ -12,6 +12,7 @@ import dev.keelson.bench.job.ClientSettings.Consumers;
 import dev.keelson.bench.job.Job;
 import dev.keelson.bench.job.Target;
 import dev.keelson.bench.load.Tick;
+import dev.keelson.bench.result.Nodes;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.ResultReport;
 import dev.keelson.bench.result.Workload;
@@ -63,7 +64,7 @@ public final class Demo {
     try (LocalCluster cluster =
         Testbed.nodes(DemoScript.NODES, FSYNC_MILLIS).under(dataParent).start()) {
       Job job = prepare(cluster);
-      int victim = job.watches().getFirst().node();
+      int victim = job.watches().getFirst().nodes().ids().getFirst();
       screen.loading(cluster.node(1).httpUri("/"));
       Result result;
       try (var generator = new Generator(job)) {
@@ -97,7 +98,7 @@ public final class Demo {
           Job.Protocol.KAFKA,
           workload,
           new ClientSettings(30_000, 45, List.of(), null, new Consumers(1, null, null, true)),
-          Fault.watches(faults(busiest)),
+          Fault.watches(faults(busiest), true),
           topics.brokers(),
           targets,
           RandomGenerator.getDefault().nextLong(),
@@ -107,8 +108,12 @@ public final class Demo {
 
   private List<Fault> faults(int victim) {
     return List.of(
-        new Fault(script.slowAt(), Fault.Verb.SLOW, List.of(victim, DemoScript.SLOW_FSYNC_MILLIS)),
-        new Fault(script.healAt(), Fault.Verb.HEAL, List.of(victim)));
+        new Fault(
+            script.slowAt(),
+            Fault.Verb.SLOW,
+            Nodes.of(victim),
+            List.of(DemoScript.SLOW_FSYNC_MILLIS)),
+        new Fault(script.healAt(), Fault.Verb.HEAL, Nodes.of(victim), List.of()));
   }
 
   /**

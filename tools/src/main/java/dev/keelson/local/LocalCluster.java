@@ -120,6 +120,9 @@ public final class LocalCluster implements AutoCloseable {
     if (!reached.equals(ports.peer())) {
       flags.addAll(List.of("--advertise-peer", reached.toString()));
     }
+    if (plan.racks > 0) {
+      flags.addAll(List.of("--rack", "rack" + (1 + (id - 1) % plan.racks)));
+    }
     flags.addAll(plan.flags);
     var node = new LocalNode(id, ports, directory, flags, plan.environment, reaper);
     nodes.add(node);
@@ -133,6 +136,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<String, String> environment = new HashMap<>();
     private IntFunction<Ports> ports = _ -> Ports.free();
     private BiFunction<Integer, Address, Address> detour = (_, listened) -> listened;
+    private int racks;
     private @Nullable Path directory;
     private Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -155,6 +159,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Adds options of {@code keelson server}, for every node. */
     public Builder flags(String... words) {
       flags.addAll(List.of(words));
+      return this;
+    }
+
+    /** Deals the nodes out to this many racks: with three, nodes 1, 4 and 7 share one. */
+    public Builder racks(int count) {
+      racks = count;
       return this;
     }
 

@@ -55,6 +55,29 @@ class BenchIT {
   }
 
   @Test
+  void eachFaultOfASickMachineIsReportedApartAndEveryAnswerChecks() throws Exception {
+    String output =
+        bench(
+            "--local=3",
+            "--racks=3",
+            "--streams=9",
+            "--producers=30",
+            "--rate=300",
+            "--warmup=1",
+            "--seconds=7",
+            "--faults=0 distant 1-3 15; 1 join 1-3; 1 lossy 1 5; 2 join 1; 2 stutter 2 80;"
+                + " 3 starve 2 4; 4 resume 2; 4 cut 3; 6 join 3");
+
+    assertThat(output)
+        .contains(
+            "distant 15 on nodes 1-3", "lossy 5 on node 1", "starve 4 on node 2", "check=PASS")
+        .contains("fault5_delivery_max_ms=");
+    assertThat(output)
+        .as("the delay is added four times")
+        .containsPattern("fault1_p99_ms=([6-9]\\d|\\d{3})");
+  }
+
+  @Test
   void shardsAddUpAndTheOneWithAStrangersMessageFails(@TempDir Path folder) throws Exception {
     try (var cluster = LocalCluster.ofNodes(1).start();
         var topics = new Topics(cluster.bootstrapServers(), null, "bench", SMALL.streams())) {

@@ -159,8 +159,9 @@ final class ChaosCluster implements AutoCloseable {
     node.wipe();
   }
 
-  void setDiskFault(LocalNode node, String method, String fault) {
-    await(() -> failure(call(node, method, "/v1/nodes/" + node.id() + "/fault", fault)));
+  /** {@code path} is that of a part's fault, such as {@code fault} or {@code fault/cpu}. */
+  void setFault(LocalNode node, String method, String path, String fault) {
+    await(() -> failure(call(node, method, "/v1/nodes/" + node.id() + "/" + path, fault)));
   }
 
   /**

@@ -1,5 +1,8 @@
 package dev.keelson.chaos;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import dev.keelson.local.LocalNode;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,12 +31,18 @@ final class ChaosNemesis {
     SLOW_DISK,
     SPIKY_DISK,
     FROZEN_DISK,
+    LOSSY,
+    DELAY,
+    STUTTER,
+    STARVE,
     ISOLATE,
     MUTE,
     DEAFEN,
     CUT_ONE_LINK,
     KILL_ALL,
     FREEZE_MAJORITY,
+    MANY_SLOW_DISKS,
+    CUT_RACK,
     SPLIT,
     STORM,
     WIPE,
@@ -46,13 +55,19 @@ final class ChaosNemesis {
   private static final List<Fault> MINOR =
       List.of(Fault.values()).subList(0, Fault.CUT_ONE_LINK.ordinal() + 1);
 
+  private static final String DISK = "fault";
+  private static final String NETWORK = "fault/network";
+  private static final String CPU = "fault/cpu";
+
+  private record Impaired(LocalNode node, String part) {}
+
   private final ChaosCluster cluster;
   private final ClientHistory history;
   private final Random random;
   private final Deque<Fault> deck = new ArrayDeque<>();
   private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
   private final Set<LocalNode> paused = new HashSet<>();
-  private final Set<LocalNode> slowed = new HashSet<>();
+  private final Set<Impaired> impaired = new HashSet<>();
 
   ChaosNemesis(ChaosCluster cluster, ClientHistory history, long seed) {
     this.cluster = cluster;
@@ -118,10 +133,10 @@ final class ChaosNemesis {
     cluster.switchboard.heal();
     paused.forEach(LocalNode::resume);
     paused.clear();
-    slowed.stream()
-        .filter(LocalNode::isRunning)
-        .forEach(n -> cluster.setDiskFault(n, "DELETE", ""));
-    slowed.clear();
+    impaired.stream()
+        .filter(one -> one.node.isRunning())
+        .forEach(one -> cluster.setFault(one.node, "DELETE", one.part, ""));
+    impaired.clear();
     cluster.startAll();
     say("mended");
   }
@@ -141,12 +156,23 @@ final class ChaosNemesis {
       case SLOW_DISK -> slow(node, "{\"syncDelayMillis\":" + random.nextInt(50, 2_500) + "}");
       case SPIKY_DISK -> slow(node, "{\"syncDelayMillis\":700,\"percent\":2}");
       case FROZEN_DISK -> slow(node, "{\"stall\":true}");
+      case LOSSY -> impair(node, NETWORK, "{\"lossPercent\":" + random.nextInt(1, 20) + "}");
+      case DELAY -> impair(node, NETWORK, "{\"delayMillis\":" + random.nextInt(5, 200) + "}");
+      case STUTTER -> impair(node, CPU, "{\"stutterMillis\":" + random.nextInt(20, 600) + "}");
+      case STARVE -> impair(node, CPU, "{\"starveFactor\":" + random.nextInt(2, 12) + "}");
       case ISOLATE -> separate(List.of(node), others);
       case MUTE -> cut(List.of(node), others);
       case DEAFEN -> cut(others, List.of(node));
       case CUT_ONE_LINK -> separate(List.of(node), others.subList(0, 1));
       case KILL_ALL -> cluster.members().forEach(cluster::kill);
       case FREEZE_MAJORITY -> freeze(others);
+      case MANY_SLOW_DISKS -> {
+        others
+            .subList(0, random.nextInt(2, others.size()))
+            .forEach(any -> inflict(Fault.SLOW_DISK, any));
+        sleepUpTo(6_000);
+      }
+      case CUT_RACK -> cutRack(node);
       case SPLIT -> split(others, node);
       case STORM -> storm();
       case WIPE -> forget(node, node::wipe);
@@ -174,6 +200,16 @@ final class ChaosNemesis {
       // Otherwise the remaining node is a bridge that both sides can reach.
       separate(List.of(node), others.subList(0, 2));
     }
+    sleepUpTo(6_000);
+  }
+
+  /**
+   * Cuts off every third node together. The nodes are not told of racks, so a majority may be lost.
+   */
+  private void cutRack(LocalNode node) {
+    var inRack =
+        cluster.members().stream().collect(partitioningBy(any -> any.id() % 3 == node.id() % 3));
+    separate(requireNonNull(inRack.get(true)), requireNonNull(inRack.get(false)));
     sleepUpTo(6_000);
   }
 
@@ -247,8 +283,12 @@ final class ChaosNemesis {
   }
 
   private void slow(LocalNode node, String fault) {
-    slowed.add(node);
-    cluster.setDiskFault(node, "PUT", fault);
+    impair(node, DISK, fault);
+  }
+
+  private void impair(LocalNode node, String part, String fault) {
+    impaired.add(new Impaired(node, part));
+    cluster.setFault(node, "PUT", part, fault);
   }
 
   private void separate(List<LocalNode> side, List<LocalNode> otherSide) {

@@ -3,12 +3,14 @@ package dev.keelson.http.routes;
 import static org.apache.kafka.common.acl.AclOperation.ALTER;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.fault.FaultLayer;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Response;
 import dev.keelson.http.network.Route;
 import dev.keelson.loop.Nanos;
+import dev.keelson.peer.fault.FaultyNetwork.Impairment;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.schema.Decoder;
@@ -17,15 +19,19 @@ import dev.keelson.store.disk.FaultyDisk;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Injects disk faults on any node, through a peer RPC, so that one console can control them all. No
- * route says which faults are on: an operator sees a fault in the disk's latency, as with a real
- * one.
+ * Injects disk faults on any node, through a peer RPC, so that one console can control them all.
+ * Faults of the network and the CPU are set on the node itself, since they can put it out of its
+ * peers' reach. No route says which faults are on: an operator sees a fault in the disk's latency,
+ * as with a real one.
  */
 public final class FaultRoutes {
   private static final long MAX_DELAY_MILLIS = 600_000;
+  private static final long MAX_PAUSE_MILLIS = 10_000;
+  private static final int MAX_STARVE_FACTOR = 100;
   private static final long TIMEOUT_NANOS = Nanos.seconds(5);
 
   /** The body of a PUT: a delay for some or all syncs, or a stall of every call. */
@@ -49,6 +55,46 @@ public final class FaultRoutes {
     }
   }
 
+  /** The body of a PUT of a network fault. */
+  record NetworkRequest(
+      @Nullable Boolean cut, @Nullable Double lossPercent, @Nullable Long delayMillis) {
+    Impairment impairment() {
+      double loss = Objects.requireNonNullElse(lossPercent, 0.0);
+      long delay = Objects.requireNonNullElse(delayMillis, 0L);
+      var impairment = new Impairment(Objects.equals(cut, true), loss / 100, Nanos.millis(delay));
+      if (impairment.equals(Impairment.NONE)
+          || !(loss >= 0 && loss < 100)
+          || delay < 0
+          || delay > MAX_PAUSE_MILLIS) {
+        throw Problem.badRequest(
+            "Give {\"cut\":true}, a lossPercent below 100, or a delayMillis up to %d."
+                .formatted(MAX_PAUSE_MILLIS));
+      }
+      return impairment;
+    }
+  }
+
+  /** The body of a PUT of a CPU fault. */
+  record CpuRequest(@Nullable Long stutterMillis, @Nullable Integer starveFactor) {
+    Consumer<FaultLayer> action() {
+      if (stutterMillis instanceof Long millis
+          && starveFactor == null
+          && millis >= 1
+          && millis <= MAX_PAUSE_MILLIS) {
+        return layer -> layer.cpu().stutter(Nanos.millis(millis));
+      }
+      if (starveFactor instanceof Integer factor
+          && stutterMillis == null
+          && factor >= 1
+          && factor <= MAX_STARVE_FACTOR) {
+        return layer -> layer.cpu().starve(factor);
+      }
+      throw Problem.badRequest(
+          "Give a stutterMillis from 1 to %d, or a starveFactor from 1 to %d."
+              .formatted(MAX_PAUSE_MILLIS, MAX_STARVE_FACTOR));
+    }
+  }
+
   private record Fault(boolean stall, long delayNanos, double percent) {
     static Fault decode(ByteBuffer message) {
       var in = new Decoder(message);
@@ -58,13 +104,13 @@ public final class FaultRoutes {
 
   private final Peers peers;
   private final Cluster cluster;
-  private final @Nullable FaultyDisk disk;
+  private final @Nullable FaultLayer layer;
 
-  /** {@code disk} is null unless the node was started with {@code --faults}. */
-  public FaultRoutes(Peers peers, Cluster cluster, @Nullable FaultyDisk disk) {
+  /** {@code layer} is null unless the node was started with {@code --faults}. */
+  public FaultRoutes(Peers peers, Cluster cluster, @Nullable FaultLayer layer) {
     this.peers = peers;
     this.cluster = cluster;
-    this.disk = disk;
+    this.layer = layer;
     peers
         .rpc()
         .respond(
@@ -85,7 +131,42 @@ public final class FaultRoutes {
         Route.of(
             "DELETE /v1/nodes/*/fault",
             Route.onCluster(ALTER),
-            exchange -> send(exchange, message(false, 0, 0))));
+            exchange -> send(exchange, message(false, 0, 0))),
+        Route.of(
+            "PUT /v1/nodes/*/fault/network",
+            Route.onCluster(ALTER),
+            exchange ->
+                exchange.offLoop(
+                    () -> Json.read(exchange.body().bytes(), NetworkRequest.class).impairment(),
+                    impairment -> applyHere(exchange, own -> own.network().impair(impairment)))),
+        Route.of(
+            "DELETE /v1/nodes/*/fault/network",
+            Route.onCluster(ALTER),
+            exchange -> applyHere(exchange, own -> own.network().impair(Impairment.NONE))),
+        Route.of(
+            "PUT /v1/nodes/*/fault/cpu",
+            Route.onCluster(ALTER),
+            exchange ->
+                exchange.offLoop(
+                    () -> Json.read(exchange.body().bytes(), CpuRequest.class).action(),
+                    action -> applyHere(exchange, action))),
+        Route.of(
+            "DELETE /v1/nodes/*/fault/cpu",
+            Route.onCluster(ALTER),
+            exchange -> applyHere(exchange, own -> own.cpu().heal())));
+  }
+
+  private void applyHere(Exchange exchange, Consumer<FaultLayer> action) {
+    int node = NodeRoutes.nodeIn(exchange.request());
+    if (layer == null) {
+      throw noFaultLayer(cluster.self());
+    }
+    if (node != cluster.self()) {
+      throw Problem.badRequest(
+          "This is node %d. Send this request to node %d itself.".formatted(cluster.self(), node));
+    }
+    action.accept(layer);
+    exchange.reply(Response.noContent());
   }
 
   private static ByteBuffer message(boolean stall, long delayNanos, double percent) {
@@ -94,7 +175,7 @@ public final class FaultRoutes {
 
   private void send(Exchange exchange, ByteBuffer fault) {
     int node = NodeRoutes.nodeIn(exchange.request());
-    if (disk == null) {
+    if (layer == null) {
       throw noFaultLayer(cluster.self());
     }
     if (node != cluster.self() && cluster.metadata().node(node) == null) {
@@ -120,9 +201,10 @@ public final class FaultRoutes {
 
   /** Returns the RPC's answer: 1 if the fault was applied, or 0 if this node has no fault layer. */
   private byte apply(Fault fault) {
-    if (disk == null) {
+    if (layer == null) {
       return 0;
     }
+    FaultyDisk disk = layer.disk();
     if (fault.stall) {
       disk.stall();
     } else if (fault.delayNanos > 0) {

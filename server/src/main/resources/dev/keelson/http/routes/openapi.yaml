@@ -563,6 +563,58 @@ paths:
       x-needs: ALTER on the cluster
       responses: *done
 
+  /v1/nodes/{id}/fault/network:
+    description: Call the node that is named. It must have been started with `--faults`.
+    parameters:
+      - $ref: "#/components/parameters/id"
+    put:
+      operationId: setNetworkFault
+      summary: Cut a node off from its peers, lose packets that it sends them, or delay it both ways
+      x-needs: ALTER on the cluster
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              minProperties: 1
+              properties:
+                cut: {type: boolean}
+                lossPercent: {type: number, minimum: 0, exclusiveMaximum: 100}
+                delayMillis: {type: integer, minimum: 0, maximum: 10000}
+      responses: *done
+    delete:
+      operationId: clearNetworkFault
+      summary: Heal a node's network
+      x-needs: ALTER on the cluster
+      responses: *done
+
+  /v1/nodes/{id}/fault/cpu:
+    description: Call the node that is named. It must have been started with `--faults`.
+    parameters:
+      - $ref: "#/components/parameters/id"
+    put:
+      operationId: setCpuFault
+      summary: Make a node stand still again and again, or starve it of CPU
+      x-needs: ALTER on the cluster
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - required: [stutterMillis]
+                  properties:
+                    stutterMillis: {type: integer, minimum: 1, maximum: 10000}
+                - required: [starveFactor]
+                  properties:
+                    starveFactor: {type: integer, minimum: 1, maximum: 100}
+      responses: *done
+    delete:
+      operationId: clearCpuFault
+      summary: Heal a node's CPU
+      x-needs: ALTER on the cluster
+      responses: *done
+
   /healthz:
     get:
       operationId: health

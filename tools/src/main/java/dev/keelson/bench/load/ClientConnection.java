@@ -7,6 +7,8 @@ import dev.keelson.security.client.ClientAccess;
 import dev.keelson.security.client.ScramClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +50,7 @@ final class ClientConnection implements FrameSocket.Listener {
   private final long timeoutNanos;
   private final FrameSocket socket;
   private final ArrayDeque<Call> calls = new ArrayDeque<>(AckedOffsets.MAX_IN_FLIGHT);
+  private final ArrayDeque<ByteBuf> delayed = new ArrayDeque<>(0);
   private final byte[] versions = new byte[ApiKeys.SASL_AUTHENTICATE.id + 1];
   private int nextId;
   private boolean open;
@@ -150,6 +153,7 @@ final class ClientConnection implements FrameSocket.Listener {
     agree(theirs, ApiKeys.PRODUCE, 12);
     agree(theirs, ApiKeys.FETCH, 16);
     agree(theirs, ApiKeys.METADATA, 12);
+    agree(theirs, ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4);
     agree(theirs, ApiKeys.INIT_PRODUCER_ID, 4);
     ScramClient scram = loop.sockets().scram();
     if (scram == null) {
@@ -203,6 +207,17 @@ final class ClientConnection implements FrameSocket.Listener {
 
   @Override
   public void received(ByteBuf frame) {
+    long delayNanos = loop.addedRoundTripNanos(broker);
+    if (delayNanos == 0 && delayed.isEmpty()) {
+      answered(frame);
+    } else {
+      // Each timer takes the oldest answer, so the answers keep their order when the delay ends.
+      delayed.add(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame)));
+      loop.after(delayNanos, () -> answered(delayed.remove()));
+    }
+  }
+
+  private void answered(ByteBuf frame) {
     if (closed) {
       return;
     }

@@ -3,6 +3,7 @@ package dev.keelson.bench.load;
 import dev.keelson.bench.audit.Payloads;
 import dev.keelson.bench.job.Broker;
 import dev.keelson.bench.job.Job;
+import dev.keelson.bench.result.Watch;
 import dev.keelson.bench.socket.FrameSocket;
 import dev.keelson.bench.socket.Sockets;
 import io.netty.buffer.ByteBuf;
@@ -10,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -26,6 +28,7 @@ final class ClientLoop {
   private final SplittableRandom random;
   private final Measurements measurements;
   private final Payloads payloads;
+  private final List<Watch> clientDelays;
   private final ProduceFrames produceFrames;
   private final ByteBuf readBuffer = Unpooled.directBuffer(READ_BUFFER_BYTES);
 
@@ -35,6 +38,7 @@ final class ClientLoop {
     this.sockets = sockets;
     this.random = random;
     this.measurements = new Measurements(job.workload());
+    this.clientDelays = job.watches().stream().filter(w -> w.clientDelayMillis() > 0).toList();
     this.payloads = new Payloads(job.seed(), job.workload().sizes());
     this.produceFrames =
         new ProduceFrames(payloads.maxBytes(), job.clients().requestTimeoutMillis());
@@ -44,6 +48,18 @@ final class ClientLoop {
   long backOffNanos(int earlierFailures) {
     double millis = Math.min(1000, 100 * Math.pow(2, earlierFailures));
     return (long) (millis * random.nextDouble(0.8, 1.2) * 1e6);
+  }
+
+  /** What a fault adds just now to the round trip of a call to this node. */
+  long addedRoundTripNanos(Broker broker) {
+    long nanos = 0;
+    for (Watch watch : clientDelays) {
+      if (watch.covers(measurements.measuredSecond())
+          && watch.nodes().ids().contains(broker.id())) {
+        nanos = 2 * TimeUnit.MILLISECONDS.toNanos(watch.clientDelayMillis());
+      }
+    }
+    return nanos;
   }
 
   void after(long delayNanos, Runnable task) {

@@ -26,6 +26,7 @@ final class ConsumerPosition {
   private KnownLeader leader;
   private long highWatermark = -1;
   private int batchEpoch = -1;
+  private int validatedEpoch;
   private int leaderChanges;
   private boolean countsLeaderChanges;
 
@@ -37,6 +38,7 @@ final class ConsumerPosition {
     this.live = live;
     this.audit = new Audit(target, loop.payloads(), measurements.findings());
     this.leader = target.leader();
+    this.validatedEpoch = leader.epoch();
   }
 
   /**
@@ -63,6 +65,7 @@ final class ConsumerPosition {
         if (audit.read(record.offset(), message) && live) {
           delivered(Payloads.dueNanos(message), batch.partitionLeaderEpoch());
         }
+        batchEpoch = Math.max(batchEpoch, batch.partitionLeaderEpoch());
       }
     }
   }
@@ -74,7 +77,6 @@ final class ConsumerPosition {
       slice.countLeaderChanges(epoch - batchEpoch);
       leaderChanges += measurements.isMeasured(dueNanos) ? epoch - batchEpoch : 0;
     }
-    batchEpoch = Math.max(batchEpoch, epoch);
   }
 
   /**
@@ -109,6 +111,24 @@ final class ConsumerPosition {
   void updateLeader(KnownLeader found) {
     if (found.epoch() >= leader.epoch()) {
       leader = found;
+    }
+  }
+
+  /**
+   * The epoch of the last batch read, if the position has not been validated with the present
+   * leader; or else -1.
+   */
+  int epochToValidate() {
+    return validatedEpoch < leader.epoch() ? batchEpoch : -1;
+  }
+
+  void validated(int leaderEpoch, long epochEndOffset) {
+    validatedEpoch = leaderEpoch;
+    if (epochEndOffset < offset()) {
+      String what =
+          "%s: epoch %d ends at %d, but was read up to %d"
+              .formatted(target.topic(), batchEpoch, epochEndOffset, offset());
+      measurements.findings().report(Violation.LOST, offset() - epochEndOffset, what);
     }
   }
 

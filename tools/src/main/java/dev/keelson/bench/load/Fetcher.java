@@ -8,12 +8,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
@@ -31,11 +36,13 @@ final class Fetcher implements ClientConnection.Listener {
   private final ClientConnection connection;
   private final Map<String, ConsumerPosition> byName = new LinkedHashMap<>();
   private final Map<Uuid, ConsumerPosition> byId = new HashMap<>();
+  private final Map<String, ConsumerPosition> unvalidated = new LinkedHashMap<>();
   private final List<ConsumerPosition> advanced = new ArrayList<>();
   private int sessionId;
   private int sessionEpoch;
   private boolean streamsChanged;
   private boolean fetching;
+  private boolean validating;
 
   Fetcher(ClientLoop loop, LeaderLookup leaders, LoadConsumer consumer, Broker broker) {
     this.loop = loop;
@@ -46,6 +53,54 @@ final class Fetcher implements ClientConnection.Listener {
   }
 
   void add(ConsumerPosition position) {
+    if (position.epochToValidate() < 0) {
+      include(position);
+    } else {
+      unvalidated.put(position.target().topic(), position);
+      loop.after(0, this::validate);
+    }
+  }
+
+  /**
+   * The Java client fetches from a new leader only after asking it where the last epoch read has
+   * ended. That question waits on the same connection, behind any fetch.
+   */
+  private void validate() {
+    if (validating || unvalidated.isEmpty() || !connection.isOpen()) {
+      return;
+    }
+    var request = new OffsetForLeaderEpochRequestData().setReplicaId(-1);
+    unvalidated.forEach(
+        (topic, position) -> {
+          var partition =
+              new OffsetForLeaderPartition()
+                  .setCurrentLeaderEpoch(position.leader().epoch())
+                  .setLeaderEpoch(position.epochToValidate());
+          request
+              .topics()
+              .add(new OffsetForLeaderTopic().setTopic(topic).setPartitions(List.of(partition)));
+        });
+    validating = true;
+    connection.call(request, answer -> validated((OffsetForLeaderEpochResponseData) answer));
+  }
+
+  private void validated(OffsetForLeaderEpochResponseData answer) {
+    validating = false;
+    for (var topic : answer.topics()) {
+      ConsumerPosition position = Objects.requireNonNull(unvalidated.remove(topic.topic()));
+      var end = topic.partitions().getFirst();
+      if (end.errorCode() == Errors.NONE.code()) {
+        position.validated(position.leader().epoch(), end.endOffset());
+        include(position);
+      } else {
+        loop.measurements().error("fetch", Errors.forCode(end.errorCode()).name());
+        consumer.relocate(position);
+      }
+    }
+    validate();
+  }
+
+  private void include(ConsumerPosition position) {
     byName.put(position.target().topic(), position);
     byId.put(position.topicId(), position);
     streamsChanged = true;
@@ -54,6 +109,7 @@ final class Fetcher implements ClientConnection.Listener {
 
   @Override
   public void opened() {
+    validate();
     fetch();
   }
 
@@ -155,5 +211,6 @@ final class Fetcher implements ClientConnection.Listener {
     }
     consumer.forget(connection.broker());
     byName.values().forEach(consumer::relocate);
+    unvalidated.values().forEach(consumer::relocate);
   }
 }

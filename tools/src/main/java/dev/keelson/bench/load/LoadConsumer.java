@@ -25,6 +25,7 @@ final class LoadConsumer {
   private final LeaderLookup leaders;
   private final Mode mode;
   private final List<ConsumerPosition> positions;
+  private final Map<ConsumerPosition, Object> relocations = new HashMap<>();
   private final Map<Broker, Fetcher> fetchers = new HashMap<>();
 
   LoadConsumer(ClientLoop loop, LeaderLookup leaders, List<Target> targets, Mode mode) {
@@ -55,11 +56,29 @@ final class LoadConsumer {
   }
 
   /**
-   * After a failed fetch: looks up the stream's leader, backs off, and fetches from that leader.
+   * After a failed fetch: looks up the stream's leader, and fetches from there as soon as a newer
+   * one is named, or else after a back-off.
    */
   void relocate(ConsumerPosition position) {
-    leaders.lookUp(position.target(), position, position::updateLeader);
-    loop.after(loop.backOffNanos(0), () -> place(position));
+    int failedEpoch = position.leader().epoch();
+    var relocation = new Object();
+    relocations.put(position, relocation);
+    Runnable resume =
+        () -> {
+          if (relocations.remove(position, relocation)) {
+            place(position);
+          }
+        };
+    leaders.lookUp(
+        position.target(),
+        position,
+        found -> {
+          position.updateLeader(found);
+          if (found.epoch() > failedEpoch) {
+            resume.run();
+          }
+        });
+    loop.after(loop.backOffNanos(0), resume);
   }
 
   void forget(Broker broker) {

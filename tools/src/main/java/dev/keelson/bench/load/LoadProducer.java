@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  * One device: an idempotent producer that sends one message a request to one stream.
  *
  * <p>It handles errors as Kafka's Java client does. It learns of a new leader only from its own
- * errors or a rare metadata refresh. It follows a leader hint at once, and otherwise backs off.
- * Then it retries the unanswered messages, one at a time and under the same sequence numbers.
- * Unlike that client it never batches a backlog, and never gives a message up.
+ * errors or a rare metadata refresh. After an error it backs off, unless or until a hint or the
+ * metadata names a newer leader. Then it retries the unanswered messages, one at a time and under
+ * the same sequence numbers. Unlike that client it never batches a backlog, and never gives a
+ * message up.
  */
 public final class LoadProducer implements Sender, ClientConnection.Listener {
   private static final long UNANSWERED = Long.MIN_VALUE + 1;
@@ -45,15 +46,25 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
 
   private KnownLeader leader;
   private @Nullable ClientConnection connection;
+
+  /** The connection to the former leader, while answers are still to come on it. */
+  private @Nullable ClientConnection former;
+
+  /** The first sequence number that is still unanswered on {@link #former}. */
+  private int formerSequence;
+
+  private int formerInFlight;
   private @Nullable Runnable ready;
   private long producerId = -1;
   private short producerEpoch;
   private AckedOffsets acked = AckedOffsets.NONE;
   private int nextSequence;
+  private int lastSent;
   private int inFlight;
   private int failures;
   private boolean retrying;
   private boolean backingOff;
+  private int backOffs;
   private boolean stopped;
 
   /**
@@ -94,6 +105,7 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   @Override
   public void stop() {
     stopped = true;
+    closeFormer();
     if (connection != null) {
       connection.close();
     }
@@ -104,7 +116,7 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
       return;
     }
     if (connection == null || !connection.broker().equals(leader.broker())) {
-      if (inFlight == 0) {
+      if (inFlight == 0 || (retrying && former == null)) {
         reconnect();
       }
     } else if (connection.isOpen()) {
@@ -117,10 +129,22 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   }
 
   private void reconnect() {
-    if (connection != null) {
+    if (inFlight > 0) {
+      former = connection;
+      formerInFlight = inFlight;
+      formerSequence = lastSent + 1 - inFlight;
+      inFlight = 0;
+    } else if (connection != null) {
       connection.close();
     }
     connection = new ClientConnection(loop, leader.broker(), timeoutMillis(), this);
+  }
+
+  private void closeFormer() {
+    if (former != null) {
+      former.close();
+      former = null;
+    }
   }
 
   private void initProducerId(ClientConnection via) {
@@ -148,7 +172,8 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   }
 
   private void sendWhatFits(ClientConnection via) {
-    if (retrying && inFlight > 0) {
+    // The Java client repeats a batch only once that batch itself has failed.
+    if (retrying && (inFlight > 0 || (former != null && acked.count() >= formerSequence))) {
       return;
     }
     if (retrying && acked.count() < nextSequence) {
@@ -173,25 +198,35 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
     ByteBuffer message = loop.payloads().message(stream, number, sequence, due);
     long now = System.currentTimeMillis();
     inFlight++;
+    lastSent = sequence;
     via.call(
         loop.produceFrames()
             .request(version, topic, producerId, producerEpoch, sequence, now, message),
-        answer -> answered(sequence, version, answer));
+        answer -> answered(via, sequence, version, answer));
   }
 
-  private void answered(int sequence, short version, ByteBuf answer) {
+  private void answered(ClientConnection via, int sequence, short version, ByteBuf answer) {
     long offset = ProduceFrames.savedOffset(version, topic.length, answer);
     if (offset == ProduceFrames.UNUSUAL) {
       answered(
-          sequence, (ProduceResponseData) ClientConnection.parse(ApiKeys.PRODUCE, version, answer));
+          via,
+          sequence,
+          (ProduceResponseData) ClientConnection.parse(ApiKeys.PRODUCE, version, answer));
     } else {
       saved(sequence, offset);
     }
-    inFlight--;
+    if (via.equals(former)) {
+      formerSequence++;
+      if (--formerInFlight == 0) {
+        closeFormer();
+      }
+    } else {
+      inFlight--;
+    }
     advance();
   }
 
-  private void answered(int sequence, ProduceResponseData answer) {
+  private void answered(ClientConnection via, int sequence, ProduceResponseData answer) {
     var partition = answer.responses().iterator().next().partitionResponses().getFirst();
     Errors error = Errors.forCode(partition.errorCode());
     if (error == Errors.NONE) {
@@ -204,7 +239,7 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
           .nodeEndpoints()
           .forEach(n -> leaders.learn(new Broker(n.nodeId(), n.host(), n.port())));
       var hint = partition.currentLeader();
-      refused(error, leaders.hinted(leader, hint.leaderId(), hint.leaderEpoch()));
+      refused(via, error, leaders.hinted(leader, hint.leaderId(), hint.leaderEpoch()));
     }
   }
 
@@ -217,12 +252,13 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
     failures = 0;
   }
 
-  private void refused(Errors error, @Nullable KnownLeader hint) {
+  private void refused(ClientConnection via, Errors error, @Nullable KnownLeader hint) {
     loop.measurements().error("produce", error.name());
     retrying = true;
     if (hint != null) {
       leader = hint;
-    } else if (connection != null && connection.broker().equals(leader.broker())) {
+      backingOff = false;
+    } else if (via.broker().equals(leader.broker())) {
       backOff();
     }
   }
@@ -234,6 +270,12 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
 
   @Override
   public void lost(String cause) {
+    if (former != null && !former.isOpen()) {
+      loop.measurements().error("produce", cause);
+      former = null;
+      advance();
+      return;
+    }
     // The device notices nothing of a connection that closes between two of its messages.
     boolean noticed = inFlight > 0 || !backlog.isEmpty() || retrying || producerId < 0;
     loop.measurements().error(noticed ? "produce" : "idle", cause);
@@ -246,11 +288,12 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
   private void backOff() {
     if (!backingOff) {
       backingOff = true;
+      int backOff = ++backOffs;
       leaders.lookUp(target, this, this::updateLeader);
       loop.after(
           loop.backOffNanos(failures++),
           () -> {
-            backingOff = false;
+            backingOff &= backOff != backOffs;
             advance();
           });
     }
@@ -263,6 +306,7 @@ public final class LoadProducer implements Sender, ClientConnection.Listener {
 
   private void updateLeader(KnownLeader found) {
     if (found.epoch() >= leader.epoch()) {
+      backingOff &= found.epoch() == leader.epoch();
       leader = found;
       advance();
     }

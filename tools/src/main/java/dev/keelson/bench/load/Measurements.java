@@ -32,6 +32,11 @@ final class Measurements {
     return System.nanoTime() - originNanoTime;
   }
 
+  /** Negative during the warm-up. */
+  int measuredSecond() {
+    return (int) Math.floorDiv(nowNanos() - warmupNanos, SECOND_NANOS);
+  }
+
   boolean isMeasured(long dueNanos) {
     return dueNanos >= warmupNanos;
   }

@@ -47,7 +47,7 @@ public final class Plots {
       heading += watches.isEmpty() ? "" : ", on affected streams";
     } else {
       for (int i = 0; i < watches.size(); i++) {
-        String name = "on node " + watches.get(i).node();
+        String name = watches.get(i).title();
         addLine(lines, name, p99BySecond(first, ResultReport.exposedTo(i)));
       }
       if (first.streams().stream().anyMatch(stream -> stream.exposure() == 0)) {
@@ -63,7 +63,7 @@ public final class Plots {
                     new Band(
                         w.fromSecond(),
                         Math.min(w.toSecond(), workload.seconds()),
-                        "fault on node " + w.node()))
+                        "fault on " + w.nodes()))
             .toList();
     int seconds = series.stream().mapToInt(s -> s.result().workload().seconds()).max().orElse(1);
     return new Chart(

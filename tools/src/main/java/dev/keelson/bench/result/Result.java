@@ -89,14 +89,21 @@ public record Result(
         workload, watches, startEpochMillis, streams, timeline, findings, cost.plus(more));
   }
 
-  /** The same measurements, with another window for a node that was watched. */
+  /** The same measurements, with another window for nodes that were watched once. */
   public Result withWindow(Watch window) {
-    if (watches.stream().noneMatch(watch -> watch.node() == window.node())) {
+    if (watches.stream().filter(watch -> watch.nodes().equals(window.nodes())).count() != 1) {
       throw new IllegalArgumentException(
-          "the run did not watch node %d. Only the window of a watched node can be changed."
-              .formatted(window.node()));
+          "the run did not watch %s exactly once, so that window cannot be changed."
+              .formatted(window.nodes()));
     }
-    var changed = watches.stream().map(w -> w.node() == window.node() ? window : w).toList();
+    var changed =
+        watches.stream()
+            .map(
+                w ->
+                    w.nodes().equals(window.nodes())
+                        ? w.during(window.fromSecond(), window.toSecond())
+                        : w)
+            .toList();
     return new Result(workload, changed, startEpochMillis, streams, timeline, findings, cost);
   }
 

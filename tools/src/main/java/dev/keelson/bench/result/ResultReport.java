@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /** A result as text for people, ending in one line of figures for scripts, or as JSON. */
 public final class ResultReport {
   private static final int CATCH_UP_SECONDS = 15;
-  private static final String COLUMNS = "%-26s %7s %11s %9s %9s %9s %9s %17s %9s %7s%n";
+  private static final String COLUMNS = "%-28s %7s %11s %9s %9s %9s %9s %17s %9s %9s %7s%n";
 
   private final Result result;
   private final Second measured;
@@ -40,10 +40,10 @@ public final class ResultReport {
     for (int i = 0; i < watches.size(); i++) {
       Watch watch = watches.get(i);
       IntPredicate exposed = exposedTo(i);
-      rows.add(Row.of("on node " + watch.node(), result, exposed));
+      rows.add(Row.of(watch.title(), result, exposed));
       if (watch.hasWindow()) {
         int end = Math.min(watch.toSecond(), result.workload().seconds());
-        addSpan(rows, "before", exposed, 0, watch.fromSecond());
+        addSpan(rows, "before", exposed, 0, firstFaultSecond());
         addSpan(rows, "fault", exposed, watch.fromSecond(), end);
         addSpan(rows, "catch-up", exposed, end, end + CATCH_UP_SECONDS);
       }
@@ -52,6 +52,14 @@ public final class ResultReport {
       rows.add(rest());
     }
     return rows;
+  }
+
+  private int firstFaultSecond() {
+    return result.watches().stream()
+        .filter(Watch::hasWindow)
+        .mapToInt(Watch::fromSecond)
+        .min()
+        .orElse(0);
   }
 
   public static IntPredicate exposedTo(int watchIndex) {
@@ -100,6 +108,7 @@ public final class ResultReport {
     figures.put("max_ms", all.maxMs());
     figures.put("worst_second_p99_ms", all.worstSecondP99Ms());
     figures.put("delivery_p99_ms", all.deliveryP99Ms());
+    figures.put("delivery_max_ms", all.deliveryMaxMs());
     if (!result.watches().isEmpty()) {
       Row affected = affected();
       Row rest = rest();
@@ -108,6 +117,7 @@ public final class ResultReport {
       figures.put("affected_max_ms", affected.maxMs());
       figures.put("rest_p99_ms", rest.p99Ms());
       figures.put("rest_leader_changes", rest.leaderChanges());
+      addFiguresOfEachFault(figures);
     }
     figures.put("leader_changes", all.leaderChanges());
     figures.put(
@@ -129,6 +139,23 @@ public final class ResultReport {
     return figures;
   }
 
+  private void addFiguresOfEachFault(Map<String, Object> figures) {
+    for (int i = 0; i < result.watches().size(); i++) {
+      Watch watch = result.watches().get(i);
+      IntPredicate exposed = exposedTo(i);
+      Row row =
+          Row.of("", result, (exposure, second) -> exposed.test(exposure) && watch.covers(second));
+      Row others =
+          Row.of("", result, (exposure, second) -> !exposed.test(exposure) && watch.covers(second));
+      String prefix = "fault" + (i + 1);
+      figures.put(prefix + "_p99_ms", row.p99Ms());
+      figures.put(prefix + "_max_ms", row.maxMs());
+      figures.put(prefix + "_delivery_max_ms", row.deliveryMaxMs());
+      figures.put(prefix + "_leader_changes", row.leaderChanges());
+      figures.put(prefix + "_other_leader_changes", others.leaderChanges());
+    }
+  }
+
   public String text() {
     var text = new StringBuilder();
     text.append(
@@ -142,6 +169,7 @@ public final class ResultReport {
             "max",
             "worst second p99",
             "read p99",
+            "read max",
             "moves"));
     for (Row row : rows()) {
       text.append(
@@ -155,6 +183,7 @@ public final class ResultReport {
               duration(row.maxMs()),
               duration(row.worstSecondP99Ms()) + " at " + row.worstSecond(),
               duration(row.deliveryP99Ms()),
+              duration(row.deliveryMaxMs()),
               count(row.leaderChanges())));
     }
     text.append('\n');
@@ -208,7 +237,7 @@ public final class ResultReport {
     var bySecond = new LinkedHashMap<String, Object>();
     bySecond.put("all", p99BySecond(_ -> true));
     for (int i = 0; i < result.watches().size(); i++) {
-      bySecond.put("node " + result.watches().get(i).node(), p99BySecond(exposedTo(i)));
+      bySecond.put(result.watches().get(i).nodes().toString(), p99BySecond(exposedTo(i)));
     }
     var json = new LinkedHashMap<String, Object>();
     json.put("figures", figures());

@@ -19,6 +19,7 @@ public record Row(
     int worstSecond,
     double worstSecondP99Ms,
     double deliveryP99Ms,
+    double deliveryMaxMs,
     long leaderChanges) {
 
   /** Chooses the streams, by exposure, that count in each measured second. */
@@ -60,6 +61,7 @@ public record Row(
         worstSecond,
         worstP99,
         total.deliveries().quantileMillis(0.99),
+        total.deliveries().quantileMillis(1),
         total.leaderChanges());
   }
 

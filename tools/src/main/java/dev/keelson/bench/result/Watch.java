@@ -1,36 +1,51 @@
 package dev.keelson.bench.result;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * A node whose streams are reported apart, and the measured seconds in which it has a fault.
+ * Nodes whose streams are reported apart, and the measured seconds in which they have a fault.
  *
- * <p>A stream's <i>exposure</i> has bit i set if the i-th watched node holds one of its replicas.
+ * <p>A stream's <i>exposure</i> has bit i set if a node of the i-th watch holds one of its
+ * replicas.
+ *
+ * @param fault what is wrong with the nodes, in words; empty if that is not known
+ * @param clientDelayMillis what the generator adds, each way, to its calls to them in those seconds
  */
-public record Watch(int node, int fromSecond, int toSecond) {
-  private static final Pattern FORM = Pattern.compile("(\\d+)(?::(\\d+)-(\\d+))?");
+public record Watch(
+    Nodes nodes, int fromSecond, int toSecond, String fault, int clientDelayMillis) {
+  private static final Pattern FORM = Pattern.compile("(" + Nodes.FORM + ")(?::(\\d+)-(\\d+))?");
 
-  /** Reads {@code NODE} or {@code NODE:FROM-TO}. */
+  /** Reads {@code NODES} or {@code NODES:FROM-TO}. */
   public static Watch parse(String text) {
     var match = FORM.matcher(text);
     if (!match.matches()) {
       throw new IllegalArgumentException(
-          "'" + text + "' is not NODE or NODE:FROM-TO, as in 2:10-40.");
+          "'" + text + "' is not NODES or NODES:FROM-TO, as in 2:10-40.");
     }
-    int node = Integer.parseInt(match.group(1));
+    var always = new Watch(Nodes.parse(match.group(1)), 0, Integer.MAX_VALUE, "", 0);
     return match.group(2) == null
-        ? new Watch(node, 0, Integer.MAX_VALUE)
-        : new Watch(node, Integer.parseInt(match.group(2)), Integer.parseInt(match.group(3)));
+        ? always
+        : always.during(Integer.parseInt(match.group(2)), Integer.parseInt(match.group(3)));
+  }
+
+  public Watch during(int from, int to) {
+    return new Watch(nodes, from, to, fault, clientDelayMillis);
+  }
+
+  /** Such as "lossy 5 on node 2". */
+  public String title() {
+    return (fault + " on " + nodes).strip();
   }
 
   public static int exposure(List<Watch> watches, List<Integer> replicas) {
     if (watches.size() > Integer.SIZE) {
-      throw new IllegalArgumentException("at most 32 nodes can be watched. Name fewer.");
+      throw new IllegalArgumentException("at most 32 faults can be reported apart. Name fewer.");
     }
     int exposure = 0;
     for (int i = 0; i < watches.size(); i++) {
-      exposure |= replicas.contains(watches.get(i).node()) ? 1 << i : 0;
+      exposure |= Collections.disjoint(replicas, watches.get(i).nodes().ids()) ? 0 : 1 << i;
     }
     return exposure;
   }

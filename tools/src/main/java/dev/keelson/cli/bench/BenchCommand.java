@@ -17,6 +17,7 @@ import dev.keelson.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--watch",
-      paramLabel = "NODE[:FROM-TO]",
+      paramLabel = "NODES[:FROM-TO]",
       split = ",",
       description = "Report apart the streams with a replica here, and these seconds.")
   List<String> watched = List.of();
@@ -105,11 +106,18 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--faults",
       paramLabel = "SCHEDULE",
       description = {
-        "With --local, such as '10 slow 2 2000; 40 heal 2'. After the second: slow NODE MS,"
-            + " spiky NODE MS PERCENT, freeze, heal, kill, stop, start, pause or resume NODE,"
-            + " or roll GAP_SECONDS."
+        "Such as '10 slow 2 2000; 40 heal 2'. Each step is a second, a verb, and nodes such as 2,"
+            + " 1+4 or 1-120/3. Without --local, it only says what is done from outside.",
+        "  slow NODES MS, spiky NODES MS PERCENT, freeze NODES; heal",
+        "  cut NODES, lossy NODES PERCENT, delay or distant NODES MS; join",
+        "  pause NODES, stutter NODES MS, starve NODES FACTOR; resume",
+        "  kill NODES, stop NODES; start",
+        "  roll GAP_SECONDS"
       })
   String schedule = "";
+
+  @Option(names = "--racks", paramLabel = "N", description = "Deal local nodes out to N racks.")
+  int racks;
 
   @Option(names = "--fsync", paramLabel = "MS", description = "Added to each (default: 2).")
   int fsyncMillis = 2;
@@ -137,10 +145,10 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Result runOnCluster(Workload workload) throws IOException, InterruptedException {
-    if (!schedule.isEmpty() || !serverOptions.isEmpty()) {
-      throw new CommandFailure("faults and server options are for local nodes. Add --local 3.");
+    if (racks > 0 || !serverOptions.isEmpty()) {
+      throw new CommandFailure("racks and server options are for local nodes. Add --local 3.");
     }
-    Job job = prepare(workload, watches(List.of()));
+    Job job = prepare(workload, watches(Fault.parse(schedule, Integer.MAX_VALUE)));
     try (var generator = new Generator(job)) {
       return generator.run(run.start(job), run.progress(job));
     }
@@ -150,7 +158,7 @@ public final class BenchCommand implements Callable<Integer> {
     List<Fault> faults = Fault.parse(schedule, localNodes);
     List<Watch> watches = watches(faults);
     run.say("Starting %d nodes under %s...".formatted(localNodes, dataParent));
-    var nodes = Testbed.nodes(localNodes, fsyncMillis).under(dataParent);
+    var nodes = Testbed.nodes(localNodes, fsyncMillis).racks(racks).under(dataParent);
     try (LocalCluster cluster = nodes.flags(serverOptions.toArray(String[]::new)).start()) {
       try {
         streams.bootstrapServers = cluster.bootstrapServers();
@@ -195,7 +203,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private List<Watch> watches(List<Fault> faults) {
-    return watched.isEmpty() ? Fault.watches(faults) : watched.stream().map(Watch::parse).toList();
+    var watches = new ArrayList<>(Fault.watches(faults, localNodes > 0));
+    watched.forEach(text -> watches.add(Watch.parse(text)));
+    return watches;
   }
 
   private Workload workload() {

@@ -19,7 +19,7 @@ final class BenchMergeCommand implements Callable<Integer> {
 
   @Option(
       names = "--window",
-      paramLabel = "NODE:FROM-TO",
+      paramLabel = "NODES:FROM-TO",
       split = ",",
       description = "The seconds in which a watched node really had its fault.")
   List<String> windows = List.of();

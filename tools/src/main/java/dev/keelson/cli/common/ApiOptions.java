@@ -6,6 +6,7 @@ import dev.keelson.http.client.ApiException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 
@@ -20,6 +21,10 @@ public final class ApiOptions extends Output {
 
   public ApiClient client() throws IOException {
     return server.client();
+  }
+
+  public ApiClient clientOf(List<String> addresses) throws IOException {
+    return server.clientOf(addresses);
   }
 
   /**

@@ -48,10 +48,12 @@ public final class ServerOptions {
   }
 
   public ApiClient client() throws IOException {
-    List<URI> nodes =
-        Objects.requireNonNullElse(servers, List.of(USUAL_SERVER)).stream()
-            .map(this::address)
-            .toList();
+    return clientOf(Objects.requireNonNullElse(servers, List.of(USUAL_SERVER)));
+  }
+
+  /** A client of other nodes than those that {@code --server} names. */
+  public ApiClient clientOf(List<String> addresses) throws IOException {
+    List<URI> nodes = addresses.stream().map(this::address).toList();
     ClientAccess access = access();
     if (access == null) {
       return new ApiClient(nodes, HttpClient.newBuilder(), Map.of());

@@ -77,6 +77,35 @@ public final class ApiClient {
     send("DELETE", fault(node), null);
   }
 
+  /** This and the other faults of the network and the CPU must be sent to the node itself. */
+  public void cutOff(int node) throws IOException {
+    send("PUT", fault(node) + "/network", Map.of("cut", true));
+  }
+
+  public void losePackets(int node, double percent) throws IOException {
+    send("PUT", fault(node) + "/network", Map.of("lossPercent", percent));
+  }
+
+  public void delayPackets(int node, long millis) throws IOException {
+    send("PUT", fault(node) + "/network", Map.of("delayMillis", millis));
+  }
+
+  public void healNetwork(int node) throws IOException {
+    send("DELETE", fault(node) + "/network", null);
+  }
+
+  public void stutter(int node, long millis) throws IOException {
+    send("PUT", fault(node) + "/cpu", Map.of("stutterMillis", millis));
+  }
+
+  public void starve(int node, int factor) throws IOException {
+    send("PUT", fault(node) + "/cpu", Map.of("starveFactor", factor));
+  }
+
+  public void healCpu(int node) throws IOException {
+    send("DELETE", fault(node) + "/cpu", null);
+  }
+
   private static String fault(int node) {
     return "/v1/nodes/" + node + "/fault";
   }

@@ -2,6 +2,7 @@ package dev.keelson.bench.result;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.keelson.bench.Fault;
 import dev.keelson.bench.result.Findings.Violation;
@@ -18,7 +19,8 @@ class ReportTest {
   private static final int WARMUP = 2;
   private static final Workload WORKLOAD =
       new Workload(2, 2, 1000, 0, WARMUP, 10, Sizes.USUAL, Bursts.NONE);
-  private static final List<Watch> WATCHES = Fault.watches(Fault.parse("3 freeze 2; 6 heal 2", 3));
+  private static final List<Watch> WATCHES =
+      Fault.watches(Fault.parse("3 freeze 2; 6 heal 2", 3), true);
 
   // One stream has a hundredth of the load and a replica on node 2. Every wait is 3 ms.
   private final Result exposed = shard(0, 1, 10);
@@ -66,6 +68,31 @@ class ReportTest {
 
     assertThat(report.json()).isEqualTo(new ResultReport(exposed.plus(rest)).json());
     assertThat(report.text()).contains("check=FAIL", "one is missing", "produce_errors=2");
+  }
+
+  @Test
+  void eachFaultHasItsOwnNodesAndWindow() {
+    String schedule = "1 lossy 2 5; 2 stutter 2 80; 3 join 2; 4 cut 1-9/3; 5 join 1+4; 6 join 7";
+
+    assertThat(Fault.watches(Fault.parse(schedule, 9), true))
+        .extracting(Watch::title, watch -> watch.nodes().ids(), Watch::fromSecond, Watch::toSecond)
+        .containsExactly(
+            tuple("lossy 5 on node 2", List.of(2), 1, 3),
+            tuple("stutter 80 on node 2", List.of(2), 2, Integer.MAX_VALUE),
+            tuple("cut on nodes 1-9/3", List.of(1, 4, 7), 4, 6));
+  }
+
+  @Test
+  void worstDeliveryAndLeaderChangesCountForTheFaultInWhichTheyFall() {
+    exposed.measured().get(4).slice(1).deliveries().record(150_000_000);
+    exposed.measured().get(4).slice(1).countLeaderChanges(2);
+    exposed.measured().get(8).slice(1).deliveries().record(900_000_000);
+    exposed.measured().get(8).slice(1).countLeaderChanges(1);
+
+    assertThat(new ResultReport(exposed.plus(rest)).figures())
+        .containsEntry("fault1_delivery_max_ms", 150.0)
+        .containsEntry("fault1_leader_changes", 2L)
+        .containsEntry("delivery_max_ms", 900.0);
   }
 
   @Test
