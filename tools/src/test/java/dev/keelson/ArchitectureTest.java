@@ -39,7 +39,8 @@ class ArchitectureTest {
       """
       command
       node node.net node.memory
-      kafka kafka.audit kafka.admin kafka.fetch kafka.groups kafka.produce kafka.routing kafka.security
+      kafka kafka.audit kafka.admin kafka.configs kafka.replicas
+      kafka.fetch kafka.groups kafka.produce kafka.routing kafka.security
         kafka.network kafka.budget
       http http.groups http.routes http.network
       fault

@@ -1,6 +1,7 @@
 package dev.keelson.partition;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -47,6 +48,12 @@ public interface LeaderHandle {
 
   /** Reads the first batch that has a timestamp of {@code timeMillis} or later, if there is one. */
   void findByTime(long timeMillis, Consumer<ReadResult> done);
+
+  /**
+   * Where the last batch of each idempotent producer begins, the latest first, for {@code most}
+   * producers at most (1 or more). The batch itself may have been deleted.
+   */
+  List<Long> lastOffsetsOfProducers(int most);
 
   /** The last epoch that is not after {@code epoch}, and the offset at which the next one began. */
   EpochEnd endOfEpoch(int epoch);

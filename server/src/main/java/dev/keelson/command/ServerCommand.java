@@ -1,6 +1,7 @@
 package dev.keelson.command;
 
 import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.NodeSettings;
 import dev.keelson.node.Server;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Option;
     abbreviateSynopsis = true)
 public final class ServerCommand implements Callable<Integer> {
   private static final Pattern SIZE = Pattern.compile("(\\d{1,7})([mMgG])(i?B)?");
+  private static final int MAX_PARTITIONS = dev.keelson.cluster.Command.MAX_ITEMS;
   private static final long NO_ROOM_BYTES = 1 << 20;
   private static final Set<String> EVERY_ADDRESS = Set.of("0.0.0.0", "::", "[::]");
 
@@ -126,6 +128,21 @@ public final class ServerCommand implements Callable<Integer> {
   int maxFeatureLevel = Feature.LEVELS.max();
 
   @Option(
+      names = "--auto-create-topics",
+      paramLabel = "true|false",
+      arity = "1",
+      description =
+          "Create a topic when a Kafka client that may do so first uses it (default: ${DEFAULT-VALUE}).")
+  boolean autoCreateTopics = BrokerSettings.DEFAULT.autoCreateTopics();
+
+  @Option(
+      names = "--default-partitions",
+      paramLabel = "N",
+      description =
+          "The size of such a topic, and of one that a Kafka client creates without giving a size (default: ${DEFAULT-VALUE}).")
+  int defaultPartitions = BrokerSettings.DEFAULT.defaultPartitions();
+
+  @Option(
       names = "--security",
       paramLabel = "DIR",
       description =
@@ -173,6 +190,9 @@ public final class ServerCommand implements Callable<Integer> {
     require(
         maxFeatureLevel >= Feature.LEVELS.min(),
         "--max-feature-level must be " + Feature.LEVELS.min() + " or more.");
+    require(
+        defaultPartitions >= 1 && defaultPartitions <= MAX_PARTITIONS,
+        "--default-partitions must be from 1 to " + MAX_PARTITIONS + ".");
     require(faults || fsyncDelayMillis == 0, "--fsync-delay-ms needs --faults.");
     require(
         Set.copyOf(seeds).size() == seeds.size(), "--seeds names a node twice. Name each once.");
@@ -193,6 +213,7 @@ public final class ServerCommand implements Callable<Integer> {
             memory().maxReplicas(),
             Nanos.seconds(rebuildAfterSeconds),
             Release.ofThisBuild(Version.current()).limitedTo(maxFeatureLevel)),
+        new BrokerSettings(autoCreateTopics, defaultPartitions),
         memory(),
         Nanos.seconds(restartWaitSeconds),
         security,

@@ -1,6 +1,7 @@
 package dev.keelson.kafka;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.kafka.admin.AutoTopicCreator;
 import dev.keelson.kafka.admin.CreatePartitionsApi;
 import dev.keelson.kafka.admin.CreateTopicsApi;
 import dev.keelson.kafka.admin.DeleteRecordsApi;
@@ -14,6 +15,7 @@ import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.kafka.budget.RequestHeap;
 import dev.keelson.kafka.budget.RequestThrottle;
 import dev.keelson.kafka.budget.ResponseBudget;
+import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.fetch.FetchApi;
 import dev.keelson.kafka.fetch.ListOffsetsApi;
 import dev.keelson.kafka.fetch.OffsetForLeaderEpochApi;
@@ -29,6 +31,10 @@ import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.produce.InitProducerIdApi;
 import dev.keelson.kafka.produce.ProduceApi;
 import dev.keelson.kafka.produce.PublishListener;
+import dev.keelson.kafka.replicas.DataFolder;
+import dev.keelson.kafka.replicas.DescribeLogDirsApi;
+import dev.keelson.kafka.replicas.DescribeProducersApi;
+import dev.keelson.kafka.replicas.ElectLeadersApi;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.HeapAccount;
@@ -52,7 +58,7 @@ public final class KafkaListener implements ApiRegistry {
   private final Partitions partitions;
   private final Cluster cluster;
 
-  private final Dispatcher dispatcher = new Dispatcher();
+  private final Dispatcher dispatcher;
   private final RequestBudget requestBudget;
   private final ResponseBudget responseBudget;
   private final ConnectionLanes lanes;
@@ -79,6 +85,8 @@ public final class KafkaListener implements ApiRegistry {
       Loop loop,
       Partitions partitions,
       Cluster cluster,
+      BrokerSettings settings,
+      DataFolder folder,
       long limitBytes,
       HeapAccount account,
       Executor background,
@@ -96,7 +104,9 @@ public final class KafkaListener implements ApiRegistry {
     this.throttle = new RequestThrottle(loop);
     var metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
+    this.dispatcher = new Dispatcher(routing::isThisNode);
     var validator = new BatchValidator(loop, background, onLoop);
+    var slowResponses = new SlowResponses(loop, background, onLoop);
     this.produce =
         new ProduceApi(
             loop,
@@ -118,13 +128,20 @@ public final class KafkaListener implements ApiRegistry {
     register(new DeleteRecordsApi(cluster, routing));
     register(
         new MetadataApi(
-            cluster, routing, metadataWaiters, new SlowResponses(loop, background, onLoop)));
+            cluster,
+            routing,
+            metadataWaiters,
+            new AutoTopicCreator(loop, cluster, settings),
+            slowResponses));
     register(new DescribeClusterApi(cluster, routing));
-    register(new CreateTopicsApi(cluster));
+    register(new CreateTopicsApi(cluster, metadataWaiters, settings));
     register(new DeleteTopicsApi(cluster, routing, metadataWaiters));
     register(new CreatePartitionsApi(cluster, metadataWaiters));
     register(new DescribeConfigsApi(cluster, metadataWaiters));
     register(new IncrementalAlterConfigsApi(cluster, metadataWaiters));
+    register(new DescribeLogDirsApi(cluster, folder, slowResponses));
+    register(new DescribeProducersApi(loop, routing));
+    register(new ElectLeadersApi(loop, cluster, routing));
     loop.every(EVICTION_INTERVAL_NANOS, this::evictConnections);
   }
 

@@ -8,6 +8,7 @@ import dev.keelson.http.PasswordAuthorizer;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.groups.GroupApis;
+import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
@@ -46,10 +47,11 @@ final class Listeners {
       EventLoop loop,
       DiskStore store,
       Core core,
-      Memory memory,
+      NodeSettings settings,
       HeapDivision heap,
       @Nullable Accounts accounts,
       @Nullable FaultLayer faults) {
+    Memory memory = settings.memory();
     // Not shared with the HTTP listener, whose readers could otherwise delay a large publish.
     Executor workers = threads("keelson-work-", 2);
 
@@ -59,6 +61,12 @@ final class Listeners {
             loop,
             core.partitions(),
             core.cluster(),
+            settings.broker(),
+            new DataFolder(
+                settings.data().toAbsolutePath().toString(),
+                settings.data().toFile().getTotalSpace(),
+                store::freeBytes,
+                core.replicaManager()::describeReplicas),
             kafkaBytes,
             heap.account(),
             workers,

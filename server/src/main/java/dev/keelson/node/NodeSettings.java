@@ -1,6 +1,7 @@
 package dev.keelson.node;
 
 import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.node.net.ServerSockets;
 import dev.keelson.peer.Address;
@@ -21,6 +22,7 @@ public record NodeSettings(
     List<Address> seeds,
     Listen listen,
     ClusterSettings cluster,
+    BrokerSettings broker,
     Memory memory,
     long restartWaitNanos,
     @Nullable Path security,

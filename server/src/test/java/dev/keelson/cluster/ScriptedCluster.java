@@ -31,6 +31,10 @@ public final class ScriptedCluster implements Cluster {
   public final List<AuditRecord> reported = new ArrayList<>();
   public final Set<Integer> down = new HashSet<>();
   public boolean ready = true;
+
+  /** What the controller says of every item, or null if it never answers. */
+  public @Nullable Verdict verdict = Verdict.DONE;
+
   public boolean checked = true;
 
   private final Loop loop;
@@ -135,11 +139,10 @@ public final class ScriptedCluster implements Cluster {
   @Override
   public void submit(Actor actor, Command command, Consumer<CommandResult> done) {
     commands.add(command);
-    loop.schedule(
-        0,
-        () ->
-            done.accept(
-                new CommandResult.Decided(Collections.nCopies(command.items(), Verdict.DONE))));
+    if (verdict != null) {
+      var result = new CommandResult.Decided(Collections.nCopies(command.items(), verdict));
+      loop.schedule(0, () -> done.accept(result));
+    }
   }
 
   @Override

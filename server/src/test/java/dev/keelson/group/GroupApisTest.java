@@ -6,10 +6,12 @@ import static dev.keelson.loop.Nanos.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.kafka.KafkaListener;
+import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.DirectSocket;
 import dev.keelson.kafka.network.KafkaAuthorizer;
+import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import io.netty.buffer.ByteBuf;
@@ -84,6 +86,8 @@ class GroupApisTest {
             node.loop(),
             core.partitions(),
             core.cluster(),
+            BrokerSettings.DEFAULT,
+            new DataFolder("/data", 0, () -> 0, core.replicaManager()::describeReplicas),
             48 << 20,
             HeapAccount.unlimited(),
             Runnable::run,

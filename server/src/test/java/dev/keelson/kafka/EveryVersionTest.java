@@ -4,22 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Topic;
-import dev.keelson.kafka.network.ClientContext;
-import dev.keelson.kafka.network.KafkaAuthorizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 
 /** Tries every version that the listener advertises, since each encodes different fields. */
@@ -28,6 +25,9 @@ class EveryVersionTest {
 
   private static final Set<ApiKeys> NOT_ABOUT_TOPICS =
       Set.of(ApiKeys.API_VERSIONS, ApiKeys.DESCRIBE_CLUSTER, ApiKeys.INIT_PRODUCER_ID);
+
+  private static final Set<ApiKeys> ABOUT_THE_CLUSTER =
+      Set.of(ApiKeys.DESCRIBE_LOG_DIRS, ApiKeys.ELECT_LEADERS);
 
   private final TestKafkaListener node = new TestKafkaListener();
   private final MemoryPartitions.Led scans = node.lead("scans");
@@ -53,19 +53,34 @@ class EveryVersionTest {
       ApiKeys api = ApiKeys.forId(sample.request().apiKey());
       TestKafkaListener.Wire client = node.connect();
       client.send(sample.version(), sample.request());
-      node.runBackground();
-      node.runMillis(600);
-      var bytes =
-          MessageUtil.toByteBufferAccessor(client.answer(ApiMessage.class), sample.version());
-      check.accept(
-          api, AbstractResponse.parseResponse(api, bytes, sample.version()).errorCounts().keySet());
+      for (int step = 0; step < 400 && !client.hasAnswer(); step++) {
+        node.runBackground();
+        node.runMillis(50);
+      }
+      ApiMessage answer = client.answer(ApiMessage.class);
+      short version = sample.version();
+      if (answer instanceof DescribeLogDirsResponseData folders
+          && version < 3
+          && folders.results().isEmpty()) {
+        // These versions have no error code, and clients take an empty answer to mean this one.
+        folders.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
+        version = 3;
+      }
+      var bytes = MessageUtil.toByteBufferAccessor(answer, version);
+      check.accept(api, AbstractResponse.parseResponse(api, bytes, version).errorCounts().keySet());
       client.hangUp();
     }
   }
 
   @Test
   void succeedsOnTheLeader() {
-    forEachAnswer((api, errors) -> assertThat(errors).as(api.name).containsOnly(Errors.NONE));
+    forEachAnswer((api, errors) -> assertThat(errors).as(api.name).containsOnly(successOf(api)));
+  }
+
+  private static Errors[] successOf(ApiKeys api) {
+    return api == ApiKeys.ELECT_LEADERS
+        ? new Errors[] {Errors.NONE, Errors.ELECTION_NOT_NEEDED}
+        : new Errors[] {Errors.NONE};
   }
 
   @Test
@@ -75,34 +90,30 @@ class EveryVersionTest {
 
     forEachAnswer(
         (api, errors) ->
-            assertThat(errors).as(api.name).isSubsetOf(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER));
+            assertThat(errors)
+                .as(api.name)
+                .isSubsetOf(
+                    Errors.NONE,
+                    api == ApiKeys.ELECT_LEADERS
+                        ? Errors.PREFERRED_LEADER_NOT_AVAILABLE
+                        : Errors.NOT_LEADER_OR_FOLLOWER));
   }
 
   @Test
   void doesNothingToATopicWithoutPermission() {
-    node.listener.authorizeWith(
-        new KafkaAuthorizer() {
-          @Override
-          public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
-            return true;
-          }
+    node.allowOnly();
 
-          @Override
-          public boolean allows(
-              ClientContext client, AclOperation what, ResourceType type, String name) {
-            return false;
-          }
-        });
-
-    forEachAnswer(
-        (api, errors) ->
-            assertThat(errors)
-                .as(api.name)
-                .contains(
-                    NOT_ABOUT_TOPICS.contains(api)
-                        ? Errors.NONE
-                        : Errors.TOPIC_AUTHORIZATION_FAILED));
+    forEachAnswer((api, errors) -> assertThat(errors).as(api.name).contains(refusalOf(api)));
     assertThat(node.memoryPartitions.publishes).isEmpty();
     assertThat(node.cluster.commands).isEmpty();
+  }
+
+  private static Errors refusalOf(ApiKeys api) {
+    if (NOT_ABOUT_TOPICS.contains(api)) {
+      return Errors.NONE;
+    }
+    return ABOUT_THE_CLUSTER.contains(api)
+        ? Errors.CLUSTER_AUTHORIZATION_FAILED
+        : Errors.TOPIC_AUTHORIZATION_FAILED;
   }
 }

@@ -199,7 +199,7 @@ class KafkaConnectionTest {
     assertThat(answer.getInt()).isEqualTo(5);
     var versions = new ApiVersionsResponseData(new ByteBufferAccessor(answer), (short) 0);
     assertThat(versions.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
-    assertThat(versions.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 4);
+    assertThat(versions.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 5);
     assertThat(client.isOpen()).isTrue();
   }
 

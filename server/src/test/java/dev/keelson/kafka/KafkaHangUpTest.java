@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.core.Core;
 import dev.keelson.group.Groups;
+import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.DirectSocket;
+import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -104,6 +106,8 @@ class KafkaHangUpTest {
             loop,
             core.partitions(),
             core.cluster(),
+            BrokerSettings.DEFAULT,
+            new DataFolder("/data", 0, () -> 0, core.replicaManager()::describeReplicas),
             48 << 20,
             heap,
             loop,

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -108,5 +110,27 @@ final class KafkaRequests {
     return new MetadataRequestData()
         .setTopics(
             Arrays.stream(topics).map(name -> new MetadataRequestTopic().setName(name)).toList());
+  }
+
+  static DescribeProducersRequestData describeProducers(String topic) {
+    var request = new DescribeProducersRequestData();
+    request
+        .topics()
+        .add(
+            new DescribeProducersRequestData.TopicRequest()
+                .setName(topic)
+                .setPartitionIndexes(List.of(0)));
+    return request;
+  }
+
+  static ElectLeadersRequestData electLeader(String topic) {
+    var request = new ElectLeadersRequestData();
+    request
+        .topicPartitions()
+        .add(
+            new ElectLeadersRequestData.TopicPartitions()
+                .setTopic(topic)
+                .setPartitions(List.of(0)));
+    return request;
   }
 }

@@ -8,6 +8,7 @@ import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -195,6 +196,17 @@ final class MemoryPartitions implements Partitions {
               .limit(1)
               .toList();
       done.accept(new ReadResult.Batches(found, startOffset, endOffset));
+    }
+
+    @Override
+    public List<Long> lastOffsetsOfProducers(int most) {
+      var seen = new HashSet<Long>();
+      return batches.reversed().stream()
+          .map(RecordBatches::view)
+          .filter(batch -> batch.hasProducerId() && seen.add(batch.producerId()))
+          .map(batch -> batch.baseOffset())
+          .limit(most)
+          .toList();
     }
 
     @Override

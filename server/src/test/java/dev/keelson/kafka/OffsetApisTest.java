@@ -5,8 +5,11 @@ import static dev.keelson.kafka.KafkaRequests.listOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -36,9 +39,11 @@ class OffsetApisTest {
   }
 
   private ListOffsetsPartitionResponse list(long timestamp) {
-    client.send(6, listOffsets("scans", timestamp));
-    node.runBackground();
-    node.runMillis(600);
+    client.send(11, listOffsets("scans", timestamp));
+    for (int step = 0; step < 600 && !client.hasAnswer(); step++) {
+      node.runBackground();
+      node.runMillis(1);
+    }
     return client.answer(ListOffsetsResponseData.class).topics().getFirst().partitions().getFirst();
   }
 
@@ -65,6 +70,35 @@ class OffsetApisTest {
     assertThat(list(35).timestamp()).isEqualTo(50);
     assertThat(list(0).offset()).isZero();
     assertThat(list(51).offset()).isEqualTo(-1);
+  }
+
+  @Test
+  void findsTheFirstRecordWithTheGreatestTimestamp() {
+    assertThat(list(ListOffsetsRequest.MAX_TIMESTAMP).offset()).isEqualTo(-1);
+    var random = new SplittableRandom(1);
+    var times = new ArrayList<Long>();
+    for (int round = 0; round < 200; round++) {
+      long[] batch = random.longs(3, 0, round % 50 == 49 ? Long.MAX_VALUE : 10 + round).toArray();
+      scans.save(stampedAt(batch));
+      Arrays.stream(batch).forEach(times::add);
+      scans.trimBefore(Math.max(0, times.size() - 20), _ -> {});
+      List<Long> kept = times.subList((int) scans.startOffset(), times.size());
+
+      ListOffsetsPartitionResponse found = list(ListOffsetsRequest.MAX_TIMESTAMP);
+
+      assertThat(found.timestamp()).isEqualTo(Collections.max(kept));
+      assertThat(found.offset()).isEqualTo(scans.startOffset() + kept.indexOf(found.timestamp()));
+    }
+  }
+
+  @Test
+  void everythingIsLocalAndNothingIsTiered() {
+    scans.save(stampedAt(10, 20));
+    scans.trimBefore(1, _ -> {});
+
+    assertThat(list(ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP).offset()).isEqualTo(1);
+    assertThat(list(ListOffsetsRequest.LATEST_TIERED_TIMESTAMP))
+        .isEqualTo(new ListOffsetsPartitionResponse());
   }
 
   @Test

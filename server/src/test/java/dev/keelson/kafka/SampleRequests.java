@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
@@ -49,7 +50,10 @@ final class SampleRequests {
       case PRODUCE -> produce(topic);
       case FETCH -> List.of(fetch(topic));
       case LIST_OFFSETS ->
-          List.of(KafkaRequests.listOffsets(name, -1), KafkaRequests.listOffsets(name, 5));
+          List.of(
+              KafkaRequests.listOffsets(name, -1),
+              KafkaRequests.listOffsets(name, 5),
+              KafkaRequests.listOffsets(name, -3));
       case OFFSET_FOR_LEADER_EPOCH -> List.of(endOfEpoch(name));
       case DELETE_RECORDS -> List.of(deleteRecords(name));
       case CREATE_TOPICS -> List.of(createTopic(name));
@@ -57,6 +61,9 @@ final class SampleRequests {
       case CREATE_PARTITIONS -> List.of(createPartitions(name));
       case DESCRIBE_CONFIGS -> List.of(describeConfigs(name));
       case INCREMENTAL_ALTER_CONFIGS -> List.of(alterConfigs(name));
+      case DESCRIBE_LOG_DIRS -> List.of(new DescribeLogDirsRequestData().setTopics(null));
+      case DESCRIBE_PRODUCERS -> List.of(KafkaRequests.describeProducers(name));
+      case ELECT_LEADERS -> List.of(KafkaRequests.electLeader(name));
       default -> throw new IllegalArgumentException("write a sample of " + api);
     };
   }

@@ -3,9 +3,14 @@ package dev.keelson.kafka;
 import dev.keelson.cluster.ScriptedCluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.kafka.configs.BrokerSettings;
+import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.network.DirectSocket;
+import dev.keelson.kafka.network.KafkaAuthorizer;
+import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import io.netty.buffer.ByteBuf;
@@ -21,12 +26,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.resource.ResourceType;
 
 /** The Kafka listener of node 1, on simulated time, over partitions in memory. */
 final class TestKafkaListener {
@@ -37,6 +44,7 @@ final class TestKafkaListener {
   final Queue<Runnable> background = new ArrayDeque<>();
   final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true, true);
   final HeapAccount heap = HeapAccount.unlimited();
+  final List<ReplicaStatus> replicas = new ArrayList<>();
   final KafkaListener listener;
 
   TestKafkaListener() {
@@ -44,11 +52,17 @@ final class TestKafkaListener {
   }
 
   TestKafkaListener(long limitBytes) {
+    this(limitBytes, BrokerSettings.DEFAULT);
+  }
+
+  TestKafkaListener(long limitBytes, BrokerSettings settings) {
     listener =
         new KafkaListener(
             loop,
             memoryPartitions,
             cluster,
+            settings,
+            new DataFolder("/data", 1_000, () -> 400, done -> done.accept(replicas)),
             limitBytes,
             heap,
             background::add,
@@ -69,6 +83,23 @@ final class TestKafkaListener {
 
   MemoryPartitions.Led lead(String topic) {
     return lead(topic, 1).getFirst();
+  }
+
+  /** Lets every client do only these things, to any resource. */
+  void allowOnly(AclOperation... operations) {
+    listener.authorizeWith(
+        new KafkaAuthorizer() {
+          @Override
+          public boolean admits(ClientContext client, ApiKeys api, int frameBytes) {
+            return true;
+          }
+
+          @Override
+          public boolean allows(
+              ClientContext client, AclOperation what, ResourceType type, String name) {
+            return List.of(operations).contains(what);
+          }
+        });
   }
 
   void runMillis(long millis) {

@@ -7,17 +7,23 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.TopicSettings;
 import java.util.List;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
 class TopicsTest {
@@ -48,19 +54,9 @@ class TopicsTest {
   }
 
   @Test
-  void metadataCreatesNoTopic() {
-    client.send(12, metadata("typo").setAllowAutoTopicCreation(true));
-    node.runMillis(300);
-
-    assertThat(client.answer(MetadataResponseData.class).topics().find("typo").errorCode())
-        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
-    assertThat(node.cluster.commands).isEmpty();
-  }
-
-  @Test
   void metadataThatTheControllerHasNotCheckedDeniesNoTopic() {
     node.cluster.checked = false;
-    client.send(12, metadata("recent"));
+    client.send(12, metadata("recent").setAllowAutoTopicCreation(false));
     node.runMillis(300);
 
     assertThat(client.answer(MetadataResponseData.class).topics().find("recent").errorCode())
@@ -75,7 +71,9 @@ class TopicsTest {
     request.topics().add(topic("compacted", "cleanup.policy", "compact"));
     request.topics().add(topic("huge", "max.message.bytes", "100000000"));
 
-    var response = client.ask(7, request, CreateTopicsResponseData.class);
+    client.send(7, request);
+    node.runMillis(300);
+    var response = client.answer(CreateTopicsResponseData.class);
 
     assertThat(response.topics())
         .extracting(topic -> Errors.forCode(topic.errorCode()))
@@ -96,5 +94,67 @@ class TopicsTest {
 
     assertThat(node.cluster.commands).isEmpty();
     assertThat(node.memoryPartitions.publishes).isEmpty();
+  }
+
+  @Test
+  void topicThatExistsIsSaidToExistWhateverTheSettings() {
+    var request = new CreateTopicsRequestData();
+    request.topics().add(topic("recent", "remote.storage.enable", "true"));
+
+    client.send(7, request);
+    node.runMillis(20);
+    node.lead("recent");
+    node.runMillis(20);
+
+    assertThat(client.answer(CreateTopicsResponseData.class).topics().find("recent").errorCode())
+        .isEqualTo(Errors.TOPIC_ALREADY_EXISTS.code());
+  }
+
+  @Test
+  void authorizedOperationsAreThoseThatTheRulesAllow() {
+    node.lead("scans");
+    node.allowOnly(AclOperation.DESCRIBE, AclOperation.READ);
+    var request =
+        metadata("scans")
+            .setIncludeTopicAuthorizedOperations(true)
+            .setIncludeClusterAuthorizedOperations(true);
+
+    var response = client.ask(10, request, MetadataResponseData.class);
+
+    assertThat(Utils.from32BitField(response.topics().find("scans").topicAuthorizedOperations()))
+        .containsExactlyInAnyOrder(AclOperation.DESCRIBE.code(), AclOperation.READ.code());
+    assertThat(Utils.from32BitField(response.clusterAuthorizedOperations()))
+        .containsExactly(AclOperation.DESCRIBE.code());
+  }
+
+  @Test
+  void nodeThatIsDownIsListedOnlyOnRequestAndAsFenced() {
+    node.cluster.down.add(2);
+    var request = new DescribeClusterRequestData();
+
+    assertThat(client.ask(2, request, DescribeClusterResponseData.class).brokers().find(2))
+        .isNull();
+    assertThat(
+            client
+                .ask(2, request.setIncludeFencedBrokers(true), DescribeClusterResponseData.class)
+                .brokers()
+                .find(2)
+                .isFenced())
+        .isTrue();
+  }
+
+  @Test
+  void clientThatMeantToReachAnotherNodeOrClusterIsSentBackToItsSeeds() {
+    String clusterId = client.ask(12, metadata(), MetadataResponseData.class).clusterId();
+
+    assertThat(greet(clusterId, 1)).isEqualTo(Errors.NONE);
+    assertThat(greet(clusterId, 2)).isEqualTo(Errors.REBOOTSTRAP_REQUIRED);
+    assertThat(greet("another", 1)).isEqualTo(Errors.REBOOTSTRAP_REQUIRED);
+    assertThat(greet(clusterId, -1)).isEqualTo(Errors.INVALID_REQUEST);
+  }
+
+  private Errors greet(String clusterId, int nodeId) {
+    var request = new ApiVersionsRequestData().setClusterId(clusterId).setNodeId(nodeId);
+    return Errors.forCode(client.ask(5, request, ApiVersionsResponseData.class).errorCode());
   }
 }

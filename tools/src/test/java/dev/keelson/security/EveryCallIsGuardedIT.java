@@ -28,6 +28,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -129,7 +130,11 @@ class EveryCallIsGuardedIT {
       for (int version : IntStream.rangeClosed(oldest, served.maxVersion()).toArray()) {
         var response =
             intruder.call(GuardedRequests.about(SECRET, secretId, api, version), version);
-        assertThat(response.toString()).as("version %d", version).matches(REFUSED);
+        if (response instanceof DescribeLogDirsResponseData folders && version < 3) {
+          assertThat(folders.results()).as("version %d has no error code", version).isEmpty();
+        } else {
+          assertThat(response.toString()).as("version %d", version).matches(REFUSED);
+        }
       }
       // It was the user that was refused, and not the form of the request.
       var control = admin.call(GuardedRequests.about("spare", Uuid.ZERO_UUID, api, oldest), oldest);

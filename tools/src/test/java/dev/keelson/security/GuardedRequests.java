@@ -19,7 +19,10 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeAclsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -126,6 +129,19 @@ final class GuardedRequests {
       case DESCRIBE_CONFIGS -> {
         var topic = new DescribeConfigsRequestData.DescribeConfigsResource().setResourceType(TOPIC);
         yield new DescribeConfigsRequestData().setResources(List.of(topic.setResourceName(name)));
+      }
+      case DESCRIBE_LOG_DIRS -> new DescribeLogDirsRequestData().setTopics(null);
+      case DESCRIBE_PRODUCERS -> {
+        var topic = new DescribeProducersRequestData.TopicRequest().setName(name);
+        var request = new DescribeProducersRequestData();
+        request.topics().add(topic.setPartitionIndexes(List.of(0)));
+        yield request;
+      }
+      case ELECT_LEADERS -> {
+        var topic = new ElectLeadersRequestData.TopicPartitions().setTopic(name);
+        var request = new ElectLeadersRequestData();
+        request.topicPartitions().add(topic.setPartitions(List.of(0)));
+        yield request;
       }
       case INCREMENTAL_ALTER_CONFIGS -> {
         var topic = new IncrementalAlterConfigsRequestData.AlterConfigsResource();

@@ -210,6 +210,11 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   @Override
+  public List<Long> lastOffsetsOfProducers(int most) {
+    return replica.state().lastOffsetsOfProducers(most);
+  }
+
+  @Override
   public EpochEnd endOfEpoch(int asked) {
     return replica.state().epochs().endOf(asked, endOffset());
   }

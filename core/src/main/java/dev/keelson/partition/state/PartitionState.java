@@ -8,6 +8,7 @@ import dev.keelson.partition.state.ProducerStates.Producer;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,11 @@ public final class PartitionState {
 
   public int producerCount() {
     return producers.count();
+  }
+
+  /** See {@link ProducerStates#lastOffsets}. */
+  public List<Long> lastOffsetsOfProducers(int most) {
+    return producers.lastOffsets(most);
   }
 
   /** Whether a command to forget producers is in the log, and has yet to commit. */

@@ -2,6 +2,9 @@ package dev.keelson.partition.state;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +112,24 @@ final class ProducerStates {
             }
           });
     }
+  }
+
+  /**
+   * The offset of the last batch of each of the {@code most} latest producers, the latest first.
+   */
+  List<Long> lastOffsets(int most) {
+    var latest = new PriorityQueue<Long>();
+    if (byKey != null) {
+      for (Producer producer : byKey.values()) {
+        if (latest.size() < most || producer.lastOffset() > latest.element()) {
+          latest.add(producer.lastOffset());
+        }
+        if (latest.size() > most) {
+          latest.remove();
+        }
+      }
+    }
+    return latest.stream().sorted(Comparator.reverseOrder()).toList();
   }
 
   int encodedBytes() {

@@ -6,8 +6,10 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.record.Refusal;
@@ -15,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
@@ -23,16 +24,19 @@ import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicCo
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.resource.Resource;
-import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Creates topics, all of one request with one command to the controller. */
 public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
   private final Cluster cluster;
+  private final MetadataWaiters metadataWaiters;
+  private final BrokerSettings settings;
 
-  public CreateTopicsApi(Cluster cluster) {
+  public CreateTopicsApi(
+      Cluster cluster, MetadataWaiters metadataWaiters, BrokerSettings settings) {
     this.cluster = cluster;
+    this.metadataWaiters = metadataWaiters;
+    this.settings = settings;
   }
 
   @Override
@@ -42,6 +46,29 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
 
   @Override
   public void handle(Call call, CreateTopicsRequestData request) {
+    // Programs create their topics at every start, and carry on if told that they exist. So that
+    // answer comes before any other, and is worth waiting for if this node's metadata is behind.
+    List<String> refused =
+        request.topics().stream()
+            .filter(
+                asked ->
+                    TopicRefusals.mayCreate(call, asked.name())
+                        && configsOf(asked).refusal() != null)
+            .map(CreatableTopic::name)
+            .toList();
+    metadataWaiters.awaitTopics(
+        call,
+        () -> refused.stream().allMatch(name -> cluster.metadata().topic(name) != null),
+        () -> create(call, request));
+  }
+
+  private static TopicConfigs configsOf(CreatableTopic asked) {
+    var configs = new TopicConfigs();
+    asked.configs().forEach(config -> configs.set(config.name(), config.value()));
+    return configs;
+  }
+
+  private void create(Call call, CreateTopicsRequestData request) {
     var response = new CreateTopicsResponseData();
     Set<String> seen = new HashSet<>();
     List<NewTopic> topics = new ArrayList<>();
@@ -52,14 +79,14 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
       }
       var answer = new CreatableTopicResult().setName(asked.name()).setErrorMessage(null);
       response.topics().add(answer);
-      var configs = new TopicConfigs();
-      asked.configs().forEach(config -> configs.set(config.name(), config.value()));
+      TopicConfigs configs = configsOf(asked);
       Refusal refusal =
           request.topics().findAll(asked.name()).size() > 1
               ? TopicRefusals.NAMED_TWICE
               : check(call, asked, configs);
       if (refusal == null) {
-        int partitions = asked.numPartitions() == -1 ? 1 : asked.numPartitions();
+        int partitions =
+            asked.numPartitions() == -1 ? settings.defaultPartitions() : asked.numPartitions();
         topics.add(
             new NewTopic(
                 asked.name(), partitions, asked.replicationFactor(), configs.overDefaults()));
@@ -84,18 +111,17 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
         });
   }
 
-  private static @Nullable Refusal check(Call call, CreatableTopic asked, TopicConfigs configs) {
-    if (!call.may(AclOperation.CREATE, ResourceType.CLUSTER, Resource.CLUSTER_NAME)
-        && !call.may(AclOperation.CREATE, ResourceType.TOPIC, asked.name())) {
+  private @Nullable Refusal check(Call call, CreatableTopic asked, TopicConfigs configs) {
+    if (!TopicRefusals.mayCreate(call, asked.name())) {
       return Refusal.of(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
-    if (!Topic.isValidName(asked.name())) {
-      return TopicRefusals.of(Verdict.INVALID_NAME);
+    Refusal refusal = TopicRefusals.onName(asked.name());
+    if (refusal == null) {
+      refusal = asked.assignments().isEmpty() ? configs.refusal() : TopicRefusals.NO_ASSIGNMENTS;
     }
-    if (org.apache.kafka.common.internals.Topic.isInternal(asked.name())) {
-      return TopicRefusals.INTERNAL_TOPIC;
-    }
-    return asked.assignments().isEmpty() ? configs.refusal() : TopicRefusals.NO_ASSIGNMENTS;
+    return refusal != null && cluster.metadata().topic(asked.name()) != null
+        ? TopicRefusals.of(Verdict.ALREADY_EXISTS)
+        : refusal;
   }
 
   private void fill(CreatableTopicResult answer, NewTopic asked, @Nullable Refusal refusal) {

@@ -11,6 +11,7 @@ import dev.keelson.kafka.network.Frames;
 import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
+import dev.keelson.kafka.routing.TopicRefusals;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,7 +31,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a client of the live nodes, and of who leads what. It never creates a topic. */
+/** Tells a client of the live nodes, and of who leads what. It also creates topics on first use. */
 public final class MetadataApi implements Api<MetadataRequestData> {
   private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
 
@@ -39,13 +40,19 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   private final Cluster cluster;
   private final Routing routing;
   private final MetadataWaiters metadataWaiters;
+  private final AutoTopicCreator creator;
   private final SlowResponses answers;
 
   public MetadataApi(
-      Cluster cluster, Routing routing, MetadataWaiters metadataWaiters, SlowResponses answers) {
+      Cluster cluster,
+      Routing routing,
+      MetadataWaiters metadataWaiters,
+      AutoTopicCreator creator,
+      SlowResponses answers) {
     this.cluster = cluster;
     this.routing = routing;
     this.metadataWaiters = metadataWaiters;
+    this.creator = creator;
     this.answers = answers;
   }
 
@@ -60,7 +67,12 @@ public final class MetadataApi implements Api<MetadataRequestData> {
       answers.answer(
           call,
           cluster.metadata().partitionCount(),
-          () -> plan(List.copyOf(cluster.metadata().topics()), topic -> listed(call, topic)));
+          () ->
+              plan(
+                  call,
+                  request,
+                  List.copyOf(cluster.metadata().topics()),
+                  topic -> listed(call, topic)));
       return;
     }
     Set<Wanted> wanted = new LinkedHashSet<>();
@@ -68,12 +80,34 @@ public final class MetadataApi implements Api<MetadataRequestData> {
       boolean byId = !topic.topicId().equals(Uuid.ZERO_UUID);
       wanted.add(new Wanted(byId ? null : topic.name(), topic.topicId()));
     }
+    Set<String> creatable = request.allowAutoTopicCreation() ? creatableAmong(wanted) : Set.of();
+    creator.create(
+        creatable.stream()
+            .filter(
+                name ->
+                    call.may(AclOperation.DESCRIBE, ResourceType.TOPIC, name)
+                        && TopicRefusals.mayCreate(call, name))
+            .toList());
+    // The wait is short. A client that hears nothing about its other topics cannot follow leaders.
     metadataWaiters.awaitTopics(
         call,
         () -> wanted.stream().allMatch(topic -> routing.topic(topic.name(), topic.id()) != null),
         () ->
             answers.answer(
-                call, sizeOf(wanted), () -> plan(wanted, topic -> describe(call, topic))));
+                call,
+                sizeOf(wanted),
+                () -> plan(call, request, wanted, topic -> describe(call, topic, creatable))));
+  }
+
+  private Set<String> creatableAmong(Set<Wanted> wanted) {
+    var names = new LinkedHashSet<String>();
+    for (Wanted topic : wanted) {
+      String name = topic.name();
+      if (name != null && routing.topic(name) == null && creator.covers(name)) {
+        names.add(name);
+      }
+    }
+    return names;
   }
 
   /** Counts partitions, but looks at no more topics than one cycle could answer for. */
@@ -86,8 +120,14 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   }
 
   private <T> SlowResponses.Work plan(
-      Collection<T> topics, Function<T, @Nullable MetadataResponseTopic> describer) {
+      Call call,
+      MetadataRequestData request,
+      Collection<T> topics,
+      Function<T, @Nullable MetadataResponseTopic> describer) {
     MetadataResponseData response = describeNodes();
+    if (request.includeClusterAuthorizedOperations()) {
+      response.setClusterAuthorizedOperations(DescribeClusterApi.authorizedOperations(call));
+    }
     Frames.presize(response.topics(), topics.size());
     Function<T, IntSupplier> step =
         topic ->
@@ -95,6 +135,11 @@ public final class MetadataApi implements Api<MetadataRequestData> {
               MetadataResponseTopic described = describer.apply(topic);
               if (described == null) {
                 return 1;
+              }
+              if (request.includeTopicAuthorizedOperations()
+                  && described.errorCode() == Errors.NONE.code()) {
+                described.setTopicAuthorizedOperations(
+                    call.authorizedOperations(ResourceType.TOPIC, described.name()));
               }
               response.topics().add(described);
               return Math.max(1, described.partitions().size());
@@ -129,7 +174,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
     return response;
   }
 
-  private MetadataResponseTopic describe(Call call, Wanted wanted) {
+  private MetadataResponseTopic describe(Call call, Wanted wanted, Set<String> creatable) {
     Topic topic = routing.topic(wanted.name(), wanted.id());
     String name = topic == null ? wanted.name() : topic.name();
     Errors error;
@@ -139,6 +184,10 @@ public final class MetadataApi implements Api<MetadataRequestData> {
       return describe(topic);
     } else if (name != null && !Topic.isValidName(name)) {
       error = Errors.INVALID_TOPIC_EXCEPTION;
+    } else if (name != null && creatable.contains(name) && TopicRefusals.mayCreate(call, name)) {
+      error = creator.errorFor(name);
+    } else if (name != null && creatable.contains(name) && cluster.isSyncedWithController()) {
+      error = Errors.TOPIC_AUTHORIZATION_FAILED;
     } else {
       error =
           cluster.isSyncedWithController()

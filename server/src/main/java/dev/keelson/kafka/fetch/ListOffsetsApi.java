@@ -13,6 +13,7 @@ import dev.keelson.record.RecordBatches;
 import dev.keelson.record.RecordScan;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Queue;
 import java.util.Set;
@@ -27,14 +28,24 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.jspecify.annotations.Nullable;
 
-/** Finds a partition's start, its end, or its first message at or after a time. */
+/**
+ * Finds a partition's start, its end, its first message at or after a time, or its message with the
+ * greatest timestamp.
+ */
 public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
   private static final int FIRST_VERSION_WITH_EPOCHS = 4;
   private static final int SCAN_BYTES = 256 << 10;
 
   /** A search by time holds a whole batch in memory, and may have to read the disk for it. */
   private static final int MAX_SEARCHES = 2;
+
+  /** The answer to these is that there is no such offset. */
+  private static final Set<Long> ABOUT_TIERED_STORAGE =
+      Set.of(
+          ListOffsetsRequest.LATEST_TIERED_TIMESTAMP,
+          ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP);
 
   private final Loop loop;
   private final Routing routing;
@@ -48,13 +59,9 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
     this.validator = validator;
   }
 
-  /**
-   * Stops at version 6. Version 7 can ask for the message with the greatest timestamp, which no
-   * index holds.
-   */
   @Override
   public Signature<ListOffsetsRequestData> signature() {
-    return new Signature<>(ApiKeys.LIST_OFFSETS, 1, 6, ListOffsetsRequestData::new);
+    return new Signature<>(ApiKeys.LIST_OFFSETS, 1, 11, ListOffsetsRequestData::new);
   }
 
   @Override
@@ -70,15 +77,22 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
     }
   }
 
+  /**
+   * A look for the first message at or after a time. {@code greatest} is set if it is one of
+   * several.
+   */
   private record Search(
-      LeaderHandle leadership, long timeMillis, ListOffsetsPartitionResponse answer) {}
+      LeaderHandle leadership,
+      long timeMillis,
+      ListOffsetsPartitionResponse answer,
+      @Nullable GreatestTimeSearch greatest) {}
 
   /** One request. Its searches by time take turns with those of other requests. */
   private final class Listing {
     private final Call call;
     private final ListOffsetsResponseData response = new ListOffsetsResponseData();
     private final Countdown confirmations = new Countdown(this::proceed);
-    private final Queue<Search> searches = new ArrayDeque<>();
+    private final Deque<Search> searches = new ArrayDeque<>();
 
     Listing(Call call) {
       this.call = call;
@@ -110,14 +124,18 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
           new Routing.Question(
               AclOperation.DESCRIBE, topic, asked.partitionIndex(), asked.currentLeaderEpoch()),
           leadership -> {
-            if (asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
+            long time = asked.timestamp();
+            if (time == ListOffsetsRequest.LATEST_TIMESTAMP) {
               found(answer, leadership.endOffset(), leadership.epoch());
-            } else if (asked.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+            } else if (time == ListOffsetsRequest.EARLIEST_TIMESTAMP
+                || time == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
               found(answer, leadership.startOffset(), leadership.epoch());
-            } else if (asked.timestamp() < 0) {
+            } else if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
+              searches.add(new Search(leadership, 0, answer, new GreatestTimeSearch()));
+            } else if (time >= 0) {
+              searches.add(new Search(leadership, time, answer, null));
+            } else if (!ABOUT_TIERED_STORAGE.contains(time)) {
               answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
-            } else {
-              searches.add(new Search(leadership, asked.timestamp(), answer));
             }
             confirmations.end();
           },
@@ -144,7 +162,38 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
         return;
       }
       Search search = searches.remove();
-      search.leadership().findByTime(search.timeMillis(), result -> examine(search, result));
+      LeaderHandle leadership = search.leadership();
+      GreatestTimeSearch greatest = search.greatest();
+      if (greatest == null || greatest.hasBegun()) {
+        leadership.findByTime(search.timeMillis(), result -> examine(search, result));
+        return;
+      }
+      leadership.read(
+          Math.max(leadership.startOffset(), leadership.endOffset() - 1),
+          0,
+          last -> {
+            long guessMillis =
+                last instanceof ReadResult.Batches read && !read.batches().isEmpty()
+                    ? RecordBatches.view(read.batches().getFirst()).maxTimestamp()
+                    : 0;
+            searchAgain(search, greatest.begin(guessMillis));
+            loop.atCycleEnd(this::endSearch);
+          });
+    }
+
+    private void searchAgain(Search search, long timeMillis) {
+      searches.addFirst(
+          new Search(search.leadership(), timeMillis, search.answer(), search.greatest()));
+    }
+
+    /** Goes on with a search for the greatest timestamp. {@code foundMillis} is -1 for a miss. */
+    private void narrow(Search search, long foundMillis) {
+      GreatestTimeSearch greatest = search.greatest();
+      if (greatest != null) {
+        greatest
+            .next(search.timeMillis(), foundMillis)
+            .ifPresent(time -> searchAgain(search, time));
+      }
     }
 
     private void endSearch() {
@@ -158,6 +207,8 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
       } else if (!read.batches().isEmpty()) {
         findRecord(search, RecordBatches.copy(read.batches().getFirst()), read.startOffset());
         return;
+      } else {
+        narrow(search, -1);
       }
       loop.atCycleEnd(this::endSearch);
     }
@@ -177,6 +228,7 @@ public final class ListOffsetsApi implements Api<ListOffsetsRequestData> {
                   search.answer(),
                   batch.baseOffset() + sound.foundIndex(),
                   batch.partitionLeaderEpoch());
+              narrow(search, sound.foundTimeMillis());
             } else if (startOffset > batch.baseOffset()) {
               // The batch's only matches are deleted, so the next batch that matches is wanted.
               readOn(search, batch.nextOffset());

@@ -1,6 +1,7 @@
 package dev.keelson.kafka.network;
 
 import java.util.Collection;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -12,20 +13,32 @@ import org.apache.kafka.common.protocol.Errors;
 final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
   private final Supplier<Collection<Signature<?>>> served;
 
-  ApiVersionsApi(Supplier<Collection<Signature<?>>> served) {
+  private final BiPredicate<String, Integer> isThisNode;
+
+  ApiVersionsApi(
+      Supplier<Collection<Signature<?>>> served, BiPredicate<String, Integer> isThisNode) {
     this.served = served;
+    this.isThisNode = isThisNode;
   }
 
   @Override
   public Signature<ApiVersionsRequestData> signature() {
-    return new Signature<>(ApiKeys.API_VERSIONS, 0, 4, ApiVersionsRequestData::new);
+    return new Signature<>(ApiKeys.API_VERSIONS, 0, 5, ApiVersionsRequestData::new);
   }
 
   @Override
   public void handle(Call call, ApiVersionsRequestData request) {
     call.client().introduce(request.clientSoftwareName());
     var response = new ApiVersionsResponseData();
-    served.get().forEach(api -> response.apiKeys().add(advertise(api)));
+    String clusterId = request.clusterId();
+    if ((clusterId == null) != (request.nodeId() == -1)) {
+      response.setErrorCode(Errors.INVALID_REQUEST.code());
+    } else if (clusterId != null && !isThisNode.test(clusterId, request.nodeId())) {
+      // The client's metadata is so old that the address now belongs to another node (KIP-1242).
+      response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code());
+    } else {
+      served.get().forEach(api -> response.apiKeys().add(advertise(api)));
+    }
     call.reply(response);
   }
 

@@ -10,6 +10,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
@@ -171,6 +172,16 @@ public final class Call {
   public Actor actor() {
     Objects.requireNonNull(audit, "this API is not audited").isRecorded = true;
     return audit.actor;
+  }
+
+  /** What the client may do to a resource, as a bit for each operation's code (KIP-430). */
+  public int authorizedOperations(ResourceType type, String name) {
+    return AuthorizedOperations.on(type, operation -> may(operation, type, name));
+  }
+
+  /** Whether the client may do this to the cluster as a whole. */
+  public boolean mayOnCluster(AclOperation operation) {
+    return may(operation, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
   }
 
   /** Answers. The response is encoded at once, and fields that the version lacks must be unset. */

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -52,11 +53,15 @@ public final class Dispatcher {
   }
 
   private final Map<ApiKeys, Served<?>> apis = new EnumMap<>(ApiKeys.class);
-  private final ApiVersionsApi versions = new ApiVersionsApi(this::signatures);
+  private final ApiVersionsApi versions;
   private KafkaAuthorizer authorizer = KafkaAuthorizer.OPEN;
   private long failures;
 
-  public Dispatcher() {
+  /**
+   * {@code isThisNode} is given the IDs of the cluster and the node that a client meant to reach.
+   */
+  public Dispatcher(BiPredicate<String, Integer> isThisNode) {
+    versions = new ApiVersionsApi(this::signatures, isThisNode);
     register(versions);
   }
 

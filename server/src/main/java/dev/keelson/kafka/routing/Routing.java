@@ -62,6 +62,10 @@ public final class Routing {
     return "%016x".formatted(metadata().clusterId());
   }
 
+  public boolean isThisNode(String clusterId, int node) {
+    return node == cluster.self() && clusterId.equals(clusterId());
+  }
+
   /**
    * The error for a topic that this node's metadata lacks. Until the node has checked its metadata
    * with the controller the topic may well exist, so the client is told to retry.

@@ -27,6 +27,20 @@ public final class TopicRefusals {
 
   private TopicRefusals() {}
 
+  /** Kafka takes the permission to create topics either on the cluster or on the name. */
+  public static boolean mayCreate(Call call, String name) {
+    return call.mayOnCluster(AclOperation.CREATE)
+        || call.may(AclOperation.CREATE, ResourceType.TOPIC, name);
+  }
+
+  /** Why no client may create a topic of this name. */
+  public static @Nullable Refusal onName(String name) {
+    if (!Topic.isValidName(name)) {
+      return of(Verdict.INVALID_NAME);
+    }
+    return org.apache.kafka.common.internals.Topic.isInternal(name) ? INTERNAL_TOPIC : null;
+  }
+
   /** Why the client may not change this topic. {@code topic} is null if none has that name. */
   public static @Nullable Refusal onChanging(
       Cluster cluster, Call call, AclOperation operation, String name, @Nullable Topic topic) {

@@ -164,6 +164,8 @@ final class TwoBrokerProxy implements AutoCloseable {
     var in = new ByteBufferAccessor(ByteBuffer.wrap(answer));
     var header = new ResponseHeaderData(in, headerVersion);
     var metadata = new MetadataResponseData(in, version);
+    // With no cluster ID the client does not ask the node to confirm that it is either broker.
+    metadata.setClusterId(null);
     metadata.brokers().clear();
     for (Broker broker : List.of(first, second)) {
       metadata

@@ -1,0 +1,101 @@
+package dev.keelson.kafka.admin;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.Command.NewTopic;
+import dev.keelson.cluster.CommandResult;
+import dev.keelson.cluster.metadata.TopicSettings;
+import dev.keelson.kafka.configs.BrokerSettings;
+import dev.keelson.kafka.routing.TopicRefusals;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.record.Refusal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates topics on first use. However many clients ask for a topic, and however often, this node
+ * has one command for it on the way at a time.
+ */
+public final class AutoTopicCreator {
+  private static final Logger LOG = LoggerFactory.getLogger(AutoTopicCreator.class);
+
+  /** Beyond this, clients are told to ask again. */
+  private static final int MAX_ATTEMPTS = 2_000;
+
+  /** How long a refusal is repeated to clients before the controller is asked again. */
+  private static final long REFUSAL_NANOS = Nanos.seconds(5);
+
+  /** Kafka's answer while it is creating a topic. Every client asks again. */
+  private static final Errors PENDING = Errors.LEADER_NOT_AVAILABLE;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final BrokerSettings settings;
+
+  /** By topic: {@link #PENDING}, or why the controller has just refused to create it. */
+  private final Map<String, Errors> attempts = new HashMap<>();
+
+  public AutoTopicCreator(Loop loop, Cluster cluster, BrokerSettings settings) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.settings = settings;
+  }
+
+  /** Whether a topic of this name would be created for a client that has the permission. */
+  boolean covers(String name) {
+    return settings.autoCreateTopics() && TopicRefusals.onName(name) == null;
+  }
+
+  void create(List<String> names) {
+    var topics = new ArrayList<NewTopic>();
+    for (String name : names) {
+      if (attempts.size() < MAX_ATTEMPTS && attempts.putIfAbsent(name, PENDING) == null) {
+        topics.add(
+            new NewTopic(
+                name,
+                settings.defaultPartitions(),
+                NewTopic.DEFAULT_REPLICAS,
+                TopicSettings.DEFAULT));
+      }
+    }
+    if (!topics.isEmpty()) {
+      cluster.submit(new Command.CreateTopics(topics), result -> conclude(topics, result));
+    }
+  }
+
+  /** What to tell a client about a topic that it has asked for, and that does not exist yet. */
+  Errors errorFor(String name) {
+    return attempts.getOrDefault(name, PENDING);
+  }
+
+  private void conclude(List<NewTopic> topics, CommandResult result) {
+    var refused = new LinkedHashMap<String, Refusal>();
+    for (int item = 0; item < topics.size(); item++) {
+      String name = topics.get(item).name();
+      Refusal refusal =
+          result instanceof CommandResult.Decided ? TopicRefusals.onItem(result, item) : null;
+      if (refusal == null || refusal.error() == Errors.TOPIC_ALREADY_EXISTS) {
+        attempts.remove(name);
+      } else {
+        attempts.put(name, refusal.error());
+        refused.put(name, refusal);
+      }
+    }
+    if (!refused.isEmpty()) {
+      // Metadata responses have no room for a reason.
+      var first = refused.firstEntry();
+      LOG.warn(
+          "A client asked for the new topic {}, which could not be created. {}",
+          first.getKey(),
+          first.getValue().message());
+      loop.schedule(REFUSAL_NANOS, () -> refused.keySet().forEach(attempts::remove));
+    }
+  }
+}
