@@ -1,6 +1,7 @@
 package dev.keelson.cluster;
 
 import dev.keelson.cluster.metadata.RecoveryOrder;
+import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSettings;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -24,10 +25,21 @@ public sealed interface Command {
    * A topic to create.
    *
    * @param replicas the replication factor, or {@link #DEFAULT_REPLICAS}
+   * @param placedOn the nodes of each partition, its preferred leader first; or empty for the
+   *     controller to choose
    */
-  record NewTopic(String name, int partitions, int replicas, TopicSettings settings) {
+  record NewTopic(
+      String name,
+      int partitions,
+      int replicas,
+      TopicSettings settings,
+      List<List<Integer>> placedOn) {
     /** Three, or as many as there are nodes if that is fewer. */
     public static final int DEFAULT_REPLICAS = -1;
+
+    public NewTopic(String name, int partitions, int replicas, TopicSettings settings) {
+      this(name, partitions, replicas, settings, List.of());
+    }
 
     /** One partition, and every default. */
     public static NewTopic named(String name) {
@@ -55,16 +67,47 @@ public sealed interface Command {
     }
   }
 
-  /** Raises a topic's number of partitions to {@code total}. */
-  record AddPartitions(UUID topic, int total) implements Command {}
+  /**
+   * Raises a topic's number of partitions to {@code total}.
+   *
+   * @param placedOn the nodes of each new partition; or empty for the controller to choose
+   */
+  record AddPartitions(UUID topic, int total, List<List<Integer>> placedOn, boolean validateOnly)
+      implements Command {
+    public AddPartitions(UUID topic, int total) {
+      this(topic, total, List.of(), false);
+    }
+  }
 
-  /** A setting that is null stays as it is. */
-  record AlterSettings(
-      UUID topic,
-      @Nullable Long retentionMillis,
-      @Nullable Long retentionBytes,
-      @Nullable Integer maxMessageBytes)
-      implements Command {}
+  /** Makes all the edits, or none. */
+  record AlterSettings(UUID topic, List<SettingEdit> edits) implements Command {
+    /** A limit that is null stays as it is. */
+    public AlterSettings(
+        UUID topic,
+        @Nullable Long retentionMillis,
+        @Nullable Long retentionBytes,
+        @Nullable Integer maxMessageBytes) {
+      this(topic, SettingEdit.ofLimits(retentionMillis, retentionBytes, maxMessageBytes));
+    }
+  }
+
+  /**
+   * Where a partition should be.
+   *
+   * @param nodes the preferred leader first; or empty, to cancel a move that was asked for by hand
+   */
+  record Reassignment(long partitionId, List<Integer> nodes) {}
+
+  /** Moves and pins partitions. Each succeeds or fails separately. */
+  record Reassign(List<Reassignment> partitions) implements Command {
+    @Override
+    public int items() {
+      return partitions.size();
+    }
+  }
+
+  /** Lets the controller place all of a topic's partitions again. */
+  record Unpin(UUID topic) implements Command {}
 
   /**
    * Starts to move a node's replicas elsewhere. {@link Metadata#partitionsOn} shows the progress.

@@ -11,8 +11,7 @@ import java.util.stream.Stream;
  * @param slots the replicas wanted; the first is the preferred leader
  * @param leaving former slots, whose nodes keep their replicas until the move has settled
  * @param initialVoters the partition's first voters; see {@link ReplicaSlot#member}
- * @param retentionMillis how long messages are kept, or -1 for no limit
- * @param retentionBytes how much is kept, or -1 for no limit
+ * @param moving whether the controller waits to hear that the voters are the slots
  * @param recovery the last recovery from a lost majority. After a recovery, {@code initialVoters}
  *     are the voters with which the partition started again.
  */
@@ -22,27 +21,25 @@ public record Assignment(
     List<ReplicaSlot> slots,
     List<ReplicaSlot> leaving,
     List<Long> initialVoters,
-    long retentionMillis,
-    long retentionBytes,
+    boolean moving,
+    CleanupPolicy policy,
     RecoveryPoint recovery) {
 
-  /** For a partition that has never been recovered. */
+  /** For a partition that keeps everything, and has never been recovered. */
   public Assignment(
       long partitionId,
       long version,
       List<ReplicaSlot> slots,
       List<ReplicaSlot> leaving,
-      List<Long> initialVoters,
-      long retentionMillis,
-      long retentionBytes) {
+      List<Long> initialVoters) {
     this(
         partitionId,
         version,
         slots,
         leaving,
         initialVoters,
-        retentionMillis,
-        retentionBytes,
+        !leaving.isEmpty(),
+        CleanupPolicy.KEEP_ALL,
         RecoveryPoint.NONE);
   }
 

@@ -2,8 +2,17 @@ package dev.keelson.partition;
 
 /** What became of a published batch. */
 public sealed interface Outcome {
-  /** Fsynced on a majority. {@code offset} is that of the first record. */
-  record Saved(long offset) implements Outcome {}
+  /**
+   * Fsynced on a majority.
+   *
+   * @param offset that of the first record
+   * @param appendMillis the time that the leader gave the batch, or -1 if it kept the producer's
+   */
+  record Saved(long offset, long appendMillis) implements Outcome {
+    public Saved(long offset) {
+      this(offset, -1);
+    }
+  }
 
   /**
    * Saved earlier, all of it.

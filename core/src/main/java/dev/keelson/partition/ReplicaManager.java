@@ -37,7 +37,7 @@ public interface ReplicaManager {
     /**
      * Reports that a reassignment is complete: the committed voters are exactly the slots of {@code
      * version}. The partition's leader repeats this about once a second for as long as its
-     * assignment has leaving slots.
+     * assignment is moving.
      */
     void settled(long partitionId, long version);
   }

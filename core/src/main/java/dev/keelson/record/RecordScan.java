@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteBufferInputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -45,9 +47,17 @@ public final class RecordScan extends InputStream {
   /**
    * The records are well formed, and numbered from 0 without a gap.
    *
+   * @param minTimeMillis leaves out records that have no timestamp
+   * @param maxRecordBytes the length of the longest record, unpacked
    * @param foundIndex that of the record sought, or -1
    */
-  public record Sound(long maxTimeMillis, int foundIndex, long foundTimeMillis) implements Result {}
+  public record Sound(
+      long minTimeMillis,
+      long maxTimeMillis,
+      int maxRecordBytes,
+      int foundIndex,
+      long foundTimeMillis)
+      implements Result {}
 
   public record Unsound(Refusal refusal) implements Result {}
 
@@ -65,6 +75,12 @@ public final class RecordScan extends InputStream {
     this.batch = batch;
     this.compressed = batch.compressionType() != CompressionType.NONE;
     this.maxWork = maxWork;
+  }
+
+  /** Scans a whole batch on the calling thread, which must not be the loop. */
+  public static Result of(ByteBuffer bytes) {
+    return new RecordScan(bytes, RecordBatches.view(bytes), Long.MAX_VALUE)
+        .run(Sought.NOTHING, BufferSupplier.NO_CACHING);
   }
 
   long work() {
@@ -91,7 +107,11 @@ public final class RecordScan extends InputStream {
   }
 
   private Sound walk(Sought sought) throws IOException {
+    Long appendMillis =
+        batch.timestampType() == TimestampType.LOG_APPEND_TIME ? batch.maxTimestamp() : null;
+    long minTimeMillis = Long.MAX_VALUE;
     long maxTimeMillis = Long.MIN_VALUE;
+    int maxRecordBytes = 0;
     int foundIndex = -1;
     long foundTimeMillis = -1;
     long count = batch.lastOffset() - batch.baseOffset() + 1;
@@ -99,7 +119,7 @@ public final class RecordScan extends InputStream {
       long start = position;
       Record record =
           DefaultRecord.readPartiallyFrom(
-              this, 0, batch.baseTimestamp(), -1, null, Integer.MAX_VALUE);
+              this, 0, batch.baseTimestamp(), -1, appendMillis, Integer.MAX_VALUE);
       if (record.offset() != index) {
         throw new IOException("record " + index + " has the offset delta " + record.offset());
       }
@@ -108,7 +128,11 @@ public final class RecordScan extends InputStream {
           || record.valueSize() < -1) {
         throw new IOException("record " + index + " has a wrong length");
       }
+      if (record.timestamp() != RecordBatch.NO_TIMESTAMP) {
+        minTimeMillis = Math.min(minTimeMillis, record.timestamp());
+      }
       maxTimeMillis = Math.max(maxTimeMillis, record.timestamp());
+      maxRecordBytes = Math.max(maxRecordBytes, record.sizeInBytes());
       if (foundIndex < 0
           && index >= sought.fromIndex()
           && record.timestamp() >= sought.timeMillis()) {
@@ -119,7 +143,7 @@ public final class RecordScan extends InputStream {
     if (records.read() >= 0) {
       throw new IOException("there is more after the last record");
     }
-    return new Sound(maxTimeMillis, foundIndex, foundTimeMillis);
+    return new Sound(minTimeMillis, maxTimeMillis, maxRecordBytes, foundIndex, foundTimeMillis);
   }
 
   private InputStream open(BufferSupplier buffers) throws IOException {

@@ -114,14 +114,6 @@ public final class Decoder {
     return (int) value;
   }
 
-  public @Nullable Long optionalNumber() {
-    return flag() ? number() : null;
-  }
-
-  public @Nullable Integer optionalInteger() {
-    return flag() ? integer() : null;
-  }
-
   public long bits() {
     require(in.remaining() >= Long.BYTES, "it ends early");
     return in.getLong();

@@ -28,11 +28,6 @@ public final class Encoder {
     return number((long) value);
   }
 
-  public Encoder optionalNumber(@Nullable Number value) {
-    flag(value != null);
-    return value == null ? this : number(value.longValue());
-  }
-
   /** Writes all eight bytes, which suits hashes and random ids better than a varint. */
   public Encoder bits(long value) {
     room(Long.BYTES).putLong(value);

@@ -12,7 +12,7 @@ public final class Assignments {
   public static Assignment of(Simulation cluster, String name) {
     var now = requireNonNull(cluster.metadata().placement(cluster.partitionOf(name)));
     return new Assignment(
-        now.partitionId(), now.version(), now.slots(), now.leaving(), now.initialVoters(), -1, -1);
+        now.partitionId(), now.version(), now.slots(), now.leaving(), now.initialVoters());
   }
 
   public static void giveTo(SimNode node, Assignment plan) {

@@ -27,12 +27,12 @@ public final class SettingSources implements IDefaultValueProvider {
   public static final Set<String> TOOL_SETTINGS =
       Set.of(
           """
-          admin bootstrap brief burst by-rate ca confirm connections consumers create delay
-          dir dry-run follow from fsync group json last local logs manage max-message-size monitor
+          admin bootstrap brief burst by-rate ca confirm connections consumers create delay dir
+          dry-run follow from fsync group json last local logs manage max-message-size monitor
           new-password-file no-wait nodes out partition partitions password-file patience
-          percent plot prefix producer-id producers rate read replay-at replicas
-          request-timeout reread restored retention retention-size seconds seed serve server
-          sha-512 shard size size-max size-sigma since skew source stall-at start-at stream streams
+          percent plot prefix producer-id producers rate read replay-at replicas request-timeout
+          reread reset restored retention retention-size seconds seed serve server set sha-512
+          shard since size size-max size-sigma skew source stall-at start-at stream streams
           threads title to topic-setting total under user version warmup watch window write yes
           """
               .strip()

@@ -7,15 +7,18 @@ import dev.keelson.kafka.admin.CreateTopicsApi;
 import dev.keelson.kafka.admin.DeleteRecordsApi;
 import dev.keelson.kafka.admin.DeleteTopicsApi;
 import dev.keelson.kafka.admin.DescribeClusterApi;
-import dev.keelson.kafka.admin.DescribeConfigsApi;
-import dev.keelson.kafka.admin.IncrementalAlterConfigsApi;
 import dev.keelson.kafka.admin.MetadataApi;
 import dev.keelson.kafka.audit.AuditedApi;
 import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.kafka.budget.RequestHeap;
 import dev.keelson.kafka.budget.RequestThrottle;
 import dev.keelson.kafka.budget.ResponseBudget;
+import dev.keelson.kafka.configs.AlterConfigsApi;
 import dev.keelson.kafka.configs.BrokerSettings;
+import dev.keelson.kafka.configs.ConfigEditor;
+import dev.keelson.kafka.configs.DescribeConfigsApi;
+import dev.keelson.kafka.configs.IncrementalAlterConfigsApi;
+import dev.keelson.kafka.configs.ListConfigResourcesApi;
 import dev.keelson.kafka.fetch.FetchApi;
 import dev.keelson.kafka.fetch.ListOffsetsApi;
 import dev.keelson.kafka.fetch.OffsetForLeaderEpochApi;
@@ -31,10 +34,13 @@ import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.produce.InitProducerIdApi;
 import dev.keelson.kafka.produce.ProduceApi;
 import dev.keelson.kafka.produce.PublishListener;
+import dev.keelson.kafka.produce.Recompressor;
+import dev.keelson.kafka.replicas.AlterReassignmentsApi;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.replicas.DescribeLogDirsApi;
 import dev.keelson.kafka.replicas.DescribeProducersApi;
 import dev.keelson.kafka.replicas.ElectLeadersApi;
+import dev.keelson.kafka.replicas.ListReassignmentsApi;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.HeapAccount;
@@ -78,6 +84,7 @@ public final class KafkaListener implements ApiRegistry {
    *     clients have not read. Connections are bounded by the caller.
    * @param account what requests in progress and fetch sessions borrow from
    * @param background for large batches and answers. It gets at most one task a connection.
+   * @param compression likewise, for converting batches to their topics' codecs
    * @param diverter lets lanes read their connections' sockets
    * @param onLoop runs a task on the loop, from any thread
    */
@@ -90,6 +97,7 @@ public final class KafkaListener implements ApiRegistry {
       long limitBytes,
       HeapAccount account,
       Executor background,
+      Executor compression,
       DirectSocket.Diverter diverter,
       Executor onLoop) {
     this.loop = loop;
@@ -113,7 +121,8 @@ public final class KafkaListener implements ApiRegistry {
             partitions,
             routing,
             metadataWaiters,
-            loop.lanes().local(() -> new BatchValidator(loop, background, onLoop)));
+            loop.lanes().local(() -> new BatchValidator(loop, background, onLoop)),
+            new Recompressor(compression, onLoop));
     register(produce);
     register(new InitProducerIdApi(loop));
     register(
@@ -137,8 +146,13 @@ public final class KafkaListener implements ApiRegistry {
     register(new CreateTopicsApi(cluster, metadataWaiters, settings));
     register(new DeleteTopicsApi(cluster, routing, metadataWaiters));
     register(new CreatePartitionsApi(cluster, metadataWaiters));
-    register(new DescribeConfigsApi(cluster, metadataWaiters));
-    register(new IncrementalAlterConfigsApi(cluster, metadataWaiters));
+    register(new DescribeConfigsApi(cluster, metadataWaiters, slowResponses, settings));
+    var configEditor = new ConfigEditor(cluster, metadataWaiters);
+    register(new AlterConfigsApi(configEditor));
+    register(new IncrementalAlterConfigsApi(configEditor));
+    register(new ListConfigResourcesApi(cluster, slowResponses));
+    register(new AlterReassignmentsApi(cluster, metadataWaiters));
+    register(new ListReassignmentsApi(cluster, slowResponses));
     register(new DescribeLogDirsApi(cluster, folder, slowResponses));
     register(new DescribeProducersApi(loop, routing));
     register(new ElectLeadersApi(loop, cluster, routing));

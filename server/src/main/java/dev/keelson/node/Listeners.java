@@ -70,6 +70,7 @@ final class Listeners {
             kafkaBytes,
             heap.account(),
             workers,
+            threads("keelson-compress-", 2),
             loop::divertReads,
             loop);
     var groups =

@@ -7,16 +7,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A stream's settings, and each of its partitions as that partition's leader sees it. */
+/**
+ * A stream's settings, and each of its partitions as that partition's leader sees it.
+ *
+ * @param settings all that have been set, under Kafka's names
+ */
 public record StreamView(
     String name,
     boolean internal,
     long retentionMillis,
     long retentionBytes,
     int maxMessageBytes,
+    SortedMap<String, String> settings,
     List<Partition> partitions) {
 
   /**
@@ -24,7 +30,11 @@ public record StreamView(
    * {@code DOWN} or {@code UNKNOWN}.
    */
   public record Partition(
-      int partition, Condition condition, @Nullable Log log, List<Replica> replicas) {}
+      int partition,
+      boolean pinned,
+      Condition condition,
+      @Nullable Log log,
+      List<Replica> replicas) {}
 
   /** How a partition is, the gravest first. The ordinal is sent. */
   public enum Condition {
@@ -68,12 +78,15 @@ public record StreamView(
           partition(partitions.size(), placements.get(partitionId), down, led.get(partitionId)));
     }
     var settings = topic.settings();
+    var overrides = new TreeMap<String, String>();
+    settings.overridden().forEach(setting -> overrides.put(setting.key(), settings.text(setting)));
     return new StreamView(
         topic.name(),
         settings.internal(),
         settings.retentionMillis(),
         settings.retentionBytes(),
         settings.maxMessageBytes(),
+        overrides,
         partitions);
   }
 
@@ -94,8 +107,10 @@ public record StreamView(
         replicas.put(node, new Replica(node, down.contains(node) ? Role.DOWN : unheard, 0));
       }
     }
+    boolean pinned = placement != null && placement.pinned();
     if (led == null) {
-      return new Partition(number, Condition.NO_LEADER, null, List.copyOf(replicas.values()));
+      return new Partition(
+          number, pinned, Condition.NO_LEADER, null, List.copyOf(replicas.values()));
     }
     for (ReplicaStatus.Follower follower : led.followers()) {
       Role role = !follower.up() ? Role.DOWN : follower.voter() ? Role.FOLLOWER : Role.JOINING;
@@ -105,6 +120,6 @@ public record StreamView(
     var log =
         new Log(led.leader(), led.epoch(), led.startOffset(), led.endOffset(), led.sizeBytes());
     return new Partition(
-        number, Condition.ofLed(led, placement), log, List.copyOf(replicas.values()));
+        number, pinned, Condition.ofLed(led, placement), log, List.copyOf(replicas.values()));
   }
 }

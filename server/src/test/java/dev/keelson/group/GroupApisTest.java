@@ -91,6 +91,7 @@ class GroupApisTest {
             48 << 20,
             HeapAccount.unlimited(),
             Runnable::run,
+            Runnable::run,
             DirectSocket.Diverter.NONE,
             node.loop());
     GroupApis.register(listener, rig.groupsOn(node));

@@ -27,7 +27,12 @@ class EveryVersionTest {
       Set.of(ApiKeys.API_VERSIONS, ApiKeys.DESCRIBE_CLUSTER, ApiKeys.INIT_PRODUCER_ID);
 
   private static final Set<ApiKeys> ABOUT_THE_CLUSTER =
-      Set.of(ApiKeys.DESCRIBE_LOG_DIRS, ApiKeys.ELECT_LEADERS);
+      Set.of(
+          ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
+          ApiKeys.DESCRIBE_LOG_DIRS,
+          ApiKeys.ELECT_LEADERS,
+          ApiKeys.LIST_CONFIG_RESOURCES,
+          ApiKeys.LIST_PARTITION_REASSIGNMENTS);
 
   private final TestKafkaListener node = new TestKafkaListener();
   private final MemoryPartitions.Led scans = node.lead("scans");

@@ -111,6 +111,7 @@ class KafkaHangUpTest {
             48 << 20,
             heap,
             loop,
+            loop,
             DirectSocket.Diverter.NONE,
             loop);
     GroupApis.register(

@@ -9,6 +9,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignableTopic;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -132,5 +135,11 @@ final class KafkaRequests {
                 .setTopic(topic)
                 .setPartitions(List.of(0)));
     return request;
+  }
+
+  static AlterPartitionReassignmentsRequestData reassign(String topic, List<Integer> nodes) {
+    var partitions = List.of(new ReassignablePartition().setReplicas(nodes));
+    return new AlterPartitionReassignmentsRequestData()
+        .setTopics(List.of(new ReassignableTopic().setName(topic).setPartitions(partitions)));
   }
 }

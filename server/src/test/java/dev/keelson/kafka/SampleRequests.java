@@ -7,6 +7,7 @@ import dev.keelson.kafka.routing.Routing;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -26,6 +27,8 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.ListConfigResourcesRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
@@ -64,6 +67,10 @@ final class SampleRequests {
       case DESCRIBE_LOG_DIRS -> List.of(new DescribeLogDirsRequestData().setTopics(null));
       case DESCRIBE_PRODUCERS -> List.of(KafkaRequests.describeProducers(name));
       case ELECT_LEADERS -> List.of(KafkaRequests.electLeader(name));
+      case ALTER_CONFIGS -> List.of(replaceConfigs(name));
+      case LIST_CONFIG_RESOURCES -> List.of(new ListConfigResourcesRequestData());
+      case ALTER_PARTITION_REASSIGNMENTS -> List.of(KafkaRequests.reassign(name, List.of(3, 2, 1)));
+      case LIST_PARTITION_REASSIGNMENTS -> List.of(new ListPartitionReassignmentsRequestData());
       default -> throw new IllegalArgumentException("write a sample of " + api);
     };
   }
@@ -129,6 +136,20 @@ final class SampleRequests {
     var resource = new AlterConfigsResource().setResourceType(TOPIC_RESOURCE).setResourceName(name);
     resource.configs().add(new AlterableConfig().setName("retention.ms").setValue("1000"));
     var request = new IncrementalAlterConfigsRequestData();
+    request.resources().add(resource);
+    return request;
+  }
+
+  private static ApiMessage replaceConfigs(String name) {
+    var resource =
+        new AlterConfigsRequestData.AlterConfigsResource()
+            .setResourceType(TOPIC_RESOURCE)
+            .setResourceName(name);
+    resource
+        .configs()
+        .add(
+            new AlterConfigsRequestData.AlterableConfig().setName("retention.ms").setValue("1000"));
+    var request = new AlterConfigsRequestData();
     request.resources().add(resource);
     return request;
   }

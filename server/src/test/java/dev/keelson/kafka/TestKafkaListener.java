@@ -66,6 +66,7 @@ final class TestKafkaListener {
             limitBytes,
             heap,
             background::add,
+            background::add,
             DirectSocket.Diverter.NONE,
             loop);
   }

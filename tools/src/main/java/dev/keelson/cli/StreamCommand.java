@@ -21,10 +21,12 @@ import dev.keelson.status.StreamView.Role;
 import dev.keelson.status.Words;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,6 +36,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "stream", description = "Create, list, describe, change and delete streams.")
 final class StreamCommand {
+  private static final Set<String> SHOWN_AS_LIMITS =
+      Set.of("retention.ms", "retention.bytes", "max.message.bytes");
+
   static final class Limits {
     @Option(
         names = "--retention",
@@ -56,14 +61,23 @@ final class StreamCommand {
         description = "The longest message or batch (at first: 1M).")
     @Nullable Long maxMessageBytes;
 
+    @Option(
+        names = "--set",
+        paramLabel = "NAME=VALUE",
+        description = "Any of Kafka's topic settings, as in compression.type=zstd.")
+    Map<String, String> settings = new LinkedHashMap<>();
+
     ObjectNode asJson() {
-      return JsonNodeFactory.instance
-          .objectNode()
-          .put("retentionMillis", retentionMillis)
-          .put("retentionBytes", retentionBytes)
-          .put(
-              "maxMessageBytes",
-              maxMessageBytes == null ? null : Math.min(maxMessageBytes, Integer.MAX_VALUE));
+      ObjectNode json =
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("retentionMillis", retentionMillis)
+              .put("retentionBytes", retentionBytes)
+              .put(
+                  "maxMessageBytes",
+                  maxMessageBytes == null ? null : Math.min(maxMessageBytes, Integer.MAX_VALUE));
+      settings.forEach((name, value) -> json.withObjectProperty("settings").put(name, value));
+      return json;
     }
   }
 
@@ -133,21 +147,38 @@ final class StreamCommand {
     settings.add("Retention", Quantities.Millis.format(stream.retentionMillis()));
     settings.add("Retention size", Quantities.Bytes.format(stream.retentionBytes()));
     settings.add("Max message size", Quantities.Bytes.format(stream.maxMessageBytes()));
+    stream
+        .settings()
+        .forEach(
+            (setting, value) -> {
+              if (!SHOWN_AS_LIMITS.contains(setting)) {
+                settings.add(setting, value);
+              }
+            });
     api.print(answer, settings + "\n\n" + table);
   }
 
   @Command(
       name = "set",
-      description = "Change a stream's limits. Those not given stay as they are.")
+      description = "Change a stream's settings. Those not given stay as they are.")
   void set(
       @Mixin ApiOptions api,
       @Parameters(paramLabel = "NAME", description = "Its name.") String name,
-      @Mixin Limits limits)
+      @Mixin Limits limits,
+      @Option(
+              names = "--reset",
+              paramLabel = "NAME",
+              description = "Return one of Kafka's topic settings to its default.")
+          @Nullable List<String> resets)
       throws IOException {
-    if (limits.asJson().valueStream().allMatch(JsonNode::isNull)) {
+    ObjectNode changes = limits.asJson();
+    if (resets != null) {
+      resets.forEach(setting -> changes.withObjectProperty("settings").putNull(setting));
+    }
+    if (changes.valueStream().allMatch(JsonNode::isNull)) {
       throw api.misuse("Give a limit to change");
     }
-    api.client().send("PATCH", ApiClient.streamPath(name), limits.asJson());
+    api.client().send("PATCH", ApiClient.streamPath(name), changes);
     api.print(JsonNodeFactory.instance.objectNode().put("changed", name), "Changed " + name + ".");
   }
 
@@ -172,6 +203,19 @@ final class StreamCommand {
     api.print(
         JsonNodeFactory.instance.objectNode().put("name", name).put("partitions", total),
         name + " has " + Words.count(total, "partition") + ".");
+  }
+
+  @Command(
+      name = "unpin",
+      description = "Let Keelson place the partitions that were placed by hand.")
+  void unpin(
+      @Mixin ApiOptions api,
+      @Parameters(paramLabel = "NAME", description = "Its name.") String name)
+      throws IOException {
+    api.client().send("DELETE", ApiClient.streamPath(name) + "/pins", null);
+    api.print(
+        JsonNodeFactory.instance.objectNode().put("unpinned", name),
+        "Keelson now places all of " + name + ".");
   }
 
   @Command(name = "delete", description = "Delete a stream and all its messages, for good.")
@@ -236,7 +280,10 @@ final class StreamCommand {
   }
 
   private static void addDetail(TextTable table, Partition partition) {
-    String replicas = partition.replicas().stream().map(StreamCommand::text).collect(joining(", "));
+    String replicas =
+        partition.replicas().stream()
+            .map(StreamCommand::text)
+            .collect(joining(", ", "", partition.pinned() ? "; pinned" : ""));
     Log log = partition.log();
     if (log == null) {
       table.add(

@@ -8,6 +8,8 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -29,7 +31,9 @@ import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListConfigResourcesRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
@@ -130,6 +134,15 @@ final class GuardedRequests {
         var topic = new DescribeConfigsRequestData.DescribeConfigsResource().setResourceType(TOPIC);
         yield new DescribeConfigsRequestData().setResources(List.of(topic.setResourceName(name)));
       }
+      case ALTER_CONFIGS -> {
+        var topic = new AlterConfigsRequestData.AlterConfigsResource();
+        var request = new AlterConfigsRequestData();
+        request.resources().add(topic.setResourceType(TOPIC).setResourceName(name));
+        yield request;
+      }
+      case LIST_CONFIG_RESOURCES -> new ListConfigResourcesRequestData();
+      case ALTER_PARTITION_REASSIGNMENTS -> new AlterPartitionReassignmentsRequestData();
+      case LIST_PARTITION_REASSIGNMENTS -> new ListPartitionReassignmentsRequestData();
       case DESCRIBE_LOG_DIRS -> new DescribeLogDirsRequestData().setTopics(null);
       case DESCRIBE_PRODUCERS -> {
         var topic = new DescribeProducersRequestData.TopicRequest().setName(name);

@@ -7,6 +7,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.RecoveryOrder;
+import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
@@ -45,6 +46,9 @@ record CommandDescriber(MetadataDelta delta) {
     if (subject instanceof RecoveryOrder order) {
       target = partitionName(order.partitionId());
       details = "replicas=" + text(order.nodes());
+    } else if (subject instanceof Command.Reassignment(long partitionId, List<Integer> nodes)) {
+      target = partitionName(partitionId);
+      details = nodes.isEmpty() ? "cancel" : "replicas=" + text(nodes);
     } else if (subject instanceof Record) {
       target = text(component(subject, 0));
       details = componentsFrom(1, subject);
@@ -62,7 +66,7 @@ record CommandDescriber(MetadataDelta delta) {
     List<Method> accessors = ACCESSORS.get(record.getClass());
     for (int i = first; i < accessors.size(); i++) {
       Object value = component(record, i);
-      if (value != null && !value.equals(false)) {
+      if (value != null && !value.equals(false) && !value.equals(List.of())) {
         words.add(accessors.get(i).getName() + "=" + text(value));
       }
     }
@@ -74,6 +78,8 @@ record CommandDescriber(MetadataDelta delta) {
       case null -> "";
       case ByteBuffer _, byte[] _ -> "(hidden)";
       case UUID id -> topicName(id);
+      case SettingEdit edit ->
+          (edit.operation() + " " + edit.setting() + " " + edit.text()).strip();
       case Record nested -> "{" + componentsFrom(0, nested) + "}";
       case Map<?, ?> map -> text(map.entrySet());
       case Map.Entry<?, ?> entry -> text(entry.getKey()) + "=" + text(entry.getValue());

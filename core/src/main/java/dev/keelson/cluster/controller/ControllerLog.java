@@ -123,7 +123,7 @@ public final class ControllerLog {
     leadership.append(
         RecordBatches.build(message),
         outcome -> {
-          boolean saved = outcome instanceof Outcome.Saved(long offset) && offset == nextOffset;
+          boolean saved = outcome instanceof Outcome.Saved(long offset, _) && offset == nextOffset;
           if (saved) {
             nextOffset++;
           }

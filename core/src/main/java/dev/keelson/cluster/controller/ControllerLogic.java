@@ -1,7 +1,7 @@
 package dev.keelson.cluster.controller;
 
+import static dev.keelson.cluster.placement.Placer.USUAL_REPLICAS;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * changes to that delta. One instance serves one delta.
  */
 final class ControllerLogic {
-  private static final int USUAL_REPLICAS = 3;
+
   private static final int MAX_REPLICAS = 7;
   private static final int UNCOUNTED = -1;
 
@@ -156,7 +156,9 @@ final class ControllerLogic {
       case Command.CreateTopics(var topics, boolean validateOnly) ->
           topics.stream().map(topic -> create(topic, validateOnly)).toList();
       case Command.DeleteTopics(var topics) -> topics.stream().map(this::delete).toList();
-      case Command.AddPartitions(UUID topic, int total) -> List.of(addPartitions(topic, total));
+      case Command.AddPartitions add -> List.of(addPartitions(add));
+      case Command.Reassign(var partitions) -> partitions.stream().map(this::reassign).toList();
+      case Command.Unpin(UUID topic) -> List.of(unpin(topic));
       case Command.AlterSettings alter -> List.of(alter(alter));
       case Command.SetFeatureLevel(int level) -> List.of(featureLevels.set(level));
       case Command.DrainNode(int node) -> List.of(drain(node));
@@ -187,33 +189,48 @@ final class ControllerLogic {
       return Verdict.ALREADY_EXISTS;
     } else if (isReserved(topic.name())) {
       return Verdict.BEING_DELETED;
-    } else if (!topic.settings().isValid()) {
+    } else if (replicas > 0 && topic.settings().objection(replicas) != null) {
       return Verdict.INVALID_SETTINGS;
+    } else if (!fits(Metadata.sizeBytesOfTopic(topic.name(), topic.settings()))) {
+      return Verdict.TOO_LARGE;
     }
-    Verdict verdict = validateNewPartitions(topic.partitions(), replicas, topic.settings());
+    Verdict verdict =
+        validateNewPartitions(topic.partitions(), replicas, topic.settings(), topic.placedOn());
     if (verdict != Verdict.DONE || validateOnly) {
       return verdict;
     }
     // Kafka reserves the lowest ids, and avoids those whose base 64 starts with a dash.
     var id = new UUID(random.nextLong(1, Long.MAX_VALUE), random.nextLong());
     return grow(
-        new Topic(topic.name(), id, List.of(), topic.settings()), topic.partitions(), replicas);
+        new Topic(topic.name(), id, List.of(), topic.settings()),
+        topic.partitions(),
+        replicas,
+        topic.placedOn());
   }
 
-  private Verdict addPartitions(UUID id, int total) {
-    Topic topic = delta.topic(id);
+  private Verdict addPartitions(Command.AddPartitions add) {
+    Topic topic = delta.topic(add.topic());
     if (topic == null) {
       return Verdict.NOT_FOUND;
     }
     int replicas = requireNonNull(delta.placement(topic.partitionId(0))).slots().size();
     Verdict verdict =
-        validateNewPartitions((long) total - topic.partitions(), replicas, topic.settings());
-    return verdict == Verdict.DONE ? grow(topic, total, replicas) : verdict;
+        validateNewPartitions(
+            (long) add.total() - topic.partitions(), replicas, topic.settings(), add.placedOn());
+    return verdict == Verdict.DONE && !add.validateOnly()
+        ? grow(topic, add.total(), replicas, add.placedOn())
+        : verdict;
   }
 
-  private Verdict validateNewPartitions(long count, int replicas, TopicSettings settings) {
+  private Verdict validateNewPartitions(
+      long count, int replicas, TopicSettings settings, List<List<Integer>> placedOn) {
     if (count < 1) {
       return Verdict.INVALID_PARTITIONS;
+    } else if (!placedOn.isEmpty()
+        && (placedOn.size() != count
+            || !placedOn.stream()
+                .allMatch(nodes -> nodes.size() == replicas && isValidAssignment(nodes, nodes)))) {
+      return Verdict.INVALID_ASSIGNMENT;
     } else if (replicas < 1 || replicas > MAX_REPLICAS) {
       return Verdict.INVALID_REPLICAS;
     } else if (replicas > nodesInService()) {
@@ -221,6 +238,9 @@ final class ControllerLogic {
     }
     if (count > Command.MAX_ITEMS || !fits(count * Metadata.sizeBytesOfPartition(replicas))) {
       return Verdict.TOO_LARGE;
+    }
+    if (!placedOn.isEmpty()) {
+      return hasRoomFor(placedOn) ? Verdict.DONE : Verdict.NO_CAPACITY;
     }
     // Keelson's own topics are small, and consumer groups must work in a cluster that is full.
     return settings.internal() || new Capacity(delta, isUp).fitsNewPartitions(count, replicas)
@@ -249,8 +269,29 @@ final class ControllerLogic {
     return placed;
   }
 
-  private Verdict grow(Topic topic, int partitions, int replicas) {
-    List<List<Integer>> placed = place(partitions - topic.partitions(), replicas, topic.settings());
+  /** {@code added} are those of the nodes that do not hold the partition yet. */
+  private boolean isValidAssignment(List<Integer> nodes, List<Integer> added) {
+    return !nodes.isEmpty()
+        && nodes.size() <= MAX_REPLICAS
+        && Set.copyOf(nodes).size() == nodes.size()
+        && added.stream()
+            .allMatch(id -> isActive(delta.node(id)) && isActive(delta.committed().node(id)));
+  }
+
+  private static boolean isActive(@Nullable Node node) {
+    return node != null && node.state() == State.ACTIVE;
+  }
+
+  /** Whether exactly these nodes can take a replica for each list that they are in. */
+  private boolean hasRoomFor(List<List<Integer>> lists) {
+    var capacity = new Capacity(delta, isUp);
+    return lists.stream().allMatch(nodes -> nodes.equals(capacity.reserve(nodes)));
+  }
+
+  private Verdict grow(Topic topic, int partitions, int replicas, List<List<Integer>> placedOn) {
+    boolean byHand = !placedOn.isEmpty();
+    List<List<Integer>> placed =
+        byHand ? placedOn : place(partitions - topic.partitions(), replicas, topic.settings());
     if (placed == null) {
       return Verdict.NO_CAPACITY;
     }
@@ -267,7 +308,8 @@ final class ControllerLogic {
       partitionIds.add(partitionId);
       delta.add(
           new Change.Placed(
-              new Placement(partitionId, delta.version(), slots, List.of(), founders)));
+              new Placement(partitionId, delta.version(), slots, List.of(), founders)
+                  .withPinned(byHand)));
     }
     var grown = new Topic(topic.name(), topic.id(), List.copyOf(partitionIds), topic.settings());
     return done(new Change.TopicPut(grown));
@@ -282,18 +324,58 @@ final class ControllerLogic {
     if (topic == null) {
       return Verdict.NOT_FOUND;
     }
-    TopicSettings old = topic.settings();
-    var settings =
-        new TopicSettings(
-            requireNonNullElse(alter.retentionMillis(), old.retentionMillis()),
-            requireNonNullElse(alter.retentionBytes(), old.retentionBytes()),
-            requireNonNullElse(alter.maxMessageBytes(), old.maxMessageBytes()),
-            old.internal());
-    return settings.isValid()
-        ? done(
-            new Change.TopicPut(
-                new Topic(topic.name(), topic.id(), topic.partitionIds(), settings)))
-        : Verdict.INVALID_SETTINGS;
+    TopicSettings settings = topic.settings().with(alter.edits());
+    long growthBytes = settings.sizeBytes() - topic.settings().sizeBytes();
+    if (settings.objection(topic.fewestReplicas(delta::placement)) != null) {
+      return Verdict.INVALID_SETTINGS;
+    } else if (growthBytes > 0 && !fits(growthBytes)) {
+      return Verdict.TOO_LARGE;
+    }
+    return done(
+        new Change.TopicPut(new Topic(topic.name(), topic.id(), topic.partitionIds(), settings)));
+  }
+
+  private Verdict reassign(Command.Reassignment wanted) {
+    Placement now = delta.placement(wanted.partitionId());
+    Topic committed = delta.committed().topicOf(wanted.partitionId());
+    if (now == null || committed == null) {
+      return Verdict.NOT_FOUND;
+    }
+    boolean cancels = wanted.nodes().isEmpty();
+    List<Integer> nodes = cancels ? now.movingFrom() : wanted.nodes();
+    if (cancels && (nodes.isEmpty() || nodes.equals(now.replicas()))) {
+      return Verdict.NOT_MOVING;
+    }
+    List<Integer> added = nodes.stream().filter(node -> now.slotOf(node) == null).toList();
+    TopicSettings settings = requireNonNull(delta.topic(committed.id())).settings();
+    if (!isValidAssignment(nodes, added) || settings.objection(nodes.size()) != null) {
+      return Verdict.INVALID_ASSIGNMENT;
+    } else if (!hasRoomFor(List.of(added))) {
+      return Verdict.NO_CAPACITY;
+    } else if (nodes.size() > now.slots().size()
+        && !fits(Metadata.sizeBytesOfPartition(nodes.size()))) {
+      return Verdict.TOO_LARGE;
+    }
+    widestCreated = Math.max(widestCreated, nodes.size());
+    return done(
+        new Change.Placed(
+            nodes.equals(now.replicas())
+                ? now.withPinned(true)
+                : now.movedByHand(nodes, delta.version())));
+  }
+
+  private Verdict unpin(UUID id) {
+    Topic topic = delta.topic(id);
+    if (topic == null) {
+      return Verdict.NOT_FOUND;
+    }
+    for (long partitionId : topic.partitionIds()) {
+      Placement placement = requireNonNull(delta.placement(partitionId));
+      if (placement.pinned()) {
+        delta.add(new Change.Placed(placement.withPinned(false)));
+      }
+    }
+    return Verdict.DONE;
   }
 
   private Verdict drain(int id) {

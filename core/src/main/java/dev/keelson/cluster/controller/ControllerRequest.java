@@ -62,7 +62,9 @@ public sealed interface ControllerRequest {
     DELETE_VALUE,
     RECOVER,
     SET_FEATURE_LEVEL,
-    REPORT
+    REPORT,
+    REASSIGN,
+    UNPIN
   }
 
   default ByteBuffer encode() {
@@ -108,14 +110,20 @@ public sealed interface ControllerRequest {
               .flag(validateOnly);
       case Command.DeleteTopics(var topics) ->
           out.constant(CommandKind.DELETE_TOPICS).list(topics, out::uuid);
-      case Command.AddPartitions(var topic, int total) ->
-          out.constant(CommandKind.ADD_PARTITIONS).uuid(topic).number(total);
+      case Command.AddPartitions(var topic, int total, var placedOn, boolean validateOnly) ->
+          writeNodeLists(
+                  out.constant(CommandKind.ADD_PARTITIONS).uuid(topic).number(total), placedOn)
+              .flag(validateOnly);
       case Command.AlterSettings alter ->
           out.constant(CommandKind.ALTER_SETTINGS)
               .uuid(alter.topic())
-              .optionalNumber(alter.retentionMillis())
-              .optionalNumber(alter.retentionBytes())
-              .optionalNumber(alter.maxMessageBytes());
+              .list(alter.edits(), edit -> ChangeFormat.write(out, edit));
+      case Command.Reassign(var partitions) ->
+          out.constant(CommandKind.REASSIGN)
+              .list(
+                  partitions,
+                  to -> out.number(to.partitionId()).list(to.nodes(), out::number).end());
+      case Command.Unpin(var topic) -> out.constant(CommandKind.UNPIN).uuid(topic);
       case Command.DrainNode(int node) -> out.constant(CommandKind.DRAIN_NODE).number(node);
       case Command.ResumeNode(int node) -> out.constant(CommandKind.RESUME_NODE).number(node);
       case Command.RemoveNode(int node) -> out.constant(CommandKind.REMOVE_NODE).number(node);
@@ -135,7 +143,15 @@ public sealed interface ControllerRequest {
   private static void write(Encoder out, NewTopic topic) {
     out.text(topic.name()).number(topic.partitions()).number(topic.replicas());
     ChangeFormat.write(out, topic.settings());
-    out.end();
+    writeNodeLists(out, topic.placedOn()).end();
+  }
+
+  private static Encoder writeNodeLists(Encoder out, List<List<Integer>> lists) {
+    return out.list(lists, nodes -> out.list(nodes, out::number));
+  }
+
+  private static List<List<Integer>> readNodeLists(Decoder in) {
+    return in.list(() -> in.list(in::integer));
   }
 
   private static Command readCommand(Decoder in) {
@@ -144,10 +160,15 @@ public sealed interface ControllerRequest {
           case CREATE_TOPICS ->
               new Command.CreateTopics(in.list(() -> readNewTopic(in)), in.flag());
           case DELETE_TOPICS -> new Command.DeleteTopics(in.list(in::uuid));
-          case ADD_PARTITIONS -> new Command.AddPartitions(in.uuid(), in.integer());
+          case ADD_PARTITIONS ->
+              new Command.AddPartitions(in.uuid(), in.integer(), readNodeLists(in), in.flag());
           case ALTER_SETTINGS ->
-              new Command.AlterSettings(
-                  in.uuid(), in.optionalNumber(), in.optionalNumber(), in.optionalInteger());
+              new Command.AlterSettings(in.uuid(), in.list(() -> ChangeFormat.readEdit(in)));
+          case REASSIGN ->
+              new Command.Reassign(
+                  in.list(
+                      () -> in.end(new Command.Reassignment(in.number(), in.list(in::integer)))));
+          case UNPIN -> new Command.Unpin(in.uuid());
           case DRAIN_NODE -> new Command.DrainNode(in.integer());
           case RESUME_NODE -> new Command.ResumeNode(in.integer());
           case REMOVE_NODE -> new Command.RemoveNode(in.integer());
@@ -162,6 +183,11 @@ public sealed interface ControllerRequest {
 
   private static NewTopic readNewTopic(Decoder in) {
     return in.end(
-        new NewTopic(in.text(), in.integer(), in.integer(), ChangeFormat.readSettings(in)));
+        new NewTopic(
+            in.text(),
+            in.integer(),
+            in.integer(),
+            ChangeFormat.readSettings(in),
+            readNodeLists(in)));
   }
 }

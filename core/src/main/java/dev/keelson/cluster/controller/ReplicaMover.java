@@ -11,6 +11,7 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Node.State;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.placement.Capacity;
+import dev.keelson.cluster.placement.PinnedRepair;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.cluster.placement.Rebalance;
@@ -79,7 +80,7 @@ final class ReplicaMover {
     if (delta.changesNodes()) {
       planned.clear();
       planAtNanos = loop.nanos() + QUIET_NANOS;
-    } else if (delta.deletesTopics()) {
+    } else if (delta.deletesTopics() || delta.placesByHand()) {
       replanSoon();
     }
     if (checkIsDue && loop.nanos() >= planAtNanos) {
@@ -143,6 +144,7 @@ final class ReplicaMover {
         replicaCounts.add(placement.slots().size());
       }
     }
+    planned.addAll(PinnedRepair.plan(delta.committed(), health::isUp, health::keepsUp));
     for (int replicas : replicaCounts) {
       planned.addAll(Rebalance.plan(placer.layout(replicas, delta), health::isUp, health::keepsUp));
     }

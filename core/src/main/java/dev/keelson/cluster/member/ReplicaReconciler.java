@@ -10,6 +10,7 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.store.Store;
 import java.util.HashMap;
@@ -162,8 +163,8 @@ final class ReplicaReconciler {
             placement.slots(),
             placement.leaving(),
             placement.initialVoters(),
-            topic == null ? -1 : topic.settings().retentionMillis(),
-            topic == null ? -1 : topic.settings().retentionBytes(),
+            placement.isMoving(),
+            topic == null ? CleanupPolicy.KEEP_ALL : topic.settings().cleanupPolicy(),
             placement.recovery());
     return new WantedReplica(assignment, slot.generation());
   }

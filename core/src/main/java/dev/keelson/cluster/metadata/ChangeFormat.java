@@ -6,6 +6,7 @@ import dev.keelson.peer.Address;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import dev.keelson.schema.Release;
+import dev.keelson.schema.TooNewException;
 import java.util.List;
 
 /**
@@ -76,9 +77,13 @@ public final class ChangeFormat {
   }
 
   public static void write(Encoder out, TopicSettings settings) {
-    out.number(settings.retentionMillis()).number(settings.retentionBytes());
-    out.number(settings.maxMessageBytes()).flag(settings.internal());
-    out.end();
+    out.list(
+        settings.overridden(), setting -> out.text(setting.key()).text(settings.text(setting)));
+    out.flag(settings.internal()).end();
+  }
+
+  public static void write(Encoder out, SettingEdit edit) {
+    out.text(edit.setting().key()).constant(edit.operation()).text(edit.text()).end();
   }
 
   private static void write(Encoder out, Placement placement) {
@@ -88,6 +93,9 @@ public final class ChangeFormat {
     writeSlots(out, placement.leaving());
     out.list(placement.initialVoters(), out::bits);
     out.tagged(1, placement.recovery(), RecoveryPoint.NONE, point -> write(out, point));
+    out.tagged(2, placement.pinned(), false, out::flag);
+    out.tagged(
+        3, placement.movingFrom(), List.<Integer>of(), nodes -> out.list(nodes, out::number));
   }
 
   static void writeSlots(Encoder out, List<ReplicaSlot> slots) {
@@ -139,9 +147,22 @@ public final class ChangeFormat {
   }
 
   public static TopicSettings readSettings(Decoder in) {
-    var settings = new TopicSettings(in.number(), in.number(), in.integer(), in.flag());
-    in.end();
-    return settings.equals(TopicSettings.DEFAULT) ? TopicSettings.DEFAULT : settings;
+    return in.end(
+        TopicSettings.of(in.list(() -> SettingEdit.set(readSetting(in), in.text())), in.flag()));
+  }
+
+  public static SettingEdit readEdit(Decoder in) {
+    return in.end(
+        new SettingEdit(readSetting(in), in.constant(SettingEdit.Operation.values()), in.text()));
+  }
+
+  private static TopicSetting readSetting(Decoder in) {
+    String key = in.text();
+    TopicSetting setting = TopicSetting.find(key);
+    if (setting == null) {
+      throw new TooNewException("topic setting %.100s".formatted(key));
+    }
+    return setting;
   }
 
   public static List<Verdict> readVerdicts(Decoder in) {
@@ -169,7 +190,9 @@ public final class ChangeFormat {
             readSlots(in),
             readSlots(in),
             in.shared(in.list(in::bits)),
-            in.tagged(1, () -> readRecoveryPoint(in), RecoveryPoint.NONE));
+            in.tagged(1, () -> readRecoveryPoint(in), RecoveryPoint.NONE),
+            in.tagged(2, in::flag, false),
+            in.tagged(3, () -> in.list(in::integer), List.of()));
     Decoder.require(!placement.slots().isEmpty(), "a partition has no replica slots");
     return placement;
   }

@@ -233,8 +233,8 @@ public final class Metadata {
     return sizeBytes + pendingDeletions.sizeBytes();
   }
 
-  static long sizeBytesOfTopic(String name) {
-    return 48L + name.length();
+  public static long sizeBytesOfTopic(String name, TopicSettings settings) {
+    return 48L + name.length() + settings.sizeBytes();
   }
 
   public static long sizeBytesOfPartition(int replicas) {
@@ -304,8 +304,10 @@ public final class Metadata {
   }
 
   private void put(Topic topic) {
-    if (topicsByName.put(topic.name(), topic) == null) {
-      sizeBytes += sizeBytesOfTopic(topic.name());
+    Topic before = topicsByName.put(topic.name(), topic);
+    sizeBytes += sizeBytesOfTopic(topic.name(), topic.settings());
+    if (before != null) {
+      sizeBytes -= sizeBytesOfTopic(before.name(), before.settings());
     }
     topicsById.put(topic.id(), topic);
     for (long partitionId : topic.partitionIds()) {
@@ -338,7 +340,7 @@ public final class Metadata {
     Topic topic = topicsById.remove(id);
     if (topic != null) {
       topicsByName.remove(topic.name());
-      sizeBytes -= sizeBytesOfTopic(topic.name());
+      sizeBytes -= sizeBytesOfTopic(topic.name(), topic.settings());
       for (long partitionId : topic.partitionIds()) {
         topicsByPartition.remove(partitionId);
         Placement placement = placements.remove(partitionId);

@@ -41,6 +41,7 @@ public final class MetadataDelta {
   private boolean changesNodes;
   private boolean deletesTopics;
   private boolean movesPartitions;
+  private boolean placesByHand;
 
   public MetadataDelta(Metadata committed, long version) {
     this.committed = committed;
@@ -79,6 +80,11 @@ public final class MetadataDelta {
     return changesNodes;
   }
 
+  /** Whether a partition has been pinned, moved while pinned, or unpinned. */
+  public boolean placesByHand() {
+    return placesByHand;
+  }
+
   public boolean deletesTopics() {
     return deletesTopics;
   }
@@ -88,7 +94,7 @@ public final class MetadataDelta {
    * placed themselves, but not of any other change to nodes or placements.
    */
   public boolean invalidatesLayouts() {
-    return changesNodes || deletesTopics || movesPartitions;
+    return changesNodes || deletesTopics || movesPartitions || placesByHand;
   }
 
   /** Records that a partition has been put on other nodes than its layout chose. */
@@ -160,7 +166,8 @@ public final class MetadataDelta {
       case Change.TopicPut(Topic topic) -> {
         topicsByName.put(topic.name(), topic);
         topicsById.put(topic.id(), topic);
-        addedBytes += Metadata.sizeBytesOfTopic(topic.name()) + 4L * topic.partitions();
+        addedBytes +=
+            Metadata.sizeBytesOfTopic(topic.name(), topic.settings()) + 4L * topic.partitions();
       }
       case Change.TopicDeleted(UUID id) -> {
         Topic topic = topic(id);
@@ -178,6 +185,7 @@ public final class MetadataDelta {
         placement.allSlots().forEach(slot -> addedPartitionsByNode.incrementAndGet(slot.node()));
         placements.put(placement.partitionId(), placement);
         movesPartitions |= placement.partitionId() < nextPartitionId;
+        placesByHand |= placement.pinned() || (before != null && before.pinned());
         nextPartitionId = Math.max(nextPartitionId, placement.partitionId() + 1);
         addedBytes += Metadata.sizeBytesOfPartition(placement.slots().size());
       }

@@ -40,11 +40,13 @@ public final class PendingDeletions {
 
   /**
    * Records a deleted partition. The exact quorum is unknown, since voters change during a move, so
-   * this takes a lower bound: two if the partition has three slots or more, and otherwise one.
+   * this takes a lower bound: two if the partition has three slots or more, and otherwise one. A
+   * move by hand may be on its way from any number of voters.
    */
   public void deleted(String name, long version, Placement placement) {
     List<Integer> nodes = placement.allSlots().stream().map(ReplicaSlot::node).sorted().toList();
-    add(new PendingDeletion(Hash.of(name), version, nodes, placement.slots().size() < 3 ? 1 : 2));
+    boolean mayBeFew = placement.slots().size() < 3 || !placement.movingFrom().isEmpty();
+    add(new PendingDeletion(Hash.of(name), version, nodes, mayBeFew ? 1 : 2));
   }
 
   void add(PendingDeletion deletion) {

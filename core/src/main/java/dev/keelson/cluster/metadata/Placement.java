@@ -5,17 +5,38 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.RecoveryPoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Where a partition's replicas are meant to be. The fields are those of {@link Assignment}. */
+/**
+ * Where a partition's replicas are meant to be. The first fields are those of {@link Assignment}.
+ *
+ * @param pinned whether the replicas were placed by hand. The controller then moves a replica only
+ *     to get it off a node that is out of service.
+ * @param movingFrom during a move that was asked for by hand, the nodes to which cancelling it
+ *     returns; otherwise empty
+ */
 public record Placement(
     long partitionId,
     long version,
     List<ReplicaSlot> slots,
     List<ReplicaSlot> leaving,
     List<Long> initialVoters,
-    RecoveryPoint recovery) {
+    RecoveryPoint recovery,
+    boolean pinned,
+    List<Integer> movingFrom) {
+
+  /** For a partition that the controller has placed. */
+  public Placement(
+      long partitionId,
+      long version,
+      List<ReplicaSlot> slots,
+      List<ReplicaSlot> leaving,
+      List<Long> initialVoters,
+      RecoveryPoint recovery) {
+    this(partitionId, version, slots, leaving, initialVoters, recovery, false, List.of());
+  }
 
   /** For a partition that has never been recovered. */
   public Placement(
@@ -41,7 +62,7 @@ public record Placement(
    * voters.
    */
   public boolean isMoving() {
-    return !leaving.isEmpty();
+    return !leaving.isEmpty() || !movingFrom.isEmpty();
   }
 
   /** Every slot whose node keeps a replica, wanted or leaving. */
@@ -81,14 +102,48 @@ public record Placement(
     }
     var unwanted = allSlots().stream().filter(slot -> !wanted.contains(slot)).toList();
     return new Placement(
-        partitionId, newVersion, List.copyOf(wanted), unwanted, initialVoters, recovery);
+        partitionId,
+        newVersion,
+        List.copyOf(wanted),
+        unwanted,
+        initialVoters,
+        recovery,
+        pinned,
+        movingFrom);
+  }
+
+  /** As {@link #movedTo}, but pinned. The number of replicas may change. */
+  public Placement movedByHand(List<Integer> nodes, long newVersion) {
+    Placement moved = movedTo(nodes, newVersion);
+    List<Integer> from = movingFrom;
+    if (from.isEmpty() && !Set.copyOf(nodes).equals(Set.copyOf(replicas()))) {
+      from = replicas();
+    }
+    return new Placement(
+        partitionId, newVersion, moved.slots, moved.leaving, initialVoters, recovery, true, from);
+  }
+
+  public Placement withPinned(boolean value) {
+    return new Placement(
+        partitionId, version, slots, leaving, initialVoters, recovery, value, movingFrom);
+  }
+
+  /** The nodes that the move under way is adding, if there is one. */
+  public List<Integer> joining() {
+    if (!isMoving()) {
+      return List.of();
+    }
+    List<Integer> before = movingFrom.isEmpty() ? replicasBeforeMove() : movingFrom;
+    return replicas().stream().filter(node -> !before.contains(node)).toList();
   }
 
   public Placement settled() {
-    return new Placement(partitionId, version, slots, List.of(), initialVoters, recovery);
+    return new Placement(
+        partitionId, version, slots, List.of(), initialVoters, recovery, pinned, List.of());
   }
 
   public Placement withVersion(long newVersion) {
-    return new Placement(partitionId, newVersion, slots, leaving, initialVoters, recovery);
+    return new Placement(
+        partitionId, newVersion, slots, leaving, initialVoters, recovery, pinned, movingFrom);
   }
 }

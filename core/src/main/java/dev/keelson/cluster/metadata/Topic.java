@@ -1,8 +1,12 @@
 package dev.keelson.cluster.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A named set of partitions.
@@ -20,6 +24,15 @@ public record Topic(String name, UUID id, List<Long> partitionIds, TopicSettings
 
   public int partitions() {
     return partitionIds.size();
+  }
+
+  /** The lowest replication factor among the partitions. They differ only if placed by hand. */
+  public int fewestReplicas(LongFunction<@Nullable Placement> placements) {
+    int fewest = Integer.MAX_VALUE;
+    for (long partitionId : partitionIds) {
+      fewest = Math.min(fewest, requireNonNull(placements.apply(partitionId)).slots().size());
+    }
+    return fewest;
   }
 
   /** The cluster-wide id of the partition with this number, or -1 if there is no such partition. */

@@ -1,27 +1,243 @@
 package dev.keelson.cluster.metadata;
 
-import dev.keelson.partition.Partitions;
-import java.time.Duration;
+import static dev.keelson.cluster.metadata.TopicSetting.CLEANUP_POLICY;
+import static dev.keelson.cluster.metadata.TopicSetting.COMPRESSION_GZIP_LEVEL;
+import static dev.keelson.cluster.metadata.TopicSetting.COMPRESSION_LZ4_LEVEL;
+import static dev.keelson.cluster.metadata.TopicSetting.COMPRESSION_TYPE;
+import static dev.keelson.cluster.metadata.TopicSetting.COMPRESSION_ZSTD_LEVEL;
+import static dev.keelson.cluster.metadata.TopicSetting.DELETE_RETENTION_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.MAX_COMPACTION_LAG_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.MAX_DECOMPRESSED_MESSAGE_BYTES;
+import static dev.keelson.cluster.metadata.TopicSetting.MAX_MESSAGE_BYTES;
+import static dev.keelson.cluster.metadata.TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.MESSAGE_TIMESTAMP_BEFORE_MAX_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.MESSAGE_TIMESTAMP_TYPE;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_CLEANABLE_DIRTY_RATIO;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_COMPACTION_LAG_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.MIN_INSYNC_REPLICAS;
+import static dev.keelson.cluster.metadata.TopicSetting.REMOTE_STORAGE_ENABLE;
+import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_BYTES;
+import static dev.keelson.cluster.metadata.TopicSetting.RETENTION_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_BYTES;
+import static dev.keelson.cluster.metadata.TopicSetting.SEGMENT_MS;
+import static dev.keelson.cluster.metadata.TopicSetting.UNCLEAN_LEADER_ELECTION_ENABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
-/**
- * What can be set for each topic.
- *
- * @param retentionMillis how long messages are kept, or -1 for no limit
- * @param retentionBytes how much each partition keeps, or -1 for no limit
- * @param maxMessageBytes the longest record batch that may be published
- * @param internal whether Keelson keeps the topic for its own use
- */
-public record TopicSettings(
-    long retentionMillis, long retentionBytes, int maxMessageBytes, boolean internal) {
+import dev.keelson.partition.CleanupPolicy;
+import dev.keelson.record.RecordRules;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.jspecify.annotations.Nullable;
 
-  /** Kafka's defaults: a week, and a mebibyte plus the 12 bytes in front of a batch. */
-  public static final TopicSettings DEFAULT =
-      new TopicSettings(Duration.ofDays(7).toMillis(), -1, (1 << 20) + 12, false);
+/** A topic's settings: those that have been set, over the defaults. An instance never changes. */
+public final class TopicSettings {
+  public static final TopicSettings DEFAULT = new TopicSettings(Map.of(), false);
 
-  public boolean isValid() {
-    return retentionMillis >= -1
-        && retentionBytes >= -1
-        && maxMessageBytes > 0
-        && maxMessageBytes <= Partitions.MAX_BATCH_BYTES;
+  private final SortedMap<TopicSetting, Object> overrides;
+  private final boolean internal;
+
+  // Worked out once, because each publish or each partition needs them.
+  private final int maxMessageBytes;
+  private final RecordRules recordRules;
+  private final CleanupPolicy cleanupPolicy;
+
+  private TopicSettings(Map<TopicSetting, Object> overrides, boolean internal) {
+    this.overrides = new TreeMap<>(overrides);
+    this.internal = internal;
+    maxMessageBytes = (int) number(MAX_MESSAGE_BYTES);
+    recordRules = deriveRecordRules();
+    cleanupPolicy = deriveCleanupPolicy();
+  }
+
+  /**
+   * The defaults, but for those of these limits that differ from them.
+   *
+   * @param internal whether Keelson keeps the topic for its own use
+   */
+  public TopicSettings(
+      long retentionMillis, long retentionBytes, int maxMessageBytes, boolean internal) {
+    this(
+        withoutDefaults(
+            Map.of(
+                RETENTION_MS,
+                retentionMillis,
+                RETENTION_BYTES,
+                retentionBytes,
+                MAX_MESSAGE_BYTES,
+                maxMessageBytes)),
+        internal);
+  }
+
+  private static Map<TopicSetting, Object> withoutDefaults(Map<TopicSetting, Object> values) {
+    var kept = new TreeMap<>(values);
+    kept.entrySet().removeIf(entry -> entry.getKey().defaultValue().equals(entry.getValue()));
+    return kept;
+  }
+
+  static TopicSettings of(List<SettingEdit> edits, boolean internal) {
+    return (internal ? new TopicSettings(Map.of(), true) : DEFAULT).with(edits);
+  }
+
+  /** These settings after some changes, in order. The result may meet an {@link #objection}. */
+  public TopicSettings with(List<SettingEdit> edits) {
+    var changed = new TreeMap<>(overrides);
+    for (SettingEdit edit : edits) {
+      changed.compute(
+          edit.setting(),
+          (setting, value) -> edit.applyTo(requireNonNullElse(value, setting.defaultValue())));
+    }
+    return changed.equals(overrides) ? this : new TopicSettings(changed, internal);
+  }
+
+  /**
+   * Why a topic cannot have these settings, naming the setting at fault; or null if it can.
+   *
+   * @param replicas the fewest that any of the topic's partitions has
+   */
+  public @Nullable String objection(int replicas) {
+    for (var set : overrides.entrySet()) {
+      String objection = set.getKey().objectionTo(set.getValue());
+      if (objection != null) {
+        return objection;
+      }
+    }
+    if (compacts()) {
+      return "cleanup.policy cannot include compact: Keelson has no compacted topics.";
+    } else if (number(MIN_COMPACTION_LAG_MS) > number(MAX_COMPACTION_LAG_MS)) {
+      return "min.compaction.lag.ms cannot be more than max.compaction.lag.ms.";
+    } else if (value(UNCLEAN_LEADER_ELECTION_ENABLE).equals(true)) {
+      return "unclean.leader.election.enable cannot be true: such a leader could lose saved messages.";
+    } else if (value(REMOTE_STORAGE_ENABLE).equals(true)) {
+      return "remote.storage.enable cannot be true: Keelson has no tiered storage.";
+    } else if (number(MIN_INSYNC_REPLICAS) > majorityOf(replicas)) {
+      return "min.insync.replicas cannot be more than %d: a message is acknowledged once that many of the %d replicas have fsynced it."
+          .formatted(majorityOf(replicas), replicas);
+    }
+    return null;
+  }
+
+  public static int majorityOf(int replicas) {
+    return replicas / 2 + 1;
+  }
+
+  /** Whether Keelson keeps the topic for its own use. */
+  public boolean internal() {
+    return internal;
+  }
+
+  /** The settings that have been set, even if to their defaults. */
+  public Set<TopicSetting> overridden() {
+    return Collections.unmodifiableSet(overrides.keySet());
+  }
+
+  /** The value as Kafka writes it. */
+  public String text(TopicSetting setting) {
+    return setting.format(value(setting));
+  }
+
+  /** Only for a setting whose value is a whole number. */
+  public long number(TopicSetting setting) {
+    return ((Number) value(setting)).longValue();
+  }
+
+  /** How long messages are kept if the topic {@link #deletes}, or -1 for no limit. */
+  public long retentionMillis() {
+    return number(RETENTION_MS);
+  }
+
+  /** How much each partition keeps if the topic {@link #deletes}, or -1 for no limit. */
+  public long retentionBytes() {
+    return number(RETENTION_BYTES);
+  }
+
+  /** The longest record batch that may be published. */
+  public int maxMessageBytes() {
+    return maxMessageBytes;
+  }
+
+  public boolean deletes() {
+    return ((List<?>) value(CLEANUP_POLICY)).contains("delete");
+  }
+
+  public boolean compacts() {
+    return ((List<?>) value(CLEANUP_POLICY)).contains("compact");
+  }
+
+  public RecordRules recordRules() {
+    return recordRules;
+  }
+
+  public CleanupPolicy cleanupPolicy() {
+    return cleanupPolicy;
+  }
+
+  /** About what they take up in a snapshot. */
+  public long sizeBytes() {
+    return overrides.keySet().stream()
+        .mapToLong(setting -> 6 + setting.key().length() + text(setting).getBytes(UTF_8).length)
+        .sum();
+  }
+
+  private Object value(TopicSetting setting) {
+    return overrides.getOrDefault(setting, setting.defaultValue());
+  }
+
+  private CleanupPolicy deriveCleanupPolicy() {
+    return new CleanupPolicy(
+        deletes(),
+        compacts(),
+        deletes() ? retentionMillis() : -1,
+        deletes() ? retentionBytes() : -1,
+        number(DELETE_RETENTION_MS),
+        number(MIN_COMPACTION_LAG_MS),
+        number(MAX_COMPACTION_LAG_MS),
+        (double) value(MIN_CLEANABLE_DIRTY_RATIO),
+        number(SEGMENT_MS),
+        number(SEGMENT_BYTES));
+  }
+
+  private RecordRules deriveRecordRules() {
+    RecordRules.Codec codec =
+        switch (text(COMPRESSION_TYPE)) {
+          case "uncompressed" -> new RecordRules.Codec(CompressionType.NONE, 0);
+          case "snappy" -> new RecordRules.Codec(CompressionType.SNAPPY, 0);
+          case "gzip" ->
+              new RecordRules.Codec(CompressionType.GZIP, (int) number(COMPRESSION_GZIP_LEVEL));
+          case "lz4" ->
+              new RecordRules.Codec(CompressionType.LZ4, (int) number(COMPRESSION_LZ4_LEVEL));
+          case "zstd" ->
+              new RecordRules.Codec(CompressionType.ZSTD, (int) number(COMPRESSION_ZSTD_LEVEL));
+          default -> null;
+        };
+    return new RecordRules(
+        value(MESSAGE_TIMESTAMP_TYPE).equals(TimestampType.LOG_APPEND_TIME.name),
+        number(MESSAGE_TIMESTAMP_BEFORE_MAX_MS),
+        number(MESSAGE_TIMESTAMP_AFTER_MAX_MS),
+        (int) number(MAX_DECOMPRESSED_MESSAGE_BYTES),
+        codec);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof TopicSettings that
+        && internal == that.internal
+        && overrides.equals(that.overrides);
+  }
+
+  @Override
+  public int hashCode() {
+    return toString().hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return (internal ? "internal " : "") + overrides;
   }
 }

@@ -8,7 +8,8 @@ public enum Verdict {
   INVALID_NAME("A name has 1 to 249 letters, digits, dots, dashes and underscores."),
   INVALID_PARTITIONS("A topic has at least one partition, and their number can only grow."),
   INVALID_REPLICAS("A stream has 1 to 7 replicas."),
-  INVALID_SETTINGS("Retention is -1 or more, and the longest message is 1 byte to 8 MiB."),
+  INVALID_SETTINGS(
+      "A setting is out of range, or conflicts with another or with the number of replicas."),
   NOT_ENOUGH_NODES("Too few nodes are in service for that many replicas. Add a node first."),
   NOT_DRAINED("The node is not drained. Drain it, and wait until it holds no replicas."),
   TOO_LARGE("The request, or the cluster's metadata, would be too large. Ask for less."),
@@ -24,7 +25,10 @@ public enum Verdict {
       "Not every node supports that feature level. Upgrade those that `keelson node list` shows."),
   LEVEL_CANNOT_FALL(
       "The feature level cannot be lowered, since the nodes may hold data that needs it."),
-  NODES_DOWN("Every node must be up for that. Start the nodes that are down, or remove them.");
+  NODES_DOWN("Every node must be up for that. Start the nodes that are down, or remove them."),
+  INVALID_ASSIGNMENT(
+      "Give each partition 1 to 7 different nodes that are in service, and enough of them for min.insync.replicas. The new partitions of a topic must have as many replicas as its first."),
+  NOT_MOVING("No move that was asked for by hand is under way.");
 
   private final String explanation;
 

@@ -18,6 +18,8 @@ import java.util.function.IntPredicate;
  * from the metadata and the nodes' health, and revises the copysets when the nodes change.
  */
 public final class Placer {
+  public static final int USUAL_REPLICAS = 3;
+
   private final IntPredicate canTakeReplicas;
 
   /**
@@ -35,6 +37,11 @@ public final class Placer {
 
   public static List<Node> inService(Metadata metadata) {
     return metadata.nodes().stream().filter(node -> node.state() != Node.State.DRAINING).toList();
+  }
+
+  /** The replication factor of a topic that is created without one. */
+  public static int defaultReplicas(Metadata metadata) {
+    return Math.clamp(inService(metadata).size(), 1, USUAL_REPLICAS);
   }
 
   public static List<Node> active(Metadata metadata) {

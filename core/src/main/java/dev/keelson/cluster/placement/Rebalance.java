@@ -76,6 +76,9 @@ public final class Rebalance {
     var badlySpread = new ArrayList<Movable>();
     var others = new ArrayList<Movable>();
     for (Placement placement : layout.partitions) {
+      if (placement.pinned()) {
+        continue; // See PinnedRepair.
+      }
       List<Integer> nodes = placement.replicas();
       List<Integer> outOfService = nodes.stream().filter(n -> layout.setsOf(n).isEmpty()).toList();
       if (outOfService.isEmpty()) {

@@ -67,7 +67,7 @@ public final class Reconfiguration {
     Assignment assignment = replica.assignment();
     Membership now = replica.raft().membership();
     return assignment != null
-        && assignment.leaving().isEmpty()
+        && !assignment.moving()
         && (assignment.slots().getFirst().node() == links.self()
             || !links.isUp(assignment.slots().getFirst().node()))
         && now.learners().isEmpty()
@@ -79,7 +79,7 @@ public final class Reconfiguration {
   private boolean advance() {
     Membership next = nextStep();
     boolean arrived =
-        !assignment.leaving().isEmpty()
+        assignment.moving()
             && !now.swapping()
             && now.learners().isEmpty()
             && allSlotsVote()

@@ -197,12 +197,14 @@ public final class LeaderAppender {
     }
     listener.onAppending(payload.remaining());
     Payload.stamp(payload, offset, replica.state().logEpoch().number());
+    long appendMillis =
+        Payload.wantsAppendTime(payload) ? Payload.stampTime(payload, loop.wallMillis()) : -1;
     long index =
         replica
             .raft()
             .propose(
                 Entry.Kind.DATA, Payload.records(payload), Payload.timeMillis(payload), payload);
-    await(index, publish, new Outcome.Saved(offset));
+    await(index, publish, new Outcome.Saved(offset, appendMillis));
   }
 
   private void await(long index, PendingProduce publish, Outcome outcome) {

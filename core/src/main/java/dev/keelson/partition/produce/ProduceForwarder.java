@@ -34,6 +34,7 @@ public final class ProduceForwarder {
   private static final int REFUSED = 3;
   private static final int UNKNOWN = 4;
   private static final int SENT_BACK = 5;
+  private static final int SAVED_AT = 6;
 
   private static final List<Reason> REASONS = List.of(Reason.values());
 
@@ -63,7 +64,11 @@ public final class ProduceForwarder {
       long value = in.getLong();
       return type == SENT_BACK
           ? new Reply(null, (int) value)
-          : new Reply(ProduceForwarder.decode(type, value), -1);
+          : new Reply(
+              type == SAVED_AT
+                  ? new Saved(value, in.getLong())
+                  : ProduceForwarder.decode(type, value),
+              -1);
     }
   }
 
@@ -162,6 +167,8 @@ public final class ProduceForwarder {
 
   private static ByteBuffer encode(Outcome outcome) {
     return switch (outcome) {
+      case Saved(long offset, long appendMillis) when appendMillis >= 0 ->
+          ByteBuffer.allocate(17).put((byte) SAVED_AT).putLong(offset).putLong(appendMillis).flip();
       case Saved saved -> encode(SAVED, saved.offset());
       case Duplicate duplicate -> encode(DUPLICATE, duplicate.offset());
       case OutOfSequence gap -> encode(OUT_OF_SEQUENCE, gap.expected());

@@ -5,6 +5,7 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
@@ -228,12 +229,14 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public boolean awaitsVoters() {
     return assignment != null
         && !isController()
-        && raft.membership().voters().size() < assignment.recovery().minVoters();
+        && raft.membership().voters().size()
+            < Math.min(assignment.recovery().minVoters(), assignment.slots().size());
   }
 
   private void retain() {
     if (assignment != null) {
-      log.retain(assignment.retentionMillis(), assignment.retentionBytes(), state.startOffset());
+      CleanupPolicy policy = assignment.policy();
+      log.retain(policy.retentionMillis(), policy.retentionBytes(), state.startOffset());
     }
   }
 

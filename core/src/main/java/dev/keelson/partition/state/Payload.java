@@ -1,11 +1,12 @@
 package dev.keelson.partition.state;
 
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 
 /**
  * The payload of a data entry: the producer's key, then a Kafka record batch, which consumers get
- * as it is. Only fixed fields of the batch's header are used here, and the two that a leader stamps
- * lie outside its checksum.
+ * as it is. Only fixed fields of the batch's header are used here, and the two that a leader always
+ * stamps lie outside its checksum.
  */
 public final class Payload {
   /** Where the batch begins. */
@@ -13,11 +14,15 @@ public final class Payload {
 
   private static final int BASE_OFFSET = BATCH;
   private static final int LEADER_EPOCH = BATCH + 12;
+  private static final int CHECKSUM = BATCH + 17;
+  private static final int ATTRIBUTES = BATCH + 21;
   private static final int LAST_OFFSET_DELTA = BATCH + 23;
   private static final int MAX_TIMESTAMP = BATCH + 35;
   private static final int PRODUCER_EPOCH = BATCH + 51;
   private static final int BASE_SEQUENCE = BATCH + 53;
   private static final int HEADER_BYTES = BATCH + 61;
+
+  private static final int APPEND_TIME_ATTRIBUTE = 0x08;
 
   private Payload() {}
 
@@ -47,6 +52,23 @@ public final class Payload {
   public static void stamp(ByteBuffer payload, long offset, int leaderEpoch) {
     payload.putLong(payload.position() + BASE_OFFSET, offset);
     payload.putInt(payload.position() + LEADER_EPOCH, leaderEpoch);
+  }
+
+  /** Whether the batch is for a topic whose timestamps are Kafka's LogAppendTime. */
+  public static boolean wantsAppendTime(ByteBuffer payload) {
+    return (payload.getShort(payload.position() + ATTRIBUTES) & APPEND_TIME_ATTRIBUTE) != 0;
+  }
+
+  /** Gives all the batch's records this time, and returns it. The checksum covers the time. */
+  public static long stampTime(ByteBuffer payload, long timeMillis) {
+    if (timeMillis(payload) != timeMillis) {
+      payload.putLong(payload.position() + MAX_TIMESTAMP, timeMillis);
+      var checksum = new CRC32C();
+      checksum.update(
+          payload.slice(payload.position() + ATTRIBUTES, payload.remaining() - ATTRIBUTES));
+      payload.putInt(payload.position() + CHECKSUM, (int) checksum.getValue());
+    }
+    return timeMillis;
   }
 
   public static ByteBuffer batch(ByteBuffer payload) {

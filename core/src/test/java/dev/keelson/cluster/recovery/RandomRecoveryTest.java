@@ -149,7 +149,7 @@ class RandomRecoveryTest {
         mustSurvive.removeIf(
             sent ->
                 sent.stream.equals(planned.stream())
-                    && !(sent.publish.outcome() instanceof Saved(long offset)
+                    && !(sent.publish.outcome() instanceof Saved(long offset, _)
                         && offset < planned.savedOffset()));
       }
     }
@@ -159,7 +159,8 @@ class RandomRecoveryTest {
         operator.save(stream, "the end");
         List<String> read = cluster.readAll(stream);
         for (Sent sent : mustSurvive) {
-          if (sent.stream.equals(stream) && sent.publish.outcome() instanceof Saved(long offset)) {
+          if (sent.stream.equals(stream)
+              && sent.publish.outcome() instanceof Saved(long offset, _)) {
             assertThat(read).as(stream).hasSizeGreaterThan((int) offset);
             assertThat(read.get((int) offset))
                 .as("offset %d of %s", offset, stream)

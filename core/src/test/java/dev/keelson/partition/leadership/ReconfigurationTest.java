@@ -82,7 +82,7 @@ class ReconfigurationTest extends OnePartition {
   private void reassign(long version, List<ReplicaSlot> slots, List<ReplicaSlot> leaving) {
     List<Long> initialVoters = Assignments.of(cluster, "scans").initialVoters();
     Assignments.giveTo(
-        leader, new Assignment(partitionId(), version, slots, leaving, initialVoters, -1, -1));
+        leader, new Assignment(partitionId(), version, slots, leaving, initialVoters));
     cluster.runFor(seconds(1));
   }
 

@@ -161,7 +161,7 @@ public final class ResponseChecker {
     }
     Invariant broken =
         switch (outcome) {
-          case Outcome.Saved(long offset) ->
+          case Outcome.Saved(long offset, _) ->
               storedAt >= 0 && offset == storedAt ? null : SAVED_MEANS_COMMITTED;
           case Outcome.Duplicate(long offset, _) ->
               sequence != null && storedAt >= 0 && (offset == storedAt || offset == -1)

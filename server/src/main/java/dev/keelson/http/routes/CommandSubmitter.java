@@ -53,11 +53,16 @@ public record CommandSubmitter(Cluster cluster) {
           ALREADY_EXISTS,
           NOT_ENOUGH_NODES,
           NOT_DRAINED,
+          NOT_MOVING,
           TOO_LARGE,
           BEING_DELETED,
           NO_CAPACITY ->
           throw new Problem(Problem.Kind.CONFLICT, verdict.explanation());
-      case INVALID_NAME, INVALID_PARTITIONS, INVALID_REPLICAS, INVALID_SETTINGS ->
+      case INVALID_ASSIGNMENT,
+          INVALID_NAME,
+          INVALID_PARTITIONS,
+          INVALID_REPLICAS,
+          INVALID_SETTINGS ->
           throw Problem.badRequest(verdict.explanation());
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.acl.AclOperation.WRITE;
 
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.http.network.AdmissionQueue;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
@@ -12,10 +13,16 @@ import dev.keelson.http.network.Route;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
+import dev.keelson.record.Recompression;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.record.RecordRules;
+import dev.keelson.record.RecordScan;
+import dev.keelson.record.Refusal;
 import dev.keelson.status.NodeMonitor;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Publishing for devices: one message as the body, or a batch as JSON. */
@@ -81,6 +88,8 @@ public final class PublishRoutes {
     private final HttpProducer producer;
     private final BodyFormat form;
     private final boolean batchForm;
+    private final RecordRules rules;
+    private final long arrivedMillis = loop.wallMillis();
     private final long startNanos = loop.nanos();
     private int messages;
 
@@ -92,6 +101,7 @@ public final class PublishRoutes {
       this.producer = HttpProducer.of(exchange.user(), exchange.request());
       this.form = form;
       this.batchForm = batchForm;
+      this.rules = topic.settings().recordRules();
     }
 
     /** The first {@code saved} messages are known to have been saved by an earlier request. */
@@ -102,7 +112,7 @@ public final class PublishRoutes {
                 + " rest of it. Send it again with the same Sequence.");
       }
       byte[] body = exchange.body().bytes();
-      if (batchForm || body.length > INLINE_BYTES) {
+      if (batchForm || body.length > INLINE_BYTES || rules.codec() != null) {
         exchange.offLoop(() -> pack(body, saved), packed -> send(packed, saved));
       } else {
         send(pack(body, saved), saved);
@@ -115,7 +125,32 @@ public final class PublishRoutes {
      */
     private Packed pack(byte[] body, int saved) {
       List<SimpleRecord> all = form.messagesIn(body);
-      return new Packed(producer.batchOf(all, saved), all.size());
+      return new Packed(conform(producer.batchOf(all, saved)), all.size());
+    }
+
+    /** Holds the batch to the stream's settings, as the Kafka listener does. */
+    private ByteBuffer conform(ByteBuffer batch) {
+      if (rules.equals(TopicSettings.DEFAULT.recordRules())) {
+        return batch;
+      }
+      RecordRules.Codec codec = rules.conversionOf(RecordBatches.view(batch));
+      var converted =
+          codec == null
+              ? new Recompression(batch, RecordScan.of(batch))
+              : Recompression.of(batch, codec, topic.settings().maxMessageBytes());
+      Refusal refusal =
+          switch (converted.scan()) {
+            case RecordScan.Unsound unsound -> unsound.refusal();
+            case RecordScan.Sound sound ->
+                rules.admit(RecordBatches.view(converted.batch()), sound, () -> arrivedMillis);
+          };
+      if (refusal == null) {
+        return converted.batch();
+      }
+      throw refusal.error() == Errors.MESSAGE_TOO_LARGE
+          ? new Problem(Problem.Kind.TOO_LARGE, refusal.message())
+              .with("maxBytes", topic.settings().maxMessageBytes())
+          : Problem.badRequest(refusal.message());
     }
 
     private void send(Packed packed, int saved) {
@@ -162,7 +197,7 @@ public final class PublishRoutes {
 
     private void conclude(Outcome outcome, int saved) {
       switch (outcome) {
-        case Outcome.Saved(long offset) -> acknowledge(offset, saved);
+        case Outcome.Saved(long offset, _) -> acknowledge(offset, saved);
         case Outcome.Duplicate duplicate when duplicate.perhapsOfItself() ->
             throw new Problem(
                 Problem.Kind.OUTCOME_UNKNOWN,

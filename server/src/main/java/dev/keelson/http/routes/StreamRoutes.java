@@ -10,9 +10,12 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.cluster.placement.Placer;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
@@ -23,7 +26,10 @@ import dev.keelson.status.StatusCollector;
 import dev.keelson.status.StreamList;
 import dev.keelson.status.Words;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,40 +43,59 @@ public final class StreamRoutes {
       @Nullable Integer replicas,
       @Nullable Long retentionMillis,
       @Nullable Long retentionBytes,
-      @Nullable Integer maxMessageBytes) {
+      @Nullable Integer maxMessageBytes,
+      @Nullable Map<String, @Nullable String> settings) {
 
-    NewTopic named(String name) {
+    List<SettingEdit> edits() {
+      return new AlterRequest(retentionMillis, retentionBytes, maxMessageBytes, settings).edits();
+    }
+
+    NewTopic named(String name, int defaultReplicas) {
+      TopicSettings wanted = TopicSettings.DEFAULT.with(edits());
+      requireAcceptable(wanted, replicas == null || replicas < 1 ? defaultReplicas : replicas);
       return new NewTopic(
           name,
           Objects.requireNonNullElse(partitions, 1),
           Objects.requireNonNullElse(replicas, NewTopic.DEFAULT_REPLICAS),
-          over(TopicSettings.DEFAULT));
+          wanted);
     }
 
     boolean isMetBy(Topic topic, Placement first) {
+      TopicSettings wanted = topic.settings().with(edits());
       return (partitions == null || partitions == topic.partitions())
           && (replicas == null || replicas == first.slots().size())
-          && over(topic.settings()).equals(topic.settings());
-    }
-
-    private TopicSettings over(TopicSettings base) {
-      return new TopicSettings(
-          Objects.requireNonNullElse(retentionMillis, base.retentionMillis()),
-          Objects.requireNonNullElse(retentionBytes, base.retentionBytes()),
-          Objects.requireNonNullElse(maxMessageBytes, base.maxMessageBytes()),
-          false);
+          && Arrays.stream(TopicSetting.values())
+              .allMatch(setting -> wanted.text(setting).equals(topic.settings().text(setting)));
     }
   }
 
-  /** The body of a PATCH. What it leaves out stays as it is. */
+  /**
+   * The body of a PATCH. What it leaves out stays as it is.
+   *
+   * @param settings by Kafka's names. A null value restores the default.
+   */
   record AlterRequest(
       @Nullable Long retentionMillis,
       @Nullable Long retentionBytes,
-      @Nullable Integer maxMessageBytes) {
+      @Nullable Integer maxMessageBytes,
+      @Nullable Map<String, @Nullable String> settings) {
 
-    Command to(Topic topic) {
-      return new Command.AlterSettings(
-          topic.id(), retentionMillis, retentionBytes, maxMessageBytes);
+    List<SettingEdit> edits() {
+      var edits =
+          new ArrayList<>(SettingEdit.ofLimits(retentionMillis, retentionBytes, maxMessageBytes));
+      if (settings != null) {
+        settings.forEach((name, value) -> edits.add(edit(name, value)));
+      }
+      return edits;
+    }
+
+    private static SettingEdit edit(String name, @Nullable String value) {
+      try {
+        TopicSetting setting = TopicSetting.named(name);
+        return value == null ? SettingEdit.reset(setting) : SettingEdit.set(setting, value);
+      } catch (IllegalArgumentException e) {
+        throw Problem.badRequest(String.valueOf(e.getMessage()));
+      }
     }
   }
 
@@ -98,6 +123,7 @@ public final class StreamRoutes {
         Route.of("PUT /v1/streams/*", Route.onStream(CREATE), this::create),
         Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), this::alter),
         Route.of("PUT /v1/streams/*/partitions", Route.onStream(ALTER), this::grow),
+        Route.of("DELETE /v1/streams/*/pins", Route.onCluster(ALTER), this::unpin),
         Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), this::delete));
   }
 
@@ -114,7 +140,8 @@ public final class StreamRoutes {
         wanted ->
             commands.submit(
                 exchange,
-                new Command.CreateTopics(List.of(wanted.named(name))),
+                new Command.CreateTopics(
+                    List.of(wanted.named(name, Placer.defaultReplicas(cluster.metadata())))),
                 verdict -> created(exchange, wanted, verdict)));
   }
 
@@ -141,8 +168,28 @@ public final class StreamRoutes {
 
   private void alter(Exchange exchange) {
     exchange.offLoop(
-        () -> Json.read(exchange.body().bytes(), AlterRequest.class),
-        changes -> change(exchange, changes::to));
+        () -> Json.read(exchange.body().bytes(), AlterRequest.class).edits(),
+        edits ->
+            change(
+                exchange,
+                topic -> {
+                  requireAcceptable(
+                      topic.settings().with(edits),
+                      topic.fewestReplicas(cluster.metadata()::placement));
+                  return new Command.AlterSettings(topic.id(), edits);
+                }));
+  }
+
+  /** The controller checks again, but its verdict cannot name the setting. */
+  private static void requireAcceptable(TopicSettings settings, int replicas) {
+    String objection = settings.objection(replicas);
+    if (objection != null) {
+      throw Problem.badRequest(objection);
+    }
+  }
+
+  private void unpin(Exchange exchange) {
+    change(exchange, topic -> new Command.Unpin(topic.id()));
   }
 
   private void grow(Exchange exchange) {

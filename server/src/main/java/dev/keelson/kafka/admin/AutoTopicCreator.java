@@ -6,6 +6,7 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.configs.BrokerSettings;
+import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -53,7 +54,7 @@ public final class AutoTopicCreator {
     return settings.autoCreateTopics() && TopicRefusals.onName(name) == null;
   }
 
-  void create(List<String> names) {
+  void create(Call call, List<String> names) {
     var topics = new ArrayList<NewTopic>();
     for (String name : names) {
       if (attempts.size() < MAX_ATTEMPTS && attempts.putIfAbsent(name, PENDING) == null) {
@@ -66,7 +67,10 @@ public final class AutoTopicCreator {
       }
     }
     if (!topics.isEmpty()) {
-      cluster.submit(new Command.CreateTopics(topics), result -> conclude(topics, result));
+      cluster.submit(
+          call.client().actorAt(cluster.self()),
+          new Command.CreateTopics(topics),
+          result -> conclude(topics, result));
     }
   }
 

@@ -11,6 +11,7 @@ import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.TopicRefusals;
 import dev.keelson.record.Refusal;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -55,11 +56,12 @@ public final class CreatePartitionsApi implements Api<CreatePartitionsRequestDat
       Refusal refusal =
           seen.add(asked.name()) ? check(call, asked, topic) : TopicRefusals.NAMED_TWICE;
       fill(answer, refusal);
-      if (refusal == null && topic != null && !request.validateOnly()) {
+      if (refusal == null && topic != null) {
         commands.begin();
         cluster.submit(
             call.actor(),
-            new Command.AddPartitions(topic.id(), asked.count()),
+            new Command.AddPartitions(
+                topic.id(), asked.count(), placedOn(asked), request.validateOnly()),
             result -> {
               fill(answer, TopicRefusals.onItem(result, 0));
               commands.end();
@@ -75,10 +77,14 @@ public final class CreatePartitionsApi implements Api<CreatePartitionsRequestDat
     if (refusal != null || topic == null) {
       return refusal;
     }
-    if (asked.assignments() != null && !asked.assignments().isEmpty()) {
-      return TopicRefusals.NO_ASSIGNMENTS;
-    }
+
     return asked.count() > topic.partitions() ? null : TopicRefusals.of(Verdict.INVALID_PARTITIONS);
+  }
+
+  private static List<List<Integer>> placedOn(CreatePartitionsTopic asked) {
+    return asked.assignments() == null
+        ? List.of()
+        : asked.assignments().stream().map(partition -> partition.brokerIds()).toList();
   }
 
   private static void fill(CreatePartitionsTopicResult answer, @Nullable Refusal refusal) {

@@ -12,6 +12,7 @@ import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
+import dev.keelson.partition.Assignment.ReplicaSlot;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -82,6 +83,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
     }
     Set<String> creatable = request.allowAutoTopicCreation() ? creatableAmong(wanted) : Set.of();
     creator.create(
+        call,
         creatable.stream()
             .filter(
                 name ->
@@ -218,18 +220,24 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   private MetadataResponsePartition describe(long partitionId) {
     Placement placement = Objects.requireNonNull(cluster.metadata().placement(partitionId));
     LeaderAndEpoch leader = Objects.requireNonNull(routing.leaderOf(partitionId));
-    List<Integer> replicas = placement.replicas();
+    List<Integer> replicas = placement.allSlots().stream().map(ReplicaSlot::node).toList();
+    List<Integer> joining = placement.joining();
     var described =
         new MetadataResponsePartition().setReplicaNodes(replicas).setLeaderEpoch(leader.epoch());
     for (Integer node : replicas) {
-      (routing.isUp(node) ? described.isrNodes() : described.offlineReplicas()).add(node);
+      if (!routing.isUp(node)) {
+        described.offlineReplicas().add(node);
+      } else if (node == leader.node() || !joining.contains(node)) {
+        described.isrNodes().add(node);
+      }
     }
     if (routing.isUp(leader.node())) {
       return described.setLeaderId(leader.node());
     }
     // A live replica is the first to learn of the next leader, and forwards to it.
-    return described.isrNodes().isEmpty()
-        ? described.setLeaderId(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())
-        : described.setLeaderId(described.isrNodes().getFirst());
+    int live = replicas.stream().filter(routing::isUp).findFirst().orElse(-1);
+    return described
+        .setLeaderId(live)
+        .setErrorCode((live < 0 ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code());
   }
 }

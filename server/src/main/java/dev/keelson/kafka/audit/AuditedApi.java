@@ -6,7 +6,6 @@ import dev.keelson.cluster.AuditRecord.Result;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.kafka.network.ClientContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -32,13 +31,7 @@ public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
 
   @Override
   public void handle(Call call, R request) {
-    String user = call.client().user();
-    var actor =
-        new Actor(
-            user.equals(ClientContext.ANONYMOUS) ? "ANONYMOUS" : user,
-            call.client().host(),
-            "kafka",
-            cluster.self());
+    Actor actor = call.client().actorAt(cluster.self());
     String named = MessageFields.namesIn(request);
     call.audit(actor, (response, isRecorded) -> report(actor, named, response, isRecorded));
     api.handle(call, request);

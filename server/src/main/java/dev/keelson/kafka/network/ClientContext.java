@@ -1,5 +1,6 @@
 package dev.keelson.kafka.network;
 
+import dev.keelson.cluster.Actor;
 import dev.keelson.loop.Lane;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -33,6 +34,11 @@ public final class ClientContext {
     return channel.remoteAddress() instanceof InetSocketAddress address
         ? address.getHostString()
         : "unknown";
+  }
+
+  /** The client as the audit log shows it. {@code node} is this node. */
+  public Actor actorAt(int node) {
+    return new Actor(user.equals(ANONYMOUS) ? "ANONYMOUS" : user, host(), "kafka", node);
   }
 
   /** What an API remembers of this connection, made on first use. */

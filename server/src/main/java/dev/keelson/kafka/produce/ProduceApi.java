@@ -1,8 +1,11 @@
 package dev.keelson.kafka.produce;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.network.Countdown;
@@ -15,6 +18,7 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.record.RecordBatches;
+import dev.keelson.record.RecordRules;
 import dev.keelson.record.RecordScan;
 import dev.keelson.record.Refusal;
 import java.nio.ByteBuffer;
@@ -23,6 +27,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
@@ -35,7 +40,6 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.resource.ResourceType;
@@ -50,10 +54,12 @@ public final class ProduceApi implements Api<ProduceRequestData> {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
   private final Loop loop;
+  private final LongSupplier wallMillis;
   private final Partitions partitions;
   private final Routing routing;
   private final MetadataWaiters metadataWaiters;
   private final Supplier<BatchValidator> validator;
+  private final Recompressor recompressor;
   private final Supplier<MessageDigest> sha256;
   private PublishListener listener = (_, _, _, _) -> {};
   private boolean redirecting;
@@ -64,12 +70,15 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       Partitions partitions,
       Routing routing,
       MetadataWaiters metadataWaiters,
-      Supplier<BatchValidator> validator) {
+      Supplier<BatchValidator> validator,
+      Recompressor recompressor) {
     this.loop = loop;
+    this.wallMillis = loop::wallMillis;
     this.partitions = partitions;
     this.routing = routing;
     this.metadataWaiters = metadataWaiters;
     this.validator = validator;
+    this.recompressor = recompressor;
     this.sha256 = loop.lanes().local(ProduceApi::newSha256);
   }
 
@@ -173,8 +182,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         Part part = parts.get(nextPart);
         if (!part.tryToPublish()) {
           keepRest();
-          abandonScan =
-              validator.get().scanLater(part.bytes, RecordScan.Sought.NOTHING, this::scanned);
+          abandonScan = part.scanLater(this::scanned);
           return;
         }
       }
@@ -287,6 +295,9 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         }
         DefaultRecordBatch batch = RecordBatches.view(bytes);
         refusal = RecordBatches.checkHeader(batch);
+        if (refusal == null && settings().recordRules().conversionOf(batch) != null) {
+          return false;
+        }
         RecordScan.Result scan =
             refusal == null
                 ? validator.get().scanNow(bytes, batch)
@@ -295,6 +306,26 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           publish(batch, scan);
         }
         return scan != null;
+      }
+
+      /** Returns a task that abandons the scan. */
+      Runnable scanLater(Consumer<RecordScan.Result> done) {
+        RecordRules.Codec codec = settings().recordRules().conversionOf(RecordBatches.view(bytes));
+        if (codec == null) {
+          return validator.get().scanLater(bytes, RecordScan.Sought.NOTHING, done);
+        }
+        return recompressor.start(
+            bytes,
+            codec,
+            settings().maxMessageBytes(),
+            converted -> {
+              bytes = converted.batch();
+              done.accept(converted.scan());
+            });
+      }
+
+      private TopicSettings settings() {
+        return requireNonNull(topic).settings();
       }
 
       private @Nullable Refusal checkRequest() {
@@ -328,8 +359,11 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             addLeaderHint(partitionId, answer);
           }
           case RecordScan.Sound sound -> {
-            // The search by time trusts this field, and some clients leave it unset.
-            batch.setMaxTimestamp(TimestampType.CREATE_TIME, sound.maxTimeMillis());
+            Refusal refusal = settings().recordRules().admit(batch, sound, wallMillis);
+            if (refusal != null) {
+              refuse(refusal);
+              return;
+            }
             messages = batch.countOrNull();
             position = RetryDetector.position(batch.producerEpoch(), batch.baseSequence());
             isResent = producer.arrived(partitionId, position);
@@ -371,8 +405,8 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         failed |= error != Errors.NONE;
         call.published(outcome instanceof Outcome.Refused);
         answer.setErrorCode(error.code());
-        if (outcome instanceof Outcome.Saved(long offset)) {
-          answer.setBaseOffset(offset);
+        if (outcome instanceof Outcome.Saved(long offset, long appendMillis)) {
+          answer.setBaseOffset(offset).setLogAppendTimeMs(appendMillis);
         } else if (outcome instanceof Outcome.Duplicate(long offset, _)) {
           answer.setBaseOffset(offset);
         } else if (error == Errors.NOT_LEADER_OR_FOLLOWER) {

@@ -18,10 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class TopicRefusals {
   public static final Refusal INTERNAL_TOPIC =
       new Refusal(Errors.INVALID_TOPIC_EXCEPTION, "Keelson keeps this topic for its own use.");
-  public static final Refusal NO_ASSIGNMENTS =
-      new Refusal(
-          Errors.INVALID_REPLICA_ASSIGNMENT,
-          "Keelson places replicas itself. Give a number of partitions and of replicas instead.");
   public static final Refusal NAMED_TWICE =
       new Refusal(Errors.INVALID_REQUEST, "The request names this more than once.");
 
@@ -85,6 +81,8 @@ public final class TopicRefusals {
           case LEVEL_UNSUPPORTED, LEVEL_CANNOT_FALL -> Errors.INVALID_UPDATE_VERSION;
           case NODES_DOWN -> Errors.FEATURE_UPDATE_FAILED;
           case FEATURE_OFF, INVALID_SETTINGS -> Errors.INVALID_CONFIG;
+          case INVALID_ASSIGNMENT -> Errors.INVALID_REPLICA_ASSIGNMENT;
+          case NOT_MOVING -> Errors.NO_REASSIGNMENT_IN_PROGRESS;
           case NOT_DRAINED -> Errors.INVALID_REQUEST;
           case TOO_LARGE, BEING_DELETED, NO_CAPACITY -> Errors.POLICY_VIOLATION;
         };

@@ -155,7 +155,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     patch:
       operationId: changeStream
-      summary: Change some of a stream's limits
+      summary: Change some of a stream's settings
       x-needs: ALTER_CONFIGS on the stream
       requestBody:
         content:
@@ -167,6 +167,7 @@ paths:
                 retentionMillis: {type: integer, minimum: -1}
                 retentionBytes: {type: integer, minimum: -1}
                 maxMessageBytes: {type: integer, minimum: 1, maximum: 8388608}
+                settings: {$ref: "#/components/schemas/KafkaSettings"}
       responses: &done
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Problem"}
@@ -194,6 +195,15 @@ paths:
               additionalProperties: false
               properties:
                 partitions: {type: integer, minimum: 1, description: How many there are to be in all.}
+      responses: *done
+
+  /v1/streams/{name}/pins:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    delete:
+      operationId: unpinStream
+      summary: Let Keelson place the partitions that were placed by hand
+      x-needs: ALTER on the cluster
       responses: *done
 
   /v1/streams:
@@ -809,6 +819,12 @@ components:
         retentionMillis: {type: integer, minimum: -1, default: 604800000, description: -1 is no limit.}
         retentionBytes: {type: integer, minimum: -1, default: -1, description: For each partition.}
         maxMessageBytes: {type: integer, minimum: 1, maximum: 8388608, default: 1048588, description: Of a batch as stored.}
+        settings: {$ref: "#/components/schemas/KafkaSettings"}
+    KafkaSettings:
+      type: object
+      description: Topic settings under Kafka's names, as listed in docs/compatibility.md. In a request, null restores the default.
+      additionalProperties: {type: [string, "null"]}
+      example: {compression.type: zstd}
     Stream:
       type: object
       properties:
@@ -817,11 +833,13 @@ components:
         retentionMillis: {type: integer}
         retentionBytes: {type: integer}
         maxMessageBytes: {type: integer}
+        settings: {$ref: "#/components/schemas/KafkaSettings"}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
     Partition:
       type: object
       properties:
         partition: {type: integer}
+        pinned: {type: boolean, description: "Whether its replicas were placed by hand, and so are left out of balancing."}
         condition:
           enum: [no_leader, stuck, under_replicated, ok]
           description: A partition is `stuck` if it has a leader, but has saved nothing for five seconds of trying.

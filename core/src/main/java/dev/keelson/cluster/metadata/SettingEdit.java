@@ -1,0 +1,72 @@
+package dev.keelson.cluster.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change to one of a topic's settings. The constructor throws {@link IllegalArgumentException},
+ * with a message for the user, if the change does not suit the setting's type.
+ */
+public record SettingEdit(TopicSetting setting, Operation operation, String text) {
+  /** The ordinal is sent, and is also the code in Kafka's IncrementalAlterConfigs. */
+  public enum Operation {
+    SET,
+    /** Back to the default. */
+    RESET,
+    APPEND,
+    SUBTRACT
+  }
+
+  public SettingEdit {
+    if (operation == Operation.RESET) {
+      text = "";
+    } else if (!(setting.parse(text) instanceof List<?>) && operation != Operation.SET) {
+      throw new IllegalArgumentException(
+          setting.key() + " is not a list. Set or delete it instead.");
+    }
+  }
+
+  public static SettingEdit set(TopicSetting setting, Object value) {
+    return new SettingEdit(setting, Operation.SET, value.toString());
+  }
+
+  public static SettingEdit reset(TopicSetting setting) {
+    return new SettingEdit(setting, Operation.RESET, "");
+  }
+
+  /** Sets each of the three limits that is not null. */
+  public static List<SettingEdit> ofLimits(
+      @Nullable Long retentionMillis,
+      @Nullable Long retentionBytes,
+      @Nullable Integer maxMessageBytes) {
+    var edits = new ArrayList<SettingEdit>();
+    if (retentionMillis != null) {
+      edits.add(set(TopicSetting.RETENTION_MS, retentionMillis));
+    }
+    if (retentionBytes != null) {
+      edits.add(set(TopicSetting.RETENTION_BYTES, retentionBytes));
+    }
+    if (maxMessageBytes != null) {
+      edits.add(set(TopicSetting.MAX_MESSAGE_BYTES, maxMessageBytes));
+    }
+    return edits;
+  }
+
+  /** The setting's value after this change, or null for its default. */
+  @Nullable Object applyTo(Object value) {
+    return switch (operation) {
+      case SET -> setting.parse(text);
+      case RESET -> null;
+      case APPEND ->
+          Stream.concat(((List<?>) value).stream(), items().stream()).distinct().toList();
+      case SUBTRACT -> ((List<?>) value).stream().filter(Predicate.not(items()::contains)).toList();
+    };
+  }
+
+  private List<?> items() {
+    return (List<?>) setting.parse(text);
+  }
+}

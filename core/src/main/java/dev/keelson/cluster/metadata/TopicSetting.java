@@ -1,0 +1,188 @@
+package dev.keelson.cluster.metadata;
+
+import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
+import static org.apache.kafka.common.config.ConfigDef.Range.between;
+import static org.apache.kafka.common.config.ConfigDef.Type.BOOLEAN;
+import static org.apache.kafka.common.config.ConfigDef.Type.DOUBLE;
+import static org.apache.kafka.common.config.ConfigDef.Type.INT;
+import static org.apache.kafka.common.config.ConfigDef.Type.LIST;
+import static org.apache.kafka.common.config.ConfigDef.Type.LONG;
+import static org.apache.kafka.common.config.ConfigDef.Type.STRING;
+
+import dev.keelson.partition.Partitions;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Kafka's settings for a topic, with their types, defaults and ranges. {@link
+ * TopicSettings#objection} has the values that Kafka takes and Keelson does not. A setting is
+ * stored by its name.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // Validators and defaults never change.
+public enum TopicSetting {
+  // What is kept.
+  CLEANUP_POLICY(LIST, List.of("delete"), ConfigDef.ValidList.in("compact", "delete")),
+  RETENTION_MS(LONG, Duration.ofDays(7).toMillis(), atLeast(-1)),
+  RETENTION_BYTES(LONG, -1L, atLeast(-1)),
+  DELETE_RETENTION_MS(LONG, Duration.ofDays(1).toMillis(), atLeast(0)),
+  MIN_COMPACTION_LAG_MS(LONG, 0L, atLeast(0)),
+  MAX_COMPACTION_LAG_MS(LONG, Long.MAX_VALUE, atLeast(1)),
+  MIN_CLEANABLE_DIRTY_RATIO(DOUBLE, 0.5, between(0, 1)),
+  SEGMENT_MS(LONG, Duration.ofDays(7).toMillis(), atLeast(1)),
+  SEGMENT_BYTES(INT, 1 << 30, atLeast(1 << 20)),
+
+  // What may be published, and how it is stored. The default size is a mebibyte plus the 12 bytes
+  // in front of a batch.
+  MAX_MESSAGE_BYTES(INT, (1 << 20) + 12, between(1, Partitions.MAX_BATCH_BYTES)),
+  MAX_DECOMPRESSED_MESSAGE_BYTES(INT, Integer.MAX_VALUE - 8, between(1, Integer.MAX_VALUE - 8)),
+  MESSAGE_TIMESTAMP_TYPE(
+      STRING, "CreateTime", ConfigDef.ValidString.in("CreateTime", "LogAppendTime")),
+  MESSAGE_TIMESTAMP_BEFORE_MAX_MS(LONG, Long.MAX_VALUE, atLeast(0)),
+  /**
+   * Kafka's default is an hour. Here a device with a wrong clock can publish unless this is set.
+   */
+  MESSAGE_TIMESTAMP_AFTER_MAX_MS(LONG, Long.MAX_VALUE, atLeast(0)),
+  COMPRESSION_TYPE(
+      STRING,
+      "producer",
+      ConfigDef.ValidString.in("producer", "uncompressed", "gzip", "snappy", "lz4", "zstd")),
+  COMPRESSION_GZIP_LEVEL(
+      INT, CompressionType.GZIP.defaultLevel(), CompressionType.GZIP.levelValidator()),
+  COMPRESSION_LZ4_LEVEL(
+      INT, CompressionType.LZ4.defaultLevel(), CompressionType.LZ4.levelValidator()),
+  /** Kafka's highest is 22. Levels above 19 take hundreds of megabytes to compress one batch. */
+  COMPRESSION_ZSTD_LEVEL(
+      INT, CompressionType.ZSTD.defaultLevel(), between(CompressionType.ZSTD.minLevel(), 19)),
+
+  // An fsync on a majority before each acknowledgment meets any value of these that is accepted.
+  MIN_INSYNC_REPLICAS(INT, 1, atLeast(1)),
+  FLUSH_MESSAGES(LONG, Long.MAX_VALUE, atLeast(1)),
+  FLUSH_MS(LONG, Long.MAX_VALUE, atLeast(0)),
+  UNCLEAN_LEADER_ELECTION_ENABLE(BOOLEAN, false),
+
+  // These tune Kafka's own files, and no client can tell their values.
+  FILE_DELETE_DELAY_MS(LONG, 60_000L, atLeast(0)),
+  INDEX_INTERVAL_BYTES(INT, 4_096, atLeast(0)),
+  PREALLOCATE(BOOLEAN, false),
+  SEGMENT_INDEX_BYTES(INT, 10 << 20, atLeast(4)),
+  SEGMENT_JITTER_MS(LONG, 0L, atLeast(0)),
+
+  // These matter only with tiered storage, a throttled rate or share groups, none of which can be
+  // turned on.
+  REMOTE_STORAGE_ENABLE(BOOLEAN, false),
+  REMOTE_LOG_COPY_DISABLE(BOOLEAN, false),
+  REMOTE_LOG_DELETE_ON_DISABLE(BOOLEAN, false),
+  REMOTE_COPY_LAG_BYTES(LONG, -1L, atLeast(-1)),
+  REMOTE_COPY_LAG_MS(LONG, 0L, atLeast(-1)),
+  LOCAL_RETENTION_BYTES(LONG, -2L, atLeast(-2)),
+  LOCAL_RETENTION_MS(LONG, -2L, atLeast(-2)),
+  LEADER_REPLICATION_THROTTLED_REPLICAS(LIST, List.of()),
+  FOLLOWER_REPLICATION_THROTTLED_REPLICAS(LIST, List.of()),
+  ERRORS_DEADLETTERQUEUE_GROUP_ENABLE(BOOLEAN, false);
+
+  private static final int MAX_VALUE_CHARS = 4_096;
+
+  private static final Map<String, TopicSetting> BY_KEY =
+      Arrays.stream(values())
+          .collect(Collectors.toUnmodifiableMap(TopicSetting::key, setting -> setting));
+
+  private final String key = name().toLowerCase(Locale.ROOT).replace('_', '.');
+  private final ConfigDef.Type type;
+  private final Object defaultValue;
+  private final ConfigDef.Validator range;
+
+  TopicSetting(ConfigDef.Type type, Object defaultValue) {
+    this(type, defaultValue, (_, _) -> {});
+  }
+
+  TopicSetting(ConfigDef.Type type, Object defaultValue, ConfigDef.Validator range) {
+    this.type = type;
+    this.defaultValue = defaultValue;
+    this.range = range;
+  }
+
+  /**
+   * The setting with this name.
+   *
+   * @throws IllegalArgumentException with a message for the user
+   */
+  public static TopicSetting named(String key) {
+    TopicSetting setting = find(key);
+    if (setting == null) {
+      throw new IllegalArgumentException("There is no topic setting named %.100s.".formatted(key));
+    }
+    return setting;
+  }
+
+  static @Nullable TopicSetting find(String key) {
+    return BY_KEY.get(key);
+  }
+
+  /** Kafka's name, such as {@code retention.ms}. */
+  public String key() {
+    return key;
+  }
+
+  public ConfigDef.Type type() {
+    return type;
+  }
+
+  public String defaultText() {
+    return format(defaultValue);
+  }
+
+  Object defaultValue() {
+    return defaultValue;
+  }
+
+  String format(Object value) {
+    return ConfigDef.convertToString(value, type);
+  }
+
+  /**
+   * Reads a value of this setting's type, which may yet be out of range.
+   *
+   * @throws IllegalArgumentException with a message for the user
+   */
+  Object parse(String text) {
+    if (text.length() > MAX_VALUE_CHARS) {
+      throw new IllegalArgumentException(tooLong());
+    }
+    try {
+      Object value = ConfigDef.parseType(key, text, type);
+      return value instanceof List<?> items ? items.stream().distinct().toList() : value;
+    } catch (ConfigException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  /** Why the value is out of range, or null. */
+  @Nullable String objectionTo(Object value) {
+    if (format(value).length() > MAX_VALUE_CHARS) {
+      return tooLong();
+    }
+    try {
+      range.ensureValid(key, value);
+      return value instanceof Double number && number.isNaN() ? key + " must be a number." : null;
+    } catch (ConfigException e) {
+      return e.getMessage();
+    }
+  }
+
+  private String tooLong() {
+    return key + " may be " + MAX_VALUE_CHARS + " characters long at most.";
+  }
+
+  @Override
+  public String toString() {
+    return key;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.keelson.partition;
+
+/**
+ * What a partition must keep, from its topic's settings. Kafka's names for them are in brackets.
+ *
+ * @param deletes whether old messages are deleted ({@code cleanup.policy})
+ * @param compacts whether a message goes once a later one has its key ({@code cleanup.policy})
+ * @param retentionMillis how long messages are kept; -1 for no limit, as always unless it deletes
+ * @param retentionBytes how much is kept; -1 for no limit, as always unless it deletes
+ * @param deleteRetentionMillis how long compaction keeps a tombstone ({@code delete.retention.ms})
+ * @param minDirtyRatio ({@code min.cleanable.dirty.ratio})
+ */
+public record CleanupPolicy(
+    boolean deletes,
+    boolean compacts,
+    long retentionMillis,
+    long retentionBytes,
+    long deleteRetentionMillis,
+    long minCompactionLagMillis,
+    long maxCompactionLagMillis,
+    double minDirtyRatio,
+    long segmentMillis,
+    long segmentBytes) {
+
+  /** Nothing goes unless the partition's owner trims it. */
+  public static final CleanupPolicy KEEP_ALL =
+      new CleanupPolicy(
+          false, false, -1, -1, 0, 0, Long.MAX_VALUE, 1, Long.MAX_VALUE, Long.MAX_VALUE);
+}

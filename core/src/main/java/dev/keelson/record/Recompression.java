@@ -1,0 +1,67 @@
+package dev.keelson.record;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.Crc32C;
+
+/**
+ * A batch in the codec that its topic asks for, or the reason why it cannot be. The records are
+ * streamed from one codec into the other unchanged, so memory is needed only for the result.
+ *
+ * @param scan what was found in the records. If they are unsound, {@code batch} is the original.
+ */
+public record Recompression(ByteBuffer batch, RecordScan.Result scan) {
+  private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+  private static final int ATTRIBUTES_OFFSET = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
+  private static final int CODEC_MASK = 0x07;
+  private static final int CHUNK_BYTES = 16 << 10;
+
+  /** Checks and converts a batch whose header is valid. Never call it on the loop. */
+  public static Recompression of(ByteBuffer batch, RecordRules.Codec codec, int maxBytes) {
+    RecordScan.Result scan = RecordScan.of(batch);
+    if (scan instanceof RecordScan.Unsound) {
+      return new Recompression(batch, scan);
+    }
+    ByteBuffer converted = convert(batch, codec, maxBytes);
+    if (converted.remaining() <= maxBytes) {
+      return new Recompression(converted, scan);
+    }
+    String reason =
+        "In the topic's compression.type, the batch is longer than its max.message.bytes, which is %d."
+            .formatted(maxBytes);
+    return new Recompression(
+        batch, new RecordScan.Unsound(new Refusal(Errors.MESSAGE_TOO_LARGE, reason)));
+  }
+
+  /** Stops soon after the result has grown beyond {@code maxBytes}. */
+  private static ByteBuffer convert(ByteBuffer batch, RecordRules.Codec codec, int maxBytes) {
+    var sink = new ByteBufferOutputStream(batch.remaining());
+    sink.write(batch.slice(batch.position(), HEADER_BYTES));
+    try (InputStream in = RecordBatches.view(batch).recordInputStream(BufferSupplier.NO_CACHING);
+        OutputStream out = codec.compression().wrapForOutput(sink, RecordBatch.MAGIC_VALUE_V2)) {
+      byte[] chunk = new byte[CHUNK_BYTES];
+      for (int length;
+          sink.position() <= maxBytes && (length = in.readNBytes(chunk, 0, CHUNK_BYTES)) > 0; ) {
+        out.write(chunk, 0, length);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("records that have been scanned can be read again", e);
+    }
+    ByteBuffer converted = sink.buffer().flip();
+    int attributes = (converted.getShort(ATTRIBUTES_OFFSET) & ~CODEC_MASK) | codec.type().id;
+    converted.putShort(ATTRIBUTES_OFFSET, (short) attributes);
+    converted.putInt(Records.SIZE_OFFSET, converted.limit() - Records.LOG_OVERHEAD);
+    long checksum =
+        Crc32C.compute(converted, ATTRIBUTES_OFFSET, converted.limit() - ATTRIBUTES_OFFSET);
+    return converted.putInt(DefaultRecordBatch.CRC_OFFSET, (int) checksum);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.keelson.record;
+
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a topic's settings ask of each batch that is published to it.
+ *
+ * @param usesAppendTime whether the leader's clock replaces the producer's timestamps
+ * @param maxBeforeMillis how far a producer's timestamp may be behind this node's clock
+ * @param maxAfterMillis how far it may be ahead
+ * @param maxRecordBytes the longest record, once unpacked
+ * @param codec how batches are stored, or null for as they come
+ */
+public record RecordRules(
+    boolean usesAppendTime,
+    long maxBeforeMillis,
+    long maxAfterMillis,
+    int maxRecordBytes,
+    @Nullable Codec codec) {
+
+  /** {@code level} is ignored by a codec that has no levels. */
+  public record Codec(CompressionType type, int level) {
+    Compression compression() {
+      return switch (type) {
+        case NONE, SNAPPY -> Compression.of(type).build();
+        case GZIP -> Compression.gzip().level(level).build();
+        case LZ4 -> Compression.lz4().level(level).build();
+        case ZSTD -> Compression.zstd().level(level).build();
+      };
+    }
+  }
+
+  /** The codec into which the batch must be converted, or null if it is stored as it is. */
+  public @Nullable Codec conversionOf(DefaultRecordBatch batch) {
+    return codec == null || codec.type() == batch.compressionType() ? null : codec;
+  }
+
+  /** Checks a batch's records, and if they may be stored, sets the time in its header. */
+  public @Nullable Refusal admit(
+      DefaultRecordBatch batch, RecordScan.Sound records, LongSupplier wallMillis) {
+    if (records.maxRecordBytes() > maxRecordBytes) {
+      return new Refusal(
+          Errors.INVALID_RECORD,
+          "A record has %d bytes, and the topic's max.decompressed.message.bytes is %d."
+              .formatted(records.maxRecordBytes(), maxRecordBytes));
+    }
+    if (usesAppendTime) {
+      // This marks the batch for the leader, which puts in its own time as it appends.
+      batch.setMaxTimestamp(TimestampType.LOG_APPEND_TIME, wallMillis.getAsLong());
+      return null;
+    }
+    // The search by time trusts this field, and some clients leave it unset.
+    batch.setMaxTimestamp(TimestampType.CREATE_TIME, records.maxTimeMillis());
+    return maxBeforeMillis == Long.MAX_VALUE && maxAfterMillis == Long.MAX_VALUE
+        ? null
+        : checkTimes(records, wallMillis.getAsLong());
+  }
+
+  private @Nullable Refusal checkTimes(RecordScan.Sound records, long nowMillis) {
+    if (records.minTimeMillis() < nowMillis - maxBeforeMillis) {
+      return outOfRange(records.minTimeMillis(), "before", nowMillis);
+    }
+    return records.maxTimeMillis() > nowMillis
+            && records.maxTimeMillis() - nowMillis > maxAfterMillis
+        ? outOfRange(records.maxTimeMillis(), "after", nowMillis)
+        : null;
+  }
+
+  private static Refusal outOfRange(long timeMillis, String side, long nowMillis) {
+    return new Refusal(
+        Errors.INVALID_TIMESTAMP,
+        "The timestamp %d is further from the time now, %d, than the topic's message.timestamp.%s.max.ms allows."
+            .formatted(timeMillis, nowMillis, side));
+  }
+}

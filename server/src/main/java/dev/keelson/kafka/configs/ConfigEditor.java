@@ -1,0 +1,127 @@
+package dev.keelson.kafka.configs;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Countdown;
+import dev.keelson.kafka.routing.MetadataWaiters;
+import dev.keelson.kafka.routing.TopicRefusals;
+import dev.keelson.record.Refusal;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** What AlterConfigs and IncrementalAlterConfigs have in common. */
+public final class ConfigEditor {
+  /** {@code operation} is its code in IncrementalAlterConfigs. */
+  record Edit(String name, byte operation, @Nullable String value) {}
+
+  /** The changes to one resource. {@code refuse} is called if they are not made. */
+  record Target(byte type, String name, List<Edit> edits, Consumer<Refusal> refuse) {
+    boolean isTopic() {
+      return type == ConfigResource.Type.TOPIC.id();
+    }
+  }
+
+  /**
+   * What a request asks for. {@code resetsOthers} is for AlterConfigs, which replaces all settings.
+   */
+  record Order(List<Target> targets, boolean resetsOthers, boolean validateOnly) {}
+
+  private final Cluster cluster;
+  private final MetadataWaiters metadataWaiters;
+
+  public ConfigEditor(Cluster cluster, MetadataWaiters metadataWaiters) {
+    this.cluster = cluster;
+    this.metadataWaiters = metadataWaiters;
+  }
+
+  void carryOut(Call call, Order order, ApiMessage response) {
+    call.holdLaterRequests();
+    metadataWaiters.awaitTopics(
+        call,
+        () ->
+            order.targets().stream()
+                .filter(Target::isTopic)
+                .allMatch(target -> cluster.metadata().topic(target.name()) != null),
+        () -> {
+          var commands = new Countdown(() -> call.reply(response));
+          Set<String> seen = new HashSet<>();
+          for (Target target : order.targets()) {
+            if (!target.isTopic()) {
+              refuseIf(checkOther(call, target), target);
+            } else if (seen.add(target.name())) {
+              alterTopic(call, order, target, commands);
+            } else {
+              target.refuse().accept(TopicRefusals.NAMED_TWICE);
+            }
+          }
+          commands.seal();
+        });
+  }
+
+  private void alterTopic(Call call, Order order, Target target, Countdown commands) {
+    Topic topic = cluster.metadata().topic(target.name());
+    Refusal refusal =
+        TopicRefusals.onChanging(cluster, call, AclOperation.ALTER_CONFIGS, target.name(), topic);
+    if (refusal != null || topic == null) {
+      refuseIf(refusal, target);
+      return;
+    }
+    var changes = new TopicConfigs();
+    target.edits().forEach(edit -> changes.edit(edit.name(), edit.operation(), edit.value()));
+    if (order.resetsOthers()) {
+      changes.resetOthers();
+    }
+    refusal =
+        changes.refusal(topic.settings(), topic.fewestReplicas(cluster.metadata()::placement));
+    refuseIf(refusal, target);
+    if (refusal == null && !order.validateOnly()) {
+      commands.begin();
+      cluster.submit(
+          call.actor(),
+          new Command.AlterSettings(topic.id(), changes.edits()),
+          result -> {
+            refuseIf(TopicRefusals.onItem(result, 0), target);
+            commands.end();
+          });
+    }
+  }
+
+  /**
+   * Nothing but a topic has settings that can be changed. Deleting one succeeds, since it is not
+   * set: {@code kafka-reassign-partitions --verify} deletes every broker's throttles.
+   */
+  private static @Nullable Refusal checkOther(Call call, Target target) {
+    Refusal refusal =
+        ConfigAccess.refusal(call, AclOperation.ALTER_CONFIGS, target.type(), target.name());
+    if (refusal != null) {
+      return refusal;
+    }
+    for (Edit edit : target.edits()) {
+      if (edit.operation() != OpType.DELETE.id()) {
+        String instead =
+            edit.name().contains("throttled")
+                ? "Keelson paces every move by its effect on publishes, so leave the throttle out."
+                : "Only topics have settings that Kafka's tools can change.";
+        return new Refusal(
+            Errors.INVALID_CONFIG, "%.100s cannot be set. %s".formatted(edit.name(), instead));
+      }
+    }
+    return null;
+  }
+
+  private static void refuseIf(@Nullable Refusal refusal, Target target) {
+    if (refusal != null) {
+      target.refuse().accept(refusal);
+    }
+  }
+}
