@@ -65,6 +65,16 @@ class StatusTest {
   }
 
   @Test
+  void addingANodeIsNotReportedAsAnotherStopping() {
+    cluster.withStreams("t", 30).addNode();
+    cluster.runFor(seconds(60));
+
+    assertThat(http.connect(cluster.node(1)).get("/v1/status").json().findValuesAsText("kind"))
+        .contains("reassigned")
+        .doesNotContain("handed_over");
+  }
+
+  @Test
   void aDeadNodeDegradesTheCluster() {
     cluster.runFor(seconds(2));
     cluster.node(3).cutPower();

@@ -1,103 +1,97 @@
 package dev.keelson.http;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.microsoft.playwright.Browser;
-import com.microsoft.playwright.BrowserType;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
-import com.microsoft.playwright.Playwright;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.Route.FulfillOptions;
-import com.microsoft.playwright.assertions.PlaywrightAssertions;
-import com.microsoft.playwright.options.ColorScheme;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.http.network.Json;
 import dev.keelson.local.LocalCluster;
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The console in Chromium. It leaves pictures of itself in target/screenshots. */
+/** The console in Chromium, served by real nodes. */
 @Timeout(300)
 class ConsoleIT {
-  private static final double HANG_MILLIS = 90_000;
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
+  private static final Instant FIRST_SCAN = Instant.now().minusSeconds(86_400);
+  private static final int SCANS = 3000;
+  private static final int LOST_SCAN = 1234;
 
-  private static final Playwright PLAYWRIGHT =
-      Playwright.create(
-          new Playwright.CreateOptions()
-              .setEnv(
-                  Map.of(
-                      "PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD",
-                      "1",
-                      "PLAYWRIGHT_NODEJS_PATH",
-                      onPath("node").toString())));
-  private static final Browser BROWSER =
-      PLAYWRIGHT
-          .chromium()
-          .launch(
-              new BrowserType.LaunchOptions()
-                  .setExecutablePath(onPath("chromium", "chromium-browser", "google-chrome")));
+  private static final ConsoleBrowser BROWSER = new ConsoleBrowser();
   private static final LocalCluster CLUSTER = LocalCluster.ofNodes(3).flags("--faults").start();
   private static final String HOME = CLUSTER.node(1).httpUri("/").toString();
+  private static final ApiClient API = new ApiClient(CLUSTER.node(1).httpUri("/"));
 
-  private final List<String> offences = new ArrayList<>();
-  private final Page page =
-      BROWSER.newPage(
-          new Browser.NewPageOptions().setViewportSize(1360, 900).setColorScheme(ColorScheme.DARK));
+  private final ConsoleBrowser.Tab tab = BROWSER.newTab();
+  private final Page page = tab.page;
 
+  /** One scan a second, dealt over three partitions, in compressed batches. */
   @BeforeAll
   static void fill() throws IOException {
-    PlaywrightAssertions.setDefaultAssertionTimeout(HANG_MILLIS);
-    var api = new ApiClient(CLUSTER.node(1).httpUri("/"));
-    for (int depot = 10; depot < 22; depot++) {
-      api.send("PUT", "/v1/streams/depot-" + depot, null);
+    API.send("PUT", "/v1/streams/scans", Map.of("partitions", 3));
+    var settings =
+        Map.<String, Object>of(
+            "bootstrap.servers", CLUSTER.bootstrapServers(), "compression.type", "gzip");
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      for (int i = 0; i < SCANS; i++) {
+        String note =
+            i == LOST_SCAN
+                ? ",\"id\":12345678901234567890,\"note\":\"" + "wet ".repeat(200) + "torn\""
+                : "";
+        String value = "{\"parcel\":%d%s}".formatted(i, note);
+        var scan =
+            new ProducerRecord<>(
+                "scans", i % 3, timeOf(i).toEpochMilli(), "scanner-" + i % 7, value);
+        scan.headers().add("trace-id", ("trace-" + i).getBytes(UTF_8));
+        var _ = producer.send(scan);
+      }
     }
-    var messages = List.of(Map.of("value", "parcel 7 left"), Map.of("value", MARKUP));
-    api.send("POST", "/v1/streams/depot-21/batches", Map.of("messages", messages));
+  }
+
+  private static Instant timeOf(int scan) {
+    return Instant.ofEpochSecond(FIRST_SCAN.getEpochSecond() + scan);
   }
 
   @AfterAll
   static void stop() {
-    PLAYWRIGHT.close();
+    BROWSER.close();
     CLUSTER.close();
-  }
-
-  @BeforeEach
-  void watch() {
-    page.setDefaultTimeout(HANG_MILLIS);
-    page.onPageError(offences::add);
-    page.onRequest(
-        request -> {
-          if (!request.url().startsWith(HOME)) {
-            offences.add("asked for " + request.url());
-          }
-        });
   }
 
   @AfterEach
   void nothingWentWrongOrOutside() {
-    page.close();
-    Assertions.assertThat(offences).isEmpty();
+    tab.close();
   }
 
   @Test
   void theButtonSlowsADiskAndThePageTellsWhatFollows() {
-    page.navigate(HOME);
+    tab.open(HOME, "");
     Locator second = page.getByLabel("Node 2");
 
     second.getByText("Slow this disk").click();
@@ -106,45 +100,195 @@ class ConsoleIT {
     assertThat(page.locator("#events")).containsText("Node 2 handed off");
     assertThat(second).containsClass("heat-4");
     assertThat(second.locator("dd").first()).hasText("0 partitions");
-    photograph("slow-disk");
+    tab.photograph("slow-disk");
 
     second.getByText("Heal").click();
     assertThat(page.locator("#events")).containsText("Node 2 found its disk well again");
+
+    page.reload();
+    assertThat(page.locator("#disk-chart .band")).hasCount(1);
   }
 
   @Test
-  void aStreamCanBeFoundAndItsMessagesAreShownAsText() {
-    page.navigate(HOME);
-    assertThat(page.locator("#stream-rows tr")).hasCount(8);
+  void aMessageIsFoundByItsTextItsTimeOrItsOffset() {
+    Locator values = page.locator("#messages .value");
+    tab.open(HOME, "streams");
+    tab.follow("scans");
+    tab.follow("Messages");
+    assertThat(values).hasText(parcels(SCANS - 1, -1, 50));
+    tab.press("Show older");
+    assertThat(values).hasText(parcels(SCANS - 1, -1, 100));
 
-    page.getByLabel("Next page").click();
-    page.locator("#stream-rows").getByText("depot-21").click();
+    page.getByLabel("Containing").fill("TORN");
+    tab.press("Show");
+    assertThat(page.locator(".more")).containsText("1 found in 3,000 messages");
+    values.click();
+    assertThat(page.locator(".detail"))
+        .containsText(Pattern.compile("scanner-2.*trace-idtrace-1234"));
+    assertThat(page.locator(".detail pre")).containsText("\"id\": 12345678901234567890,");
+    assertThat(page.locator(".detail pre")).containsText("wet ".repeat(200) + "torn");
+    tab.photograph("message");
 
-    assertThat(page.locator("#messages code")).hasText(new String[] {MARKUP, "parcel 7 left"});
-    assertThat(page.locator("tr[aria-current=true] .replica")).hasCount(3);
-    page.locator("#prefix").fill("depot-2");
-    assertThat(page.locator("#stream-rows tr")).hasCount(2);
+    page.getByLabel("Containing").clear();
+    page.getByLabel("Start at").selectOption("time");
+    // The browser is five and a half hours ahead of UTC. It writes no seconds when they are 0.
+    String local =
+        timeOf(2000).plus(Duration.ofMinutes(330)).toString().replaceFirst("(:00)?Z", "");
+    page.getByLabel("Your local time").fill(local);
+    tab.press("Show");
+    assertThat(values).hasText(parcels(2000, 1, 50));
+
+    page.getByLabel("Start at").selectOption("offset");
+    page.locator("[name=partition]").selectOption("2");
+    page.locator("[name=offset]").fill("990");
+    tab.press("Show");
+    page.reload();
+    assertThat(values).hasText(parcels(3 * 990 + 2, 3, 10));
+  }
+
+  private static String[] parcels(int first, int step, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "{\"parcel\":" + (first + i * step) + "}")
+        .toArray(String[]::new);
   }
 
   @Test
-  void aPhoneNeedsNoScrollingSideways() {
-    page.setViewportSize(390, 800);
-    page.navigate(HOME);
-    assertThat(page.locator("#map .card")).hasCount(3);
-    assertThat(page.locator("#stream-rows tr")).hasCount(8);
+  void aGroupsOffsetIsResetAndItsConsumerReadsAgainFromThere() {
+    try (var consumer = consumerInGroup("night/shift")) {
+      for (int read = 0; read < SCANS; ) {
+        read += consumer.poll(Duration.ofSeconds(1)).count();
+      }
+      consumer.commitSync();
+      tab.open(HOME, "groups");
+      assertThat(tab.rows("group")).containsText("stable");
+      tab.photograph("groups");
+      tab.follow("night/shift");
+      assertThat(tab.rows("member")).containsText("van-7");
+      assertThat(page.getByText("Reset offsets")).isDisabled();
+      tab.photograph("group");
+    }
 
-    Assertions.assertThat(page.evaluate("document.documentElement.scrollWidth")).isEqualTo(390);
-    photograph("phone");
+    tab.press("Reset offsets");
+    page.getByLabel("Partitions").fill("1");
+    page.getByLabel("Move to").selectOption("offset");
+    page.locator("[name=offset]").fill("960");
+    tab.press("Preview");
+    assertThat(tab.rows("reset")).containsText("reads 40 again");
+    assertThat(tab.rows("offset").locator("b")).hasText(new String[] {"0", "0", "0"});
+    tab.photograph("reset");
+    tab.press("Reset 1 offset");
+
+    assertThat(tab.rows("offset").locator("b")).hasText(new String[] {"40", "0", "0"});
+    try (var consumer = consumerInGroup("night/shift")) {
+      ConsumerRecords<String, String> again;
+      do {
+        again = consumer.poll(Duration.ofSeconds(1));
+      } while (again.isEmpty());
+      Assertions.assertThat(again.iterator().next().value()).isEqualTo("{\"parcel\":2881}");
+    }
+  }
+
+  private static KafkaConsumer<String, String> consumerInGroup(String group) {
+    var settings =
+        Map.<String, Object>of(
+            "bootstrap.servers",
+            CLUSTER.bootstrapServers(),
+            "group.id",
+            group,
+            "client.id",
+            "van-7",
+            "auto.offset.reset",
+            "earliest");
+    var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+    consumer.subscribe(List.of("scans"));
+    return consumer;
+  }
+
+  @Test
+  void aStreamIsMadeWatchedChangedAndDeleted() throws IOException {
+    tab.open(HOME, "streams");
+    tab.press("New stream");
+    page.getByLabel("Name").fill("notes");
+    tab.press("Create");
+    assertThat(tab.rows("partition").locator(".replica.leader")).hasCount(1);
+
+    tab.follow("Messages");
+    tab.press("Live");
+    var messages = List.of(Map.of("value", MARKUP), Map.of("valueBase64", "AAEC"));
+    API.send("POST", "/v1/streams/notes/batches", Map.of("messages", messages));
+    assertThat(page.locator("#messages .value")).hasText(new String[] {"00 01 02", MARKUP});
+
+    tab.follow("Settings");
+    tab.press("Change Retention");
+    page.locator("[name=value]").fill("soon");
+    tab.press("Save");
+    assertThat(page.locator("dialog .notice")).containsText("'soon' is not like");
+    page.locator("[name=value]").fill("36h");
+    tab.press("Save");
+    assertThat(page.locator("#settings")).containsText("36 h");
+    tab.press("Add partitions");
+    page.getByLabel("Partitions in all").fill("4");
+    tab.press("Add 3 partitions");
+    assertThat(page.locator(".figures dd").first()).hasText("4");
+    tab.photograph("settings");
+    JsonNode notes = API.get("/v1/streams/notes");
+    Assertions.assertThat(notes.path("retentionMillis").asLong()).isEqualTo(36 * 3_600_000L);
+
+    tab.press("Delete this stream");
+    page.getByLabel("Type its name").fill("scans");
+    page.keyboard().press("Enter");
+    assertThat(page.locator("dialog .notice")).containsText("Nothing was deleted");
+    page.getByLabel("Type its name").fill("notes");
+    page.keyboard().press("Enter");
+    assertThat(tab.rows("stream").locator("a")).hasText(new String[] {"scans"});
+  }
+
+  @Test
+  void thePartitionsOfANodeThatWasKilledComeFirstAmongTwoHundred() throws IOException {
+    try (var cluster = LocalCluster.ofNodes(3).start()) {
+      var api = new ApiClient(cluster.node(1).httpUri("/"));
+      api.send("PUT", "/v1/streams/telemetry", Map.of("partitions", 200, "replicas", 1));
+      String[] onThird =
+          api.get("/v1/streams/telemetry")
+              .path("partitions")
+              .valueStream()
+              .filter(partition -> partition.at("/replicas/0/node").asInt() == 3)
+              .map(partition -> partition.path("partition").asText())
+              .toArray(String[]::new);
+      tab.open(cluster.node(1).httpUri("/").toString(), "streams/telemetry");
+      assertThat(page.locator(".page-title .badge")).hasText("ok");
+
+      cluster.node(3).kill();
+
+      assertThat(page.locator(".page-title .badge"))
+          .hasText("no leader: " + onThird.length + " of 200");
+      assertThat(tab.rows("partition")).hasCount(200);
+      assertThat(page.locator("tr:nth-child(-n+" + onThird.length + ") a")).hasText(onThird);
+    }
   }
 
   @Test
   void aPageThatHasLostItsNodeSaysSo() {
-    page.navigate(HOME);
+    tab.open(HOME, "");
     assertThat(page.locator("#map .card")).hasCount(3);
 
-    page.route("**/v1/**", com.microsoft.playwright.Route::abort);
+    page.route("**/v1/**", Route::abort);
 
     assertThat(page.locator("#health")).hasText("No answer");
+  }
+
+  @Test
+  void troubleThatTheConsoleHasNoWordsForIsStillShown() throws IOException {
+    JsonNode status = API.get("/v1/status");
+    ((ObjectNode) status.at("/nodes/2")).put("sickness", "lossy_network");
+    ((ObjectNode) status.at("/events/0")).put("kind", "clock_jumped");
+    page.route(
+        "**/v1/status", route -> route.fulfill(new FulfillOptions().setBody(status.toString())));
+    tab.open(HOME, "");
+
+    assertThat(page.getByLabel("Node 3").locator(".badge.warn")).hasText("lossy network");
+    assertThat(page.locator("#events")).containsText("clock jumped");
   }
 
   @ParameterizedTest
@@ -152,28 +296,15 @@ class ConsoleIT {
   void aLargeClusterFitsOnTheScreenAndItsSlowDiskIsNamed(int nodes, int racks) {
     byte[] status = Json.write(FakeClusterStatus.of(nodes, racks));
     page.route("**/v1/status", route -> route.fulfill(new FulfillOptions().setBodyBytes(status)));
-    page.navigate(HOME);
+    tab.open(HOME, "");
 
     assertThat(page.locator("#map .cell")).hasCount(nodes);
     assertThat(page.locator("#map .cell").last()).isInViewport();
     assertThat(page.locator("#outliers")).containsText("Node 17: 2.0 s, slow disk");
     assertThat(page.locator("#chosen h3")).hasText("Node 17");
-    photograph(nodes + "-nodes-" + racks + "-racks");
+    tab.photograph(nodes + "-nodes-" + racks + "-racks");
 
     page.getByTitle("Node 64:").click();
     assertThat(page.locator("#chosen h3")).hasText("Node 64");
-  }
-
-  private static Path onPath(String... names) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-        .flatMap(folder -> Stream.of(names).map(name -> Path.of(folder, name)))
-        .filter(Files::isExecutable)
-        .findFirst()
-        .orElseThrow(() -> new AssertionError("install " + names[0] + ", as .ci/run does"));
-  }
-
-  private void photograph(String name) {
-    Path file = Path.of("target", "screenshots", name + ".png");
-    page.screenshot(new Page.ScreenshotOptions().setPath(file).setFullPage(true));
   }
 }

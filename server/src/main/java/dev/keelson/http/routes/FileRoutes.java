@@ -19,15 +19,14 @@ import java.util.function.Function;
 public final class FileRoutes {
   private static final List<String> CONSOLE =
       List.of(
-          "index.html",
-          "icon.svg",
-          "console.css",
-          "console.js",
-          "page.js",
-          "charts.js",
-          "nodes.js",
-          "timeline.js",
-          "streams.js");
+          """
+          index.html icon.svg console.css
+          api.js charts.js console.js dom.js format.js group.js groups.js health.js map.js
+          messages.js nodes.js overview.js pages.js partitions.js reader.js settings.js stream.js
+          streams.js timeline.js widgets.js
+          """
+              .strip()
+              .split("\\s+"));
 
   /** The console shows what devices wrote, so the browser is told to run nothing but our files. */
   private static final String POLICY = "default-src 'self'; frame-ancestors 'none'";

@@ -1,38 +1,93 @@
-// Asks the node that served the page for the cluster's status each second, and shows it.
+// The shell: it opens the page that the address names, keeps that page and the cluster's status
+// fresh, and shows the verdict above every page.
+//
+// A page is an object with a `title`, a `view()`, and optionally a `refresh()` that is called at
+// once and then every `periodMillis`, an `onStatus(status, now)`, and a `close()`.
 
-import { showCharts } from './charts.js';
-import { showNodes } from './nodes.js';
-import { byId, call, clock, repeat } from './page.js';
-import { refreshStreams } from './streams.js';
-import { showTimeline } from './timeline.js';
+import { status } from './api.js';
+import { h, onRedraw, redraw, render } from './dom.js';
+import { capitalize, clock } from './format.js';
+import { groupPage } from './group.js';
+import { groupsPage } from './groups.js';
+import { nodesPage } from './nodes.js';
+import { overviewPage } from './overview.js';
+import { streamPage } from './stream.js';
+import { streamsPage } from './streams.js';
+import { link, tabLinks } from './widgets.js';
 
-const TONES = { healthy: 'good', degraded: 'warn', unavailable: 'bad', unknown: 'plain' };
+const TONES = { healthy: 'good', degraded: 'warn', unavailable: 'bad' };
+const SECTIONS = { '': 'Overview', streams: 'Streams', groups: 'Consumer groups', nodes: 'Nodes' };
+const USUAL_PERIOD_MILLIS = 2000;
 
-const capitalize = text => text[0].toUpperCase() + text.slice(1);
+let section;
+let page;
+let statusAt;
 
-function showVerdict(health, tone, reason) {
-  Object.assign(byId('health'), { textContent: health, className: tone });
-  byId('reason').textContent = reason;
-  document.title = `${health} · Keelson`;
+function pageFor([first, name, tab], query) {
+  if (first === 'streams') return name ? streamPage(name, tab, query) : streamsPage();
+  if (first === 'groups') return name ? groupPage(name) : groupsPage();
+  return first === 'nodes' ? nodesPage(query) : overviewPage();
+}
+
+function segmentsOf(path) {
+  try {
+    return path.split('/').map(decodeURIComponent);
+  } catch {
+    return [''];
+  }
+}
+
+function open() {
+  const [path, query] = location.hash.slice(2).split('?');
+  const segments = segmentsOf(path);
+  section = Object.hasOwn(SECTIONS, segments[0]) ? segments[0] : '';
+  page?.close?.();
+  const opened = (page = { key: Symbol(path), periodMillis: USUAL_PERIOD_MILLIS, ...pageFor(segments, new URLSearchParams(query)) });
+  document.querySelector('dialog').close();
+  scrollTo(0, 0);
+  if (statusAt) opened.onStatus?.(status.value, statusAt);
+  redraw();
+  if (opened.refresh) repeat(opened.refresh, () => opened.periodMillis, () => page === opened);
+}
+
+/** Runs `step` now and then, never two at once, and not while nobody is looking. A slow step is run less often. */
+async function repeat(step, periodMillis, isWanted) {
+  while (isWanted()) {
+    const began = performance.now();
+    if (!document.hidden) await step();
+    const tookMillis = performance.now() - began;
+    const pauseMillis = Math.max(periodMillis() - tookMillis, Math.min(tookMillis, 3000));
+    await new Promise(done => setTimeout(done, pauseMillis));
+  }
 }
 
 async function refreshStatus() {
-  let status;
-  try {
-    status = await call('GET', '/v1/status');
-  } catch (failure) {
-    document.body.classList.add('stale');
-    showVerdict('No answer', 'bad', `${location.host} does not answer (${failure.message}). Any other node serves this page too.`);
-    return;
-  }
-  const now = Date.now();
-  document.body.classList.toggle('stale', status.health === 'unknown');
-  showVerdict(capitalize(status.health), TONES[status.health], `${capitalize(status.reason)}.`);
-  byId('source').textContent = `From node ${status.askedNode} at ${clock(now)}`;
-  showCharts(status, now);
-  showNodes(status);
-  showTimeline(status.events, now);
+  await status.load('/v1/status');
+  if (status.error) return;
+  statusAt = Date.now();
+  page.onStatus?.(status.value, statusAt);
+  redraw();
 }
 
-repeat(1000, refreshStatus);
-repeat(2000, refreshStreams);
+function verdict() {
+  if (status.error) return ['No answer', 'bad', `${status.error.message} Any other node serves this page too.`];
+  if (!status.value) return ['Connecting', 'plain', ''];
+  const { health, reason } = status.value;
+  return [capitalize(health), TONES[health] ?? 'plain', `${capitalize(reason)}.`];
+}
+
+function draw() {
+  const [health, tone, reason] = verdict();
+  document.title = `${health} · ${page.title} · Keelson`;
+  document.body.classList.toggle('stale', Boolean(status.error) || status.value?.health === 'unknown');
+  render(document.getElementById('sections'),
+    tabLinks(Object.entries(SECTIONS).map(([name, label]) => [label, link([name]), name === section])));
+  render(document.getElementById('source'), statusAt && `From node ${status.value.askedNode} at ${clock(statusAt)}`);
+  render(document.getElementById('verdict'), h('strong', { id: 'health', class: tone }, health), h('span', { id: 'reason' }, reason));
+  render(document.querySelector('main'), h('div', { key: page.key, class: 'page' }, page.view()));
+}
+
+onRedraw(draw);
+addEventListener('hashchange', open);
+open();
+repeat(refreshStatus, () => Math.min(page.periodMillis, USUAL_PERIOD_MILLIS), () => true);

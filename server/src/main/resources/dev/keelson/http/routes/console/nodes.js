@@ -1,174 +1,75 @@
-// The map: a card for each of a few nodes, a numbered tile for each of a hundred, a dot for each of
-// a thousand. Elements are kept and updated, since one that is replaced under the pointer loses its click.
+// The racks, and a table of all nodes with those that need attention first.
 
-import { byId, call, count, element, latency, number, size } from './page.js';
+import { status } from './api.js';
+import { changing, h } from './dom.js';
+import { count, latency, number, size, sum } from './format.js';
+import { byRack, conditionOf, gravityOf, heatOf, swatch } from './health.js';
+import { RowLimit, badge, empty, heading, link, notice, panel, quiet, searchBox, table, tools } from './widgets.js';
 
-const MAX_CARDS = 6;
-const MAX_TILES = 200;
-const MAX_OUTLIERS = 6;
-const HEAT_BOUNDS_MILLIS = [5, 20, 100, 1000];
-const HEAT_LABELS = ['< 5 ms', '< 20 ms', '< 100 ms', '< 1 s', '≥ 1 s'];
-const SLOW_SYNC_MILLIS = 2000;
+const DAY_MILLIS = 86_400_000;
 
-let status;
-let layout;
-let updates = new Map();
-let chosenId;
-let shownInDetail;
-let outlierIds;
+export function nodesPage(query) {
+  const rack = query.get('rack');
+  const limit = new RowLimit(200);
+  let search = '';
+  const matches = node =>
+    (rack === null || node.rack === rack)
+    && (/^\d+$/.test(search) ? `${node.id}` === search : `${node.rack} ${node.http} ${conditionOf(node)[0]}`.toLowerCase().includes(search));
 
-const heatOf = node =>
-  node.disk ? `heat-${HEAT_BOUNDS_MILLIS.filter(bound => node.disk.latencyMillis >= bound).length}` : 'heat-none';
-
-const swatch = heat => element('i', { className: `swatch ${heat}` });
-
-/** A word for how the node is, and its tone. */
-function conditionOf(node) {
-  if (!node.disk) return [node.up ? 'silent' : 'down', 'bad'];
-  if (node.disk.fitness === 'slow') return ['slow disk', 'warn'];
-  if (node.disk.fitness === 'full') return ['disk full', 'bad'];
-  if (node.disk.fitness === 'leaving') return ['stopping', 'info'];
-  if (node.state === 'draining') return [node.replicas ? 'draining' : 'drained', 'info'];
-  return node.disk.fitness === 'recovering' ? ['settling', 'info'] : ['well', 'good'];
-}
-
-function summaryOf(node) {
-  const [condition, tone] = conditionOf(node);
-  const facts = [node.disk && latency(node.disk.latencyMillis), tone !== 'good' && condition];
-  return `Node ${node.id}: ${facts.filter(Boolean).join(', ')}`;
-}
-
-byId('legend').append(
-  'Disk latency',
-  ...HEAT_LABELS.map((label, heat) => element('span', {}, swatch(`heat-${heat}`), label)),
-  element('span', {}, swatch('heat-none'), 'down'),
-);
-
-export function showNodes(latest) {
-  status = latest;
-  const { nodes } = status;
-  byId('node-count').textContent = `${number(nodes.filter(node => node.up).length)} of ${number(nodes.length)} up`;
-  const wanted = JSON.stringify([status.faults, nodes.map(node => [node.id, node.rack])]);
-  if (wanted !== layout) {
-    layout = wanted;
-    lay(nodes);
+  function view() {
+    if (!status.value) return [];
+    const rows = status.value.nodes.filter(matches).sort((a, b) => gravityOf(b) - gravityOf(a) || a.id - b.id);
+    return [
+      racksPanel(status.value, rack),
+      panel('node-list',
+        heading(rack === null ? 'Nodes' : `Nodes in ${rack}`, quiet(number(rows.length)), rack !== null && h('a', { href: link(['nodes']) }, 'Show all'),
+          tools(searchBox('Id, rack, host or state', changing(event => (search = event.target.value.trim().toLowerCase()))))),
+        rows.length ? limit.view(rows, some => table('node-rows', columns(status.value), some)) : empty('No node matches.')),
+    ];
   }
-  nodes.forEach(node => updates.get(node.id)(node));
-  if (nodes.length > MAX_CARDS) showDetail(nodes);
+  return { title: 'Nodes', view };
 }
 
-function lay(nodes) {
-  const map = byId('map');
-  updates = new Map();
-  shownInDetail = outlierIds = undefined;
-  byId('chosen').replaceChildren();
-  byId('outliers').replaceChildren();
-  const place = make => node => {
-    const { root, update } = make(node.id);
-    updates.set(node.id, update);
-    return root;
+function racksPanel({ nodes, partitions }, chosen) {
+  if (nodes.every(node => !node.rack)) {
+    return panel('racks', heading('Racks'),
+      h('p', { class: 'quiet' }, 'No node has a rack. Start each with ', h('code', {}, '--rack'), ', and a partition’s replicas are kept in different racks.'));
+  }
+  const { exposedToRackLoss, misplaced } = partitions;
+  const card = ([name, members]) => {
+    const down = members.filter(node => !node.up).length;
+    const unwell = members.filter(node => node.up && gravityOf(node) > 1).length;
+    return h('a', { class: 'rack-card', href: link(['nodes'], { rack: name }), 'aria-current': name === chosen && 'true' },
+      h('div', { class: 'name' }, h('h3', {}, name || 'no rack'),
+        down ? badge(`${down} down`, 'bad') : unwell ? badge(`${unwell} unwell`, 'warn') : badge('well', 'good')),
+      h('div', { class: 'swatches' }, members.map(node => swatch(heatOf(node)))),
+      quiet(`${count(members.length, 'node')} · ${count(sum(members, node => node.replicas), 'replica')}`));
   };
-  if (nodes.length <= MAX_CARDS) {
-    map.className = 'cards';
-    map.replaceChildren(...nodes.map(place(card)));
-    return;
-  }
-  // Racks of one or two nodes would be all label and no map.
-  let racks = Map.groupBy(nodes, node => node.rack);
-  if (racks.size > nodes.length / 4) racks = new Map([['', nodes]]);
-  map.className = `${nodes.length <= MAX_TILES ? 'tiles' : 'dots'} ${racks.size === 1 ? 'unracked' : ''}`;
-  map.replaceChildren(
-    ...[...racks]
-      .sort(([a], [b]) => a.localeCompare(b, 'en', { numeric: true }))
-      .map(([rack, members]) =>
-        element('div', { className: 'rack' },
-          element('h3', { hidden: racks.size === 1 }, rack || 'no rack'),
-          element('div', {}, ...members.map(place(cell))))),
-  );
+  return panel('racks',
+    heading('Racks', quiet(exposedToRackLoss ? '' : 'No partition depends on any one rack.')),
+    exposedToRackLoss > 0 && notice('warn', `${count(exposedToRackLoss, 'partition')} would not survive the loss of one rack.`),
+    misplaced > 0 && notice('warn', `${count(misplaced, 'partition')} could be spread over the racks better, and will be moved.`),
+    h('div', { class: 'rack-cards' }, byRack(nodes).map(card)));
 }
 
-function choose(id) {
-  chosenId = id;
-  showNodes(status);
-}
-
-function cell(id) {
-  const root = element('button', { onclick: () => choose(id) }, `${id}`);
-  const update = node => Object.assign(root, { className: `cell ${heatOf(node)}`, title: summaryOf(node) });
-  return { root, update };
-}
-
-/** A dot has no room for a name, so the nodes that stand out are named below the map. */
-function showDetail(nodes) {
-  const badness = node => node.disk?.latencyMillis ?? Number.MAX_VALUE;
-  const outliers = nodes
-    .filter(node => badness(node) >= HEAT_BOUNDS_MILLIS[1] || ['warn', 'bad'].includes(conditionOf(node)[1]))
-    .sort((a, b) => badness(b) - badness(a));
-  showOutliers(outliers);
-
-  const node = nodes.find(each => each.id === chosenId) ?? outliers.find(each => each.disk) ?? nodes[0];
-  if (shownInDetail?.id !== node.id) {
-    shownInDetail = { id: node.id, ...card(node.id) };
-    byId('chosen').replaceChildren(shownInDetail.root);
-    for (const each of byId('map').querySelectorAll('.cell')) each.ariaPressed = each.textContent === `${node.id}`;
-  }
-  shownInDetail.update(node);
-}
-
-function showOutliers(outliers) {
-  const named = outliers.slice(0, MAX_OUTLIERS);
-  const row = byId('outliers');
-  const ids = JSON.stringify([outliers.length, named.map(node => node.id)]);
-  if (ids !== outlierIds) {
-    outlierIds = ids;
-    row.replaceChildren(...named.map(node => element('button', { onclick: () => choose(node.id) })));
-    if (outliers.length > named.length) {
-      row.append(element('span', { className: 'quiet' }, `and ${number(outliers.length - named.length)} more`));
-    }
-  }
-  named.forEach((node, i) => row.children[i].replaceChildren(swatch(heatOf(node)), summaryOf(node)));
-}
-
-function card(id) {
-  const badge = element('span');
-  const role = element('span', { className: 'quiet' });
-  const figure = element('b');
-  const unit = element('span', { className: 'quiet' }, 'a sync');
-  const facts = element('dl');
-  const root = element('article', { ariaLabel: `Node ${id}` },
-    element('div', { className: 'name' }, element('h3', {}, `Node ${id}`), role, badge),
-    element('p', { className: 'figure' }, figure, unit),
-    facts);
-  if (status.faults) {
-    root.append(element('div', { className: 'actions' },
-      element('button', { onclick: () => setFault(id, 'PUT', { syncDelayMillis: SLOW_SYNC_MILLIS }) }, 'Slow this disk'),
-      element('button', { onclick: () => setFault(id, 'DELETE') }, 'Heal')));
-  }
-  const update = node => {
-    const [condition, tone] = conditionOf(node);
-    root.className = `card ${heatOf(node)}`;
-    Object.assign(badge, { textContent: condition, className: `badge ${tone}` });
-    role.textContent = status.controller === id ? 'controller' : node.rack;
-    figure.textContent = node.disk ? latency(node.disk.latencyMillis) : '–';
-    unit.hidden = !node.disk;
-    for (const button of root.querySelectorAll('button')) button.disabled = !node.disk;
-    const rows = {
-      Leads: node.disk ? count(node.leads, 'partition') : '–',
-      Follows: node.disk ? count(node.follows, 'partition') : '–',
-      'Entries behind': number(node.backlogEntries),
-      Free: node.disk ? size(node.disk.freeBytes) : '–',
-    };
-    facts.replaceChildren(...Object.entries(rows).flatMap(([name, value]) => [element('dt', {}, name), element('dd', {}, value)]));
-  };
-  return { root, update };
-}
-
-async function setFault(id, method, fault) {
-  chosenId = id;
-  byId('fault-error').textContent = '';
-  try {
-    await call(method, `/v1/nodes/${id}/fault`, fault);
-  } catch (failure) {
-    byId('fault-error').textContent = failure.message;
-  }
+function columns({ nodes, controller }) {
+  const heard = cell => node => (node.disk ? cell(node) : '–');
+  return [
+    { title: 'Node', cell: node => [h('b', {}, node.id), node.id === controller && quiet(' controller')] },
+    { title: 'State', cell: node => badge(...conditionOf(node)) },
+    nodes.some(node => node.rack) && { title: 'Rack', cell: node => node.rack || '–' },
+    { title: 'Address', kind: 'wide', cell: node => quiet(node.http) },
+    { title: 'Sync', kind: 'number', cell: heard(node => [latency(node.disk.latencyMillis), swatch(heatOf(node))]) },
+    { title: 'Publish p99', kind: 'number wide', cell: heard(({ traffic }) => (traffic.p99Millis ? latency(traffic.p99Millis) : '–')) },
+    { title: 'Messages/s', kind: 'number wide', cell: heard(node => number(node.traffic.messagesPerSecond)) },
+    { title: 'Leads', kind: 'number wide', cell: heard(node => number(node.leads)) },
+    { title: 'Follows', kind: 'number wide', cell: heard(node => number(node.follows)) },
+    { title: 'Backlog', kind: 'number wide', hint: 'Saved entries that this node’s replicas still lack', cell: node => number(node.backlogEntries) },
+    { title: 'Free', kind: 'number wide', cell: heard(node => size(node.disk.freeBytes)) },
+    nodes.some(node => node.certificate) && {
+      title: 'Certificate',
+      kind: 'number wide',
+      cell: ({ certificate }) => (certificate ? `${count(Math.max(0, Math.floor(certificate.leftMillis / DAY_MILLIS)), 'day')} left` : '–'),
+    },
+  ];
 }

@@ -1,6 +1,8 @@
 // What has happened, the newest first. Events of one kind on several nodes at one time share a line.
 
-import { byId, clock, count, element } from './page.js';
+import { h } from './dom.js';
+import { clock, count, words } from './format.js';
+import { heading, panel } from './widgets.js';
 
 const TOGETHER_MILLIS = 3000;
 const MAX_LINES = 60;
@@ -11,7 +13,7 @@ const on = ({ other }) => (other < 0 ? '' : ` on node\u00a0${other}`);
 const partitions = event => count(event.count, 'partition');
 const replicas = event => count(event.count, 'replica');
 
-/** How to word each PartitionEvent.Kind: its tone, and what follows the node's name. A test checks that none is missing. */
+/** How to word each NodeEvent.Kind: its tone, and what follows the node's name. A test checks that none is missing. */
 const KINDS = {
   disk_slow: ['warn', () => 'found its disk slow'],
   disk_full: ['bad', () => 'ran out of disk space'],
@@ -28,7 +30,7 @@ const KINDS = {
   diverged: ['bad', event => `disagrees with the leader on what is saved in ${replicas(event)}`],
   damage_found: ['bad', event => `found damage in ${replicas(event)}`],
   repaired: ['good', event => `repaired ${replicas(event)}`],
-  lost_contact: ['bad', ({ other }) => `lost contact with ${other < 0 ? 'several nodes' : `node ${other}`}`],
+  lost_contact: ['bad', ({ others }) => `lost contact with ${others.has(-1) ? 'several nodes' : who(others).toLowerCase()}`],
   started: ['plain', () => 'started'],
 };
 
@@ -38,11 +40,12 @@ function merge(events) {
     const line = lines.find(each => each.kind === event.kind && event.ageMillis - each.ageMillis <= TOGETHER_MILLIS);
     if (line) {
       line.nodes.add(event.node);
+      line.others.add(event.other);
       line.count += event.count;
       line.ageMillis = event.ageMillis;
       if (line.other !== event.other) line.other = -1;
     } else {
-      lines.push({ ...event, nodes: new Set([event.node]) });
+      lines.push({ ...event, nodes: new Set([event.node]), others: new Set([event.other]) });
     }
   }
   return lines.sort((a, b) => a.ageMillis - b.ageMillis);
@@ -54,28 +57,26 @@ function who(nodes) {
   return ids.length <= 3 ? `Nodes ${ids.slice(0, -1).join(', ')} and ${ids.at(-1)}` : count(ids.length, 'node');
 }
 
-/** Ages come with some delay, so a time worked out afresh would flicker between two seconds. */
-let shownTimes = [];
+export class Timeline {
+  #lines = [];
 
-function timeOf(line, now) {
-  const at = now - line.ageMillis;
-  return shownTimes.find(shown => shown.kind === line.kind && Math.abs(shown.at - at) < 1500)?.at ?? at;
+  update(events, now) {
+    // Ages come with some delay, so a time worked out afresh would flicker between two seconds.
+    const steady = (kind, at) => this.#lines.find(shown => shown.kind === kind && Math.abs(shown.at - at) < 1500)?.at ?? at;
+    this.#lines = merge(events).slice(0, MAX_LINES).map(line => ({ ...line, at: steady(line.kind, now - line.ageMillis) }));
+  }
+
+  view() {
+    return panel('timeline', heading('Timeline'),
+      h('ol', { id: 'events', tabindex: 0, 'aria-label': 'Events, the newest first' }, this.#lines.map(entry)));
+  }
 }
 
-export function showTimeline(events, now) {
-  const lines = merge(events.filter(event => event.kind in KINDS))
-    .slice(0, MAX_LINES)
-    .map(line => ({ ...line, at: timeOf(line, now) }));
-  shownTimes = lines;
-  byId('events').replaceChildren(
-    ...lines.map(line => {
-      const [tone, say] = KINDS[line.kind];
-      const date = new Date(line.at);
-      const when = line.ageMillis < DAY_MILLIS ? clock(line.at) : date.toLocaleDateString('en-GB', { day: 'numeric', month: 'short' });
-      const what = line.nodes.size > 1 ? say(line).replace('its disk', 'their disks') : say(line);
-      return element('li', { className: tone },
-        element('time', { title: date.toString() }, when),
-        element('span', {}, element('b', {}, who(line.nodes)), ` ${what}`));
-    }),
-  );
+function entry(line) {
+  // A node of a newer version may report a kind that this page does not know.
+  const [tone, say] = KINDS[line.kind] ?? ['plain', () => `reported: ${words(line.kind)}`];
+  const date = new Date(line.at);
+  const when = line.ageMillis < DAY_MILLIS ? clock(line.at) : date.toLocaleDateString('en-GB', { day: 'numeric', month: 'short' });
+  const what = line.nodes.size > 1 ? say(line).replace('its disk', 'their disks') : say(line);
+  return h('li', { class: tone }, h('time', { title: date.toString() }, when), h('span', {}, h('b', {}, who(line.nodes)), ` ${what}`));
 }

@@ -1,0 +1,47 @@
+// Calls to the node that served the page.
+
+import { redraw } from './dom.js';
+
+const READ_TIMEOUT_MILLIS = 12_000;
+
+/** Longer than a node takes to give up on the controller, so that its own account is shown. */
+const CHANGE_TIMEOUT_MILLIS = 45_000;
+
+/** Resolves to the answer's JSON. Rejects with an error that has the problem's detail and fields. */
+export async function call(method, path, body) {
+  let response;
+  try {
+    // A path alone would inherit any user name in the page's address, which fetch refuses.
+    response = await fetch(location.origin + path, {
+      method,
+      body: body && JSON.stringify(body),
+      signal: AbortSignal.timeout(method === 'GET' ? READ_TIMEOUT_MILLIS : CHANGE_TIMEOUT_MILLIS),
+    });
+  } catch {
+    throw new Error(`${location.host} does not answer${method === 'GET' ? '' : ', so the outcome is unknown'}.`);
+  }
+  const answer = response.status === 204 ? {} : await response.json();
+  if (!response.ok) throw Object.assign(new Error(answer.detail), answer);
+  return answer;
+}
+
+export const streamPath = name => `/v1/streams/${encodeURIComponent(name)}`;
+
+/** The latest answer from an address. After a failure the last `value` stays, beside the `error`. */
+export class Resource {
+  value;
+  error;
+  #latest = 0;
+
+  async load(path) {
+    const attempt = ++this.#latest;
+    const outcome = await call('GET', path).then(
+      value => ({ value, error: undefined }),
+      error => (error.status === 404 ? { value: undefined, error } : { error }));
+    if (attempt === this.#latest) Object.assign(this, outcome);
+    redraw();
+  }
+}
+
+/** The cluster's status, which every page may read. The shell keeps it fresh. */
+export const status = new Resource();

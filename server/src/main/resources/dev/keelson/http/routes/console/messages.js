@@ -1,0 +1,256 @@
+// The message browser. What it shows is in the page's address, so that a finding can be passed on.
+
+import { changing, h, redraw } from './dom.js';
+import { count, number, size, timeField, timestamp } from './format.js';
+import { Reader } from './reader.js';
+import { empty, field, link, notice, panel, quiet, select } from './widgets.js';
+
+const MESSAGES_PER_STEP = 50;
+
+/** The browser itself does the searching, so it reads only so far before it asks whether to go on. */
+const SEARCHED_PER_STEP = 100_000;
+const SEARCH_PAGE_MESSAGES = 10_000;
+
+/** Each partition takes a request, so a larger stream is browsed a partition at a time. */
+const MAX_PARTITIONS_AT_ONCE = 500;
+
+const PREVIEW_CHARS = 300;
+const STARTS = [['newest', 'Newest'], ['oldest', 'Oldest'], ['offset', 'An offset'], ['time', 'A time']];
+
+export class MessageBrowser {
+  #stream;
+
+  /** What is being shown, and what the form holds. */
+  #asked;
+  #form;
+  #initialTime;
+  #search;
+  #live = false;
+  #opened = new Set();
+  #asStored = false;
+
+  constructor(stream, query) {
+    this.#stream = stream;
+    const start = ['offset', 'time'].find(name => query.has(name)) ?? (query.get('from') === 'oldest' ? 'oldest' : 'newest');
+    this.#asked = { partition: '', offset: '', time: '', contains: '', ...Object.fromEntries(query), start };
+    this.#form = { ...this.#asked };
+    this.#initialTime = timeField(Date.parse(this.#asked.time) || Date.now() - 600_000);
+  }
+
+  async refresh(stream) {
+    if (!this.#search) {
+      this.#search = this.#newSearch(stream);
+      await this.#search.step();
+    } else if (this.#live && !this.#opened.size) {
+      const [before, fresh] = [this.#search, this.#newSearch(stream)];
+      await fresh.step();
+      if (this.#search === before && !this.#opened.size) this.#search = fresh;
+      redraw();
+    }
+  }
+
+  close() {
+    this.#search?.stop();
+  }
+
+  #newSearch({ partitions }) {
+    const { partition, start, offset, time, contains } = this.#asked;
+    const all = partition === '' && partitions.length <= MAX_PARTITIONS_AT_ONCE;
+    const chosen = all ? partitions : partitions.filter(each => each.partition === Number(partition));
+    const from = { oldest: 'start', offset, time }[start];
+    return new Search(this.#stream, chosen, from, contains);
+  }
+
+  view(stream) {
+    const search = this.#search;
+    const several = stream.partitions.length > 1;
+    return panel('browser', false, this.#controls(stream), search && [
+      search.problems().map(problem => notice('warn', problem)),
+      h('div', { id: 'messages', class: several ? 'several' : '' },
+        search.found.length > 0 && h('div', { class: 'message-head' },
+          several && h('span', {}, 'Partition'), h('span', {}, 'Offset'), h('span', {}, 'Time'), h('span', {}, 'Key'), h('span', {}, 'Value')),
+        search.found.map(message => this.#message(message, several))),
+      this.#footer(search),
+    ]);
+  }
+
+  #controls(stream) {
+    const { partitions } = stream;
+    const form = this.#form;
+    const allowsAll = form.start !== 'offset' && partitions.length <= MAX_PARTITIONS_AT_ONCE;
+    const choices = [...(allowsAll ? [['', 'All']] : []), ...partitions.map(({ partition }) => [partition, partition])];
+    const oninput = changing(({ target }) => (form[target.name] = target.value));
+    const onsubmit = event => {
+      event.preventDefault();
+      const { partition = '', start, offset, time, contains } = Object.fromEntries(new FormData(event.target));
+      const place = { offset, time: time && new Date(time).toISOString() };
+      this.#asked = { partition, start, contains, ...place };
+      history.replaceState(null, '', link(['streams', this.#stream, 'messages'], { partition, from: start === 'oldest' ? start : '', ...place, contains }));
+      this.#live &&= start === 'newest';
+      this.#opened.clear();
+      this.#search?.stop();
+      this.#search = this.#newSearch(stream);
+      this.#search.step();
+    };
+    return h('form', { class: 'controls', oninput, onsubmit },
+      partitions.length > 1 && field('Partition', select({ name: 'partition', key: allowsAll }, choices, form.partition)),
+      field('Start at', select({ name: 'start' }, STARTS, form.start)),
+      form.start === 'offset' && field('Offset', h('input', { name: 'offset', type: 'number', min: 0, required: true, value: this.#asked.offset })),
+      form.start === 'time' && field('Your local time', h('input', { name: 'time', type: 'datetime-local', step: 1, required: true, value: this.#initialTime })),
+      field('Containing', h('input', { name: 'contains', type: 'search', placeholder: 'Text in the key, the value or a header', value: this.#asked.contains })),
+      h('button', { class: 'primary' }, 'Show'),
+      this.#asked.start === 'newest' && h('button', {
+        type: 'button',
+        class: 'filter good',
+        'aria-pressed': `${this.#live}`,
+        title: 'Show new messages as they are saved. It pauses while a message is open.',
+        onclick: changing(() => (this.#live = !this.#live)),
+      }, 'Live'));
+  }
+
+  #footer(search) {
+    const { found, searched, busy, text } = search;
+    const tally = text ? `${number(found.length)} found in ${count(searched, 'message')}` : count(found.length, 'message');
+    if (busy) return h('p', { class: 'more' }, quiet(text ? `Searching: ${tally}…` : 'Reading…'), h('button', { onclick: () => search.stop() }, 'Stop'));
+    if (search.isAtEnd && !found.length) {
+      return empty(text ? `Not found in ${count(searched, 'message')}.` : search.problems().length ? 'No message could be read.' : 'There are no messages here.');
+    }
+    const more = () => {
+      this.#live = false;
+      search.step();
+    };
+    const newestFirst = this.#asked.start === 'newest';
+    return h('p', { class: 'more' },
+      quiet(`${tally}, the ${newestFirst ? 'newest' : 'oldest'} first${search.isAtEnd ? '. There are no more.' : ''}`),
+      !search.isAtEnd && h('button', { onclick: more }, text ? 'Search further' : `Show ${newestFirst ? 'older' : 'newer'}`));
+  }
+
+  #message(message, several) {
+    const id = `${message.partition}/${message.offset}`;
+    const open = this.#opened.has(id);
+    const toggle = changing(() => (open ? this.#opened.delete(id) : this.#opened.add(id)));
+    return h('div', { class: 'message' },
+      h('button', { 'aria-expanded': `${open}`, onclick: toggle },
+        several && h('span', { class: 'partition' }, message.partition),
+        h('span', { class: 'offset' }, number(message.offset)),
+        h('time', {}, timestamp(message.timestamp)),
+        h('code', { class: 'key' }, preview(contentOf(message, 'key'))),
+        h('code', { class: 'value' }, preview(contentOf(message, 'value')) ?? quiet('no value'))),
+      open && this.#detail(message));
+  }
+
+  #detail(message) {
+    const value = contentOf(message, 'value');
+    const indented = value?.text && indentJson(value.text);
+    const pair = (name, content) => [h('dt', {}, name), h('dd', {}, content ? h('code', {}, content.text ?? hex(content.bytes)) : quiet('none'))];
+    const { partition, offset, headers = [] } = message;
+    return h('div', { class: 'detail' },
+      h('dl', {}, pair('Key', contentOf(message, 'key')), pair('Time', { text: `${new Date(message.timestamp).toJSON() ?? ''} (${message.timestamp})` })),
+      headers.length > 0 && [h('h3', {}, 'Headers'), h('dl', {}, headers.map(header => pair(header.name, contentOf(header, 'value'))))],
+      h('div', { class: 'title' },
+        h('h3', {}, 'Value'),
+        quiet(value ? `${size(bytesOf(value).length)}, ${indented ? 'JSON' : value.bytes ? 'binary' : 'text'}` : 'none'),
+        h('div', { class: 'tools' },
+          indented && h('button', { onclick: changing(() => (this.#asStored = !this.#asStored)) }, this.#asStored ? 'Indent' : 'As stored'),
+          value && h('button', { onclick: () => download(`${this.#stream}-${partition}-${offset}`, bytesOf(value)) }, 'Download'),
+          h('a', { href: link(['streams', this.#stream, 'messages'], { partition, offset }) }, 'Read on from here'))),
+      value && h('pre', { tabindex: 0 }, value.bytes ? hexDump(value.bytes) : (!this.#asStored && indented) || value.text));
+  }
+}
+
+/** The messages found so far for one setting of the form. With no `text`, every message is a find. */
+class Search {
+  found = [];
+  searched = 0;
+  busy = false;
+  #stopping = false;
+  #reader;
+  #leaderless;
+
+  constructor(stream, partitions, from, text) {
+    this.text = text.toLowerCase();
+    // A read from a partition with no leader would hold up the others for seconds.
+    const { led = [], leaderless = [] } = Object.groupBy(partitions, each => (each.log ? 'led' : 'leaderless'));
+    this.#leaderless = leaderless.map(each => each.partition);
+    this.#reader = new Reader(stream, led.map(each => each.partition), from, text ? SEARCH_PAGE_MESSAGES : MESSAGES_PER_STEP);
+  }
+
+  get isAtEnd() {
+    return this.#reader.isAtEnd;
+  }
+
+  async step() {
+    const [enough, furthest] = [this.found.length + MESSAGES_PER_STEP, this.searched + SEARCHED_PER_STEP];
+    const goesOn = () => this.found.length < enough && this.searched < furthest && !this.#stopping;
+    this.busy = true;
+    this.#stopping = false;
+    while (goesOn() && !this.isAtEnd) {
+      redraw();
+      for await (const message of this.#reader.next()) {
+        this.searched++;
+        if (!this.text || contains(message, this.text)) this.found.push(message);
+        if (!goesOn()) break;
+      }
+    }
+    this.busy = false;
+    redraw();
+  }
+
+  stop() {
+    this.#stopping = true;
+  }
+
+  problems() {
+    const named = numbers => `${numbers.length > 1 ? 'Partitions' : 'Partition'} ${numbers.slice(0, 10).join(', ')}${numbers.length > 10 ? ` and ${numbers.length - 10} more` : ''}`;
+    const failed = Map.groupBy(this.#reader.failures, ([, failure]) => failure.message);
+    return [
+      this.#leaderless.length && `${named(this.#leaderless)} cannot be read: no leader.`,
+      ...[...failed].map(([reason, some]) => `${named(some.map(([partition]) => partition))}: ${reason}`),
+    ].filter(Boolean);
+  }
+}
+
+/** A key or a value, as `text` or as `bytes` in a string of one character each. Undefined if there is none. */
+function contentOf(holder, name) {
+  if (holder[`${name}Base64`] !== undefined) return { bytes: atob(holder[`${name}Base64`]) };
+  return typeof holder[name] === 'string' ? { text: holder[name] } : undefined;
+}
+
+function contains(message, text) {
+  const headers = (message.headers ?? []).flatMap(header => [{ text: header.name }, contentOf(header, 'value')]);
+  return [contentOf(message, 'key'), contentOf(message, 'value'), ...headers]
+    .some(content => (content?.text ?? content?.bytes)?.toLowerCase().includes(text));
+}
+
+const bytesOf = ({ text, bytes }) => (bytes === undefined ? new TextEncoder().encode(text) : Uint8Array.from(bytes, byte => byte.charCodeAt(0)));
+
+const hex = bytes => Array.from(bytes, byte => byte.charCodeAt(0).toString(16).padStart(2, '0')).join(' ');
+
+const preview = content => content && (content.text?.slice(0, PREVIEW_CHARS) ?? hex(content.bytes.slice(0, PREVIEW_CHARS / 3)));
+
+const hexDump = bytes =>
+  bytes.match(/[^]{1,16}/g)
+    .map((row, i) => `${(16 * i).toString(16).padStart(6, '0')}  ${hex(row).padEnd(47)}  ${row.replace(/[^ -~]/g, '.')}`)
+    .join('\n');
+
+/** Null unless the text is a JSON object or array. Only spaces are changed, since parsing would round long numbers. */
+function indentJson(text) {
+  try {
+    if (typeof JSON.parse(text) !== 'object') return null;
+  } catch {
+    return null;
+  }
+  let depth = 0;
+  const newline = () => `\n${'  '.repeat(Math.min(depth, 40))}`;
+  return text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|\{\s*\}|\[\s*\]|[{}[\],:]|\s+/g, token => {
+    if (token === '{' || token === '[') return (depth++, token + newline());
+    if (token === '}' || token === ']') return (depth--, newline() + token);
+    return token === ',' ? `,${newline()}` : token === ':' ? ': ' : token.trim();
+  });
+}
+
+function download(name, bytes) {
+  const href = URL.createObjectURL(new Blob([bytes], { type: 'application/octet-stream' }));
+  Object.assign(document.createElement('a'), { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}

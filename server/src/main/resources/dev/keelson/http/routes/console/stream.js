@@ -1,0 +1,44 @@
+// One stream: its figures, above a tab each for its partitions, its messages and its settings.
+
+import { Resource, streamPath } from './api.js';
+import { h } from './dom.js';
+import { number } from './format.js';
+import { MessageBrowser } from './messages.js';
+import { StreamPartitions, streamBadge } from './partitions.js';
+import { StreamSettings } from './settings.js';
+import { messagesIn, sizeOf } from './streams.js';
+import { figures, link, loaded, pageTitle, tabLinks } from './widgets.js';
+
+const TABS = { partitions: 'Partitions', messages: 'Messages', settings: 'Settings' };
+
+/** Kept from one tab to the next, so that the top of the page does not blink. */
+let latest;
+
+export function streamPage(name, wantedTab, query) {
+  if (latest?.name !== name) latest = { name, stream: new Resource() };
+  const { stream } = latest;
+  const load = () => stream.load(streamPath(name));
+  const current = Object.hasOwn(TABS, wantedTab) ? wantedTab : 'partitions';
+  const tab = {
+    partitions: () => new StreamPartitions(),
+    messages: () => new MessageBrowser(name, query),
+    settings: () => new StreamSettings(name, load),
+  }[current]();
+  return {
+    title: name,
+    async refresh() {
+      await load();
+      if (stream.value) await tab.refresh?.(stream.value);
+    },
+    close: () => tab.close?.(),
+    view: () => [
+      pageTitle('streams', 'Streams', name, stream.value && [
+        streamBadge(stream.value),
+        figures([['Partitions', number(stream.value.partitions.length)], ['Messages', messagesIn(stream.value)], ['Size', sizeOf(stream.value)]]),
+      ]),
+      h('nav', { class: 'tabs', 'aria-label': 'This stream' },
+        tabLinks(Object.entries(TABS).map(([each, label]) => [label, link(['streams', name, each]), each === current]))),
+      loaded(stream, value => tab.view(value)),
+    ],
+  };
+}
