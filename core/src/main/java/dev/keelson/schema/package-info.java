@@ -1,6 +1,7 @@
 /**
  * The encoding of metadata, stored records and control messages, which can grow from one release to
- * the next. This package has no state of its own, and is used on any thread.
+ * the next, and the wire versions and feature levels that say when it may. This package has no
+ * state of its own, and is used on any thread.
  *
  * <p>A <i>record</i> is its fixed fields, then any tagged fields in rising order of tag, then an
  * end mark. The fixed fields of a released record never change. A later release adds a tagged

@@ -23,9 +23,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Raises of the feature level race with rollbacks, joins, power cuts, frozen disks and cut links. A
- * member that has started on the old release must never be overtaken by the level, and a start that
- * is refused must change nothing. {@code -Dupgrade.seeds=N} tries more runs.
+ * Raises of the feature level race with downgrades, joins, power cuts, frozen disks and cut links.
+ * A member that has started on the old release must never be overtaken by the level, and a start
+ * that is refused must change nothing. {@code -Dupgrade.seeds=N} tries more runs.
  */
 class RandomUpgradeTest {
   private static final int STEPS = 60;
@@ -87,7 +87,7 @@ class RandomUpgradeTest {
       case 0, 1 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(2));
       case 2 -> Stories.submitAndCarryOn(node, new Command.SetFeatureLevel(1));
       case 3 -> {
-        // The rollback comes within the few milliseconds that a raise takes.
+        // The downgrade comes within the few milliseconds that a raise takes.
         Stories.submitAndCarryOn(dice.pick(cluster.nodes()), new Command.SetFeatureLevel(2));
         cluster.runFor(dice.scaled(10_000, millis(20)));
         restart(node, OLD, dice.chance(0.5));

@@ -103,7 +103,7 @@ class UpgradeTest {
   }
 
   @Test
-  void aClusterUnderLoadIsUpgradedRolledBackAndRaised() {
+  void aClusterUnderLoadIsUpgradedDowngradedAndRaised() {
     Simulation cluster = setup(OLD, OLD, OLD).start().withStreams("s", 6);
     List<SimProducer> producers = load(cluster, 20);
 
@@ -152,7 +152,7 @@ class UpgradeTest {
   }
 
   @Test
-  void aNodeThatWasRolledBackUnnoticedCallsTheRaiseOff() {
+  void aNodeThatWasDowngradedUnnoticedCallsTheRaiseOff() {
     Simulation cluster = upgraded();
     SimNode node = followerOfController(cluster);
     node.host().isolate();

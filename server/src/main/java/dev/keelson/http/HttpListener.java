@@ -16,6 +16,7 @@ import dev.keelson.http.network.Router;
 import dev.keelson.http.routes.AuditRoutes;
 import dev.keelson.http.routes.CommandSubmitter;
 import dev.keelson.http.routes.FaultRoutes;
+import dev.keelson.http.routes.FeatureRoutes;
 import dev.keelson.http.routes.FileRoutes;
 import dev.keelson.http.routes.NodeRoutes;
 import dev.keelson.http.routes.PublishRoutes;
@@ -116,6 +117,7 @@ public final class HttpListener {
             .routes());
     routes.addAll(new NodeRoutes(new CommandSubmitter(cluster), collector).routes());
     routes.addAll(new AuditRoutes(cluster.audit()).routes());
+    routes.addAll(new FeatureRoutes(cluster).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, collector).routes());
     routes.addAll(new FaultRoutes(node.peers(), cluster, faults).routes());

@@ -8,6 +8,7 @@ import dev.keelson.kafka.admin.DeleteRecordsApi;
 import dev.keelson.kafka.admin.DeleteTopicsApi;
 import dev.keelson.kafka.admin.DescribeClusterApi;
 import dev.keelson.kafka.admin.MetadataApi;
+import dev.keelson.kafka.admin.UpdateFeaturesApi;
 import dev.keelson.kafka.audit.AuditedApi;
 import dev.keelson.kafka.budget.RequestBudget;
 import dev.keelson.kafka.budget.RequestHeap;
@@ -156,6 +157,9 @@ public final class KafkaListener implements ApiRegistry {
     register(new DescribeLogDirsApi(cluster, folder, slowResponses));
     register(new DescribeProducersApi(loop, routing));
     register(new ElectLeadersApi(loop, cluster, routing));
+    var features = new UpdateFeaturesApi(loop, cluster);
+    register(features);
+    dispatcher.describeFeaturesWith(features::describe);
     loop.every(EVICTION_INTERVAL_NANOS, this::evictConnections);
   }
 

@@ -2,10 +2,12 @@ package dev.keelson.status;
 
 import static java.util.function.Predicate.not;
 
+import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.schema.Release;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +32,7 @@ public record ClusterStatus(
     int askedNode,
     boolean faults,
     @Nullable Integer controller,
+    FeatureStatus features,
     PartitionCounts partitions,
     Traffic traffic,
     List<NodeView> nodes,
@@ -78,6 +81,7 @@ public record ClusterStatus(
       int id,
       String rack,
       String http,
+      Release release,
       Node.State state,
       boolean up,
       int replicas,
@@ -93,6 +97,7 @@ public record ClusterStatus(
 
   static ClusterStatus of(
       AskedNode askedNode,
+      FeatureStatus features,
       List<NodeSummary> members,
       List<Placement> placements,
       RackAudit racks,
@@ -166,6 +171,7 @@ public record ClusterStatus(
         askedNode.node(),
         askedNode.faults(),
         controller,
+        features,
         counts,
         Traffic.of(
             sum(heard, status -> status.traffic().messagesPerSecond()),
@@ -216,6 +222,7 @@ public record ClusterStatus(
         member.id(),
         member.rack(),
         member.http(),
+        member.release(),
         member.state(),
         status != null || member.up(),
         member.replicas(),

@@ -1,6 +1,7 @@
 package dev.keelson.status;
 
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.schema.Release;
 
 /**
  * A node, as the metadata and gossip show it.
@@ -9,4 +10,11 @@ import dev.keelson.cluster.metadata.Node;
  *     moving away
  */
 public record NodeSummary(
-    int id, String rack, Node.State state, boolean up, int replicas, String kafka, String http) {}
+    int id,
+    String rack,
+    Node.State state,
+    boolean up,
+    int replicas,
+    String kafka,
+    String http,
+    Release release) {}

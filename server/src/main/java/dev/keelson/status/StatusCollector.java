@@ -1,6 +1,7 @@
 package dev.keelson.status;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -86,7 +87,8 @@ public final class StatusCollector {
               cluster.isUp(node.id()),
               cluster.metadata().partitionsOn(node.id()),
               node.kafka().toString(),
-              node.http().toString()));
+              node.http().toString(),
+              node.release()));
     }
     return members;
   }
@@ -101,11 +103,13 @@ public final class StatusCollector {
           List<NodeSummary> members = members();
           copyMetadata();
           List<Placement> all = placements;
+          FeatureStatus features = FeatureStatus.of(cluster.metadata());
           var racks = new Racks(cluster.metadata().nodes());
           done.accept(
               () ->
                   ClusterStatus.of(
                       askedNode,
+                      features,
                       members,
                       all.stream()
                           .filter(p -> p.partitionId() != Cluster.CONTROLLER_PARTITION)

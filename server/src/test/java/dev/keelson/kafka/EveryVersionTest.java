@@ -32,7 +32,8 @@ class EveryVersionTest {
           ApiKeys.DESCRIBE_LOG_DIRS,
           ApiKeys.ELECT_LEADERS,
           ApiKeys.LIST_CONFIG_RESOURCES,
-          ApiKeys.LIST_PARTITION_REASSIGNMENTS);
+          ApiKeys.LIST_PARTITION_REASSIGNMENTS,
+          ApiKeys.UPDATE_FEATURES);
 
   private final TestKafkaListener node = new TestKafkaListener();
   private final MemoryPartitions.Led scans = node.lead("scans");

@@ -33,6 +33,7 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.UpdateFeaturesRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -71,6 +72,7 @@ final class SampleRequests {
       case LIST_CONFIG_RESOURCES -> List.of(new ListConfigResourcesRequestData());
       case ALTER_PARTITION_REASSIGNMENTS -> List.of(KafkaRequests.reassign(name, List.of(3, 2, 1)));
       case LIST_PARTITION_REASSIGNMENTS -> List.of(new ListPartitionReassignmentsRequestData());
+      case UPDATE_FEATURES -> List.of(keepFeatureLevel());
       default -> throw new IllegalArgumentException("write a sample of " + api);
     };
   }
@@ -151,6 +153,13 @@ final class SampleRequests {
             new AlterConfigsRequestData.AlterableConfig().setName("retention.ms").setValue("1000"));
     var request = new AlterConfigsRequestData();
     request.resources().add(resource);
+    return request;
+  }
+
+  private static UpdateFeaturesRequestData keepFeatureLevel() {
+    var update = new UpdateFeaturesRequestData.FeatureUpdateKey().setFeature("keelson.version");
+    var request = new UpdateFeaturesRequestData();
+    request.featureUpdates().add(update.setMaxVersionLevel((short) 1));
     return request;
   }
 }

@@ -2,10 +2,12 @@ package dev.keelson.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.schema.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
@@ -43,7 +45,10 @@ class CertificateStatusTest {
     ClusterStatus status =
         ClusterStatus.of(
             new ClusterStatus.AskedNode(1, null, false),
-            List.of(new NodeSummary(1, "", Node.State.ACTIVE, true, 1, "", "")),
+            new FeatureStatus(1, 1, null, List.of(), List.of()),
+            List.of(
+                new NodeSummary(
+                    1, "", Node.State.ACTIVE, true, 1, "", "", Release.ofThisBuild("test"))),
             List.of(),
             RackAudit.of(new Racks(List.of()), List.of()),
             List.of(NodeReport.decode(new NodeReport(node, latencies, "").encode())));

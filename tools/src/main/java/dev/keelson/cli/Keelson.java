@@ -28,6 +28,7 @@ import picocli.CommandLine.Command;
       TailCommand.class,
       GroupCommand.class,
       NodeCommand.class,
+      FeatureCommand.class,
       RecoverCommand.class,
       FaultCommand.class,
       SecureCommand.class,

@@ -29,7 +29,8 @@ final class NodeCommand {
     JsonNode answer = api.client().get("/v1/status");
     var table =
         new TextTable(
-            "NODE", "STATE", "DISK", "SYNC", "FREE", "LEADS", "FOLLOWS", "BACKLOG", "RACK", "HTTP");
+            "NODE", "STATE", "DISK", "SYNC", "FREE", "LEADS", "FOLLOWS", "BACKLOG", "VERSION",
+            "LEVELS", "RACK", "HTTP");
     ClusterStatus status = ApiClient.as(ClusterStatus.class, answer);
     for (NodeView node : status.nodes()) {
       NodeStatus.Disk disk = node.disk();
@@ -42,6 +43,8 @@ final class NodeCommand {
           disk == null ? "?" : node.leads(),
           disk == null ? "?" : node.follows(),
           node.backlogEntries(),
+          node.release().version(),
+          node.release().featureLevels(),
           node.rack().isEmpty() ? "-" : node.rack(),
           node.http());
     }

@@ -11,7 +11,9 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -32,13 +34,29 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     JsonNode answer = api.client().get("/v1/status");
     ClusterStatus status = ApiClient.as(ClusterStatus.class, answer);
-    api.print(answer, describe(status) + firstExpiry(status) + adviceOn(status));
+    api.print(answer, describe(status) + versions(status) + firstExpiry(status) + adviceOn(status));
     return switch (status.health()) {
       case HEALTHY -> 0;
       case UNKNOWN -> 1;
       case DEGRADED -> 3;
       case UNAVAILABLE -> 4;
     };
+  }
+
+  private static String versions(ClusterStatus status) {
+    if (status.health() == ClusterStatus.Health.UNKNOWN) {
+      return "";
+    }
+    var nodesByVersion = new TreeMap<String, Integer>();
+    status.nodes().forEach(node -> nodesByVersion.merge(node.release().version(), 1, Integer::sum));
+    String versions =
+        nodesByVersion.entrySet().stream()
+            .map(each -> each.getKey() + " on " + Words.count(each.getValue(), "node"))
+            .collect(Collectors.joining(", "));
+    return "\n  version    "
+        + versions
+        + "\n  features   "
+        + FeatureCommand.summary(status.features());
   }
 
   private static String firstExpiry(ClusterStatus status) {

@@ -1,7 +1,9 @@
 package dev.keelson.http;
 
+import dev.keelson.cluster.FeatureStatus;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.schema.Release;
 import dev.keelson.status.ClusterStatus;
 import dev.keelson.status.ClusterStatus.NodeView;
 import dev.keelson.status.Event;
@@ -24,6 +26,7 @@ final class FakeClusterStatus {
         1,
         true,
         1,
+        new FeatureStatus(2, 2, null, List.of(), List.of()),
         new ClusterStatus.PartitionCounts(16 * size, 0, 32, 0, 0, 0, 0),
         new Traffic(2_900L * size, 2_900_000L * size, 0, 3.1, 6.2),
         IntStream.rangeClosed(1, size).mapToObj(id -> node(id, racks, random)).toList(),
@@ -43,6 +46,7 @@ final class FakeClusterStatus {
         id,
         racks == 0 ? "" : "rack-" + (id % racks + 1),
         "n" + id + ":8080",
+        Release.ofThisBuild("0.2.0"),
         Node.State.ACTIVE,
         up,
         48,

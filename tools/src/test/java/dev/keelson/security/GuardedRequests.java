@@ -41,6 +41,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.UpdateFeaturesRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -195,6 +196,7 @@ final class GuardedRequests {
 
   private static ApiMessage aboutAccess(String name, ApiKeys api) {
     return switch (api) {
+      case UPDATE_FEATURES -> new UpdateFeaturesRequestData();
       case CREATE_ACLS -> createAcls(name);
       case DESCRIBE_ACLS -> new DescribeAclsRequestData();
       case DELETE_ACLS -> {

@@ -14,12 +14,12 @@ import java.util.function.IntPredicate;
 /**
  * The controller's rules for the feature level, applied to one delta.
  *
- * <p>A registration says what a node ran when it last started, and the node may have been rolled
- * back since. So a raise takes two steps. The controller first commits a target. Each node then
- * marks its data folder with that level, after which an earlier release refuses the folder, and
- * reports that it has. Only when every node has done so does the level rise. A node that registers
- * with an earlier release before then calls the raise off. So a rollback either wins or fails at
- * its start, and no node that has started is locked out later.
+ * <p>A registration says what a node ran when it last started, and the node may have been
+ * downgraded since. So a raise takes two steps. The controller first commits a target. Each node
+ * then marks its data folder with that level, after which an earlier release refuses the folder,
+ * and reports that it has. Only when every node has done so does the level rise. A node that
+ * registers with an earlier release before then calls the raise off. So a downgrade either wins or
+ * fails at its start, and no node that has started is locked out later.
  */
 final class FeatureLevelRules {
   private final MetadataDelta delta;
@@ -52,7 +52,7 @@ final class FeatureLevelRules {
       return Verdict.LEVEL_UNSUPPORTED;
     } else if (awaitsFounders() || !nodes.stream().allMatch(node -> isUp.test(node.id()))) {
       // Safety does not need this. It spares the operator a raise that waits, during which the
-      // other nodes could not be rolled back.
+      // other nodes could not be downgraded.
       return Verdict.NODES_DOWN;
     }
     delta.add(new FeatureLevel(level.current(), wanted, delta.version()));

@@ -2,6 +2,7 @@ package dev.keelson.kafka.network;
 
 import java.util.Collection;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.protocol.Errors;
 /** Tells a client which APIs and versions it may use. */
 final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
   private final Supplier<Collection<Signature<?>>> served;
+  private Consumer<ApiVersionsResponseData> featureDescriber = _ -> {};
 
   private final BiPredicate<String, Integer> isThisNode;
 
@@ -19,6 +21,10 @@ final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
       Supplier<Collection<Signature<?>>> served, BiPredicate<String, Integer> isThisNode) {
     this.served = served;
     this.isThisNode = isThisNode;
+  }
+
+  void describeFeaturesWith(Consumer<ApiVersionsResponseData> describer) {
+    featureDescriber = describer;
   }
 
   @Override
@@ -38,6 +44,7 @@ final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
       response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code());
     } else {
       served.get().forEach(api -> response.apiKeys().add(advertise(api)));
+      featureDescriber.accept(response);
     }
     call.reply(response);
   }

@@ -6,6 +6,8 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -78,6 +80,11 @@ public final class Dispatcher {
 
   public void authorizeWith(KafkaAuthorizer authorizer) {
     this.authorizer = authorizer;
+  }
+
+  /** {@code describer} adds the cluster's features to each answer to ApiVersions. */
+  public void describeFeaturesWith(Consumer<ApiVersionsResponseData> describer) {
+    versions.describeFeaturesWith(describer);
   }
 
   public long failures() {

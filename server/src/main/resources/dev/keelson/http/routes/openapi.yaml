@@ -438,6 +438,35 @@ paths:
               schema: {$ref: "#/components/schemas/NodeStatus"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/features:
+    get:
+      operationId: getFeatures
+      summary: The cluster's feature level, as this node knows it
+      x-needs: DESCRIBE on the cluster
+      responses:
+        "200": &features
+          description: The level, and the features that depend on it.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Features"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setFeatureLevel
+      summary: Raise the feature level
+      description: >
+        Every node must be up and support the level. A raise cannot be undone. The answer is 202 while nodes are still
+        marking their data folders: ask with GET until `risingTo` is null. Until then, the present level calls the raise off.
+      x-needs: ALTER on the cluster
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [level], properties: {level: {type: integer}}}
+      responses:
+        "200": *features
+        "202": *features
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/nodes:
     get:
       operationId: listNodes
@@ -870,6 +899,29 @@ components:
         replicas: {type: integer}
         kafka: {type: string}
         http: {type: string}
+        release: &release
+          type: object
+          description: What the node ran when it last registered.
+          properties:
+            version: {type: string}
+            wireVersions: &range {type: object, properties: {min: {type: integer}, max: {type: integer}}}
+            featureLevels: *range
+    Features:
+      type: object
+      properties:
+        level: {type: integer}
+        availableLevel: {type: integer, description: The highest level that every node supports.}
+        risingTo: {type: [integer, "null"], description: The level of a raise that is under way.}
+        waitingFor: {type: array, items: {type: integer}, description: The nodes that the raise is waiting for.}
+        features:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              description: {type: string}
+              level: {type: integer}
+              "on": {type: boolean}
     Disk:
       type: object
       properties:
@@ -935,6 +987,7 @@ components:
         askedNode: {type: integer}
         faults: {type: boolean, description: Whether the asked node was started with `--faults`.}
         controller: {type: [integer, "null"]}
+        features: {$ref: "#/components/schemas/Features"}
         partitions:
           type: object
           properties:
@@ -954,6 +1007,7 @@ components:
               id: {type: integer}
               rack: {type: string}
               http: {type: string}
+              release: *release
               state: *state
               up: {type: boolean}
               replicas: {type: integer}

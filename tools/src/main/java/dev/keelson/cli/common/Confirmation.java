@@ -3,7 +3,7 @@ package dev.keelson.cli.common;
 import dev.keelson.command.CommandFailure;
 import picocli.CommandLine.Option;
 
-/** Asks before something is deleted. Where nobody can be asked, it takes {@code --yes}. */
+/** Asks before a step that cannot be undone. Where nobody can be asked, it takes {@code --yes}. */
 public final class Confirmation {
   @Option(
       names = {"-y", "--yes"},
@@ -20,18 +20,32 @@ public final class Confirmation {
    *
    * @param what what would be deleted, as in "the stream scans"
    */
-  @SuppressWarnings("SystemConsoleNull") // Since Java 25 it is null again without a terminal.
   public void require(String what) {
+    ask("delete " + what, "nothing was deleted.");
+  }
+
+  /**
+   * Returns only if a step that deletes nothing may go ahead.
+   *
+   * @param effect what it would do, as in "rule out every earlier release"
+   */
+  public void requireFor(String effect) {
+    ask(effect, "nothing was changed.");
+  }
+
+  @SuppressWarnings("SystemConsoleNull") // Since Java 25 it is null again without a terminal.
+  private void ask(String effect, String ifDeclined) {
     if (given) {
       return;
     }
     var terminal = System.console();
     if (terminal == null) {
-      throw new CommandFailure("this would delete " + what + ". To go ahead, add --yes.");
+      throw new CommandFailure("this would " + effect + ". To go ahead, add --yes.");
     }
-    String answer = terminal.readLine("Delete %s? This cannot be undone. [y/N] ", what);
+    String question = Character.toUpperCase(effect.charAt(0)) + effect.substring(1);
+    String answer = terminal.readLine("%s? This cannot be undone. [y/N] ", question);
     if (answer == null || !answer.strip().matches("(?i)y|yes")) {
-      throw new CommandFailure("nothing was deleted.");
+      throw new CommandFailure(ifDeclined);
     }
   }
 }

@@ -1,0 +1,60 @@
+package dev.keelson.http.routes;
+
+import static org.apache.kafka.common.acl.AclOperation.ALTER;
+import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.Command;
+import dev.keelson.cluster.FeatureStatus;
+import dev.keelson.http.network.Exchange;
+import dev.keelson.http.network.Json;
+import dev.keelson.http.network.Problem;
+import dev.keelson.http.network.Response;
+import dev.keelson.http.network.Route;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Shows and raises the cluster's feature level. */
+public record FeatureRoutes(Cluster cluster) {
+  /** The body of a PUT. */
+  record LevelRequest(@Nullable Integer level) {
+    Command command() {
+      if (level == null) {
+        throw Problem.badRequest("Give the level, as in {\"level\":2}.");
+      }
+      return new Command.SetFeatureLevel(level);
+    }
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("GET /v1/features", Route.onCluster(DESCRIBE), this::show),
+        Route.of(
+            "PUT /v1/features",
+            Route.onCluster(ALTER),
+            exchange ->
+                exchange.offLoop(
+                    () -> Json.read(exchange.body().bytes(), LevelRequest.class).command(),
+                    command -> set(exchange, command))));
+  }
+
+  private void set(Exchange exchange, Command command) {
+    new CommandSubmitter(cluster)
+        .submit(
+            exchange,
+            command,
+            verdict -> {
+              CommandSubmitter.expectDone(verdict, Problem.badRequest(verdict.explanation()));
+              FeatureStatus status = FeatureStatus.of(cluster.metadata());
+              var code =
+                  status.risingTo() == null ? HttpResponseStatus.OK : HttpResponseStatus.ACCEPTED;
+              exchange.replyFromWorker(() -> Response.json(code, status));
+            });
+  }
+
+  private void show(Exchange exchange) {
+    FeatureStatus status = FeatureStatus.of(cluster.metadata());
+    exchange.replyFromWorker(() -> Response.json(status));
+  }
+}
