@@ -29,6 +29,7 @@ public final class LocalNode {
   private final Ports ports;
   private final Path data;
   private final Path log;
+  private final List<String> arguments;
   private final ProcessBuilder command;
   private final Reaper reaper;
   private volatile @Nullable Process process;
@@ -51,6 +52,7 @@ public final class LocalNode {
     words.addAll(List.of("--listen", kafka().toString(), "--peer-listen", peer().toString()));
     words.addAll(List.of("--http-listen", http().toString()));
     words.addAll(flags);
+    arguments = List.copyOf(words.subList(1, words.size()));
     command = new ProcessBuilder(words).redirectErrorStream(true);
     command.redirectOutput(Redirect.appendTo(log.toFile())).environment().putAll(environment);
   }
@@ -97,6 +99,23 @@ public final class LocalNode {
   /** Completes with the exit status of the present process. */
   public CompletableFuture<Integer> onExit() {
     return started().onExit().thenApply(Process::exitValue);
+  }
+
+  /**
+   * Has the node's later starts run another installation's {@code bin/keelson}, with these options
+   * added to the cluster's.
+   */
+  public void install(Path launcher, String... flags) {
+    var words = new ArrayList<>(List.of(launcher.toString()));
+    words.addAll(arguments);
+    words.addAll(List.of(flags));
+    command.command(words);
+    // That variable would make any launcher run this process's jars.
+    String ownJars = System.getenv("KEELSON_LIB");
+    command
+        .environment()
+        .compute(
+            "KEELSON_LIB", (_, _) -> launcher.equals(LocalCluster.launcher()) ? ownJars : null);
   }
 
   /** Starts the node and waits until it listens. It may not yet have reached the others. */

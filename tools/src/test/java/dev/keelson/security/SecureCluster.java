@@ -40,12 +40,16 @@ public final class SecureCluster implements AutoCloseable {
   }
 
   public SecureCluster(Path folder, int size, Watcher watcher) throws IOException {
+    this(folder, LocalCluster.ofNodes(size), watcher);
+  }
+
+  public SecureCluster(Path folder, LocalCluster.Builder plan, Watcher watcher) throws IOException {
     Ran.keelson("secure", "--out", folder.toString(), "127.0.0.1").output();
     keyring = new Keyring(folder);
     admin = access("admin", Files.readString(keyring.passwordFile()).strip());
     http = HttpClient.newBuilder().sslContext(admin.sslContext()).build();
     String secrets = folder.resolve("nodes/127.0.0.1").toString();
-    nodes = LocalCluster.ofNodes(size).flags("--security", secrets, "--faults").build();
+    nodes = plan.flags("--security", secrets, "--faults").build();
     try {
       for (LocalNode node : nodes.nodes()) {
         node.start();

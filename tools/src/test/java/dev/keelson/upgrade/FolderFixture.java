@@ -1,0 +1,249 @@
+package dev.keelson.upgrade;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.cli.Ran;
+import dev.keelson.local.LocalCluster;
+import dev.keelson.local.LocalNode;
+import dev.keelson.node.Version;
+import dev.keelson.security.SecureCluster;
+import dev.keelson.security.setup.Keyring;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/**
+ * The data folder of a one-node cluster, packed together with a list of facts about what it holds.
+ * Every later release must find those facts in it. A release may add kinds of fact, but must word
+ * the old ones as before. {@code bin/make-fixture} runs this.
+ */
+public final class FolderFixture {
+  static final Path KEPT = Path.of("tools/src/test/fixtures");
+  static final String FACTS = "facts.txt";
+  static final String USER = "depot";
+  static final String PASSWORD_FILE = "password.txt";
+
+  private static final String DEVICE_PUBLISH = "POST /v1/streams/devices/messages";
+
+  private static final String SECRETS = "secrets";
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private FolderFixture() {}
+
+  public static void main(String[] args) throws Exception {
+    Path archive = KEPT.resolve(Version.current() + ".tar.gz");
+    if (Files.exists(archive)) {
+      throw new IOException(archive + " exists, and a release's fixture never changes");
+    }
+    Files.createDirectories(KEPT);
+    Path work = Files.createTempDirectory("keelson-fixture-");
+    try {
+      make(work, archive);
+    } finally {
+      Ran.program("", "rm", "-rf", work.toString()).output();
+    }
+    System.out.println(archive);
+  }
+
+  /** Starts the one node, on the folder {@code n1} that has been unpacked in {@code work}. */
+  static SecureCluster startOnCopy(Path work) throws IOException {
+    return start(work, node -> adoptCopy(node, new Keyring(work.resolve(SECRETS))));
+  }
+
+  private static SecureCluster start(Path work, SecureCluster.Watcher watcher) throws IOException {
+    return new SecureCluster(work.resolve(SECRETS), LocalCluster.ofNodes(1).in(work), watcher);
+  }
+
+  /** A copied folder's replicas do not vote until an operator has confirmed a recovery. */
+  private static void adoptCopy(LocalNode node, Keyring keyring) {
+    String options = " --config " + keyring.commandSettings() + " --server " + node.http();
+    while (!Ran.keelson(("status" + options).split(" ")).out().startsWith("healthy")) {
+      assertThat(node.isRunning()).as(node.log()).isTrue();
+      String advice = Ran.keelson(("recover" + options).split(" ")).err().strip();
+      if (advice.contains("--confirm ")) {
+        String confirm = advice.substring(advice.indexOf("--confirm "));
+        Ran.keelson(("recover " + confirm + options).split(" "));
+      }
+    }
+  }
+
+  static void make(Path work, Path archive) throws Exception {
+    try (SecureCluster cluster = start(work, _ -> {})) {
+      LocalNode node = cluster.nodes().node(1);
+      cluster.keelson("stream create scans --partitions 2 --retention-size 1G");
+      cluster.keelson("stream create devices --max-message-size 16K");
+      cluster.keelson("stream create gone");
+      Files.writeString(
+          work.resolve(PASSWORD_FILE),
+          cluster.addUser(USER, "--read scans --group night-*").password());
+      fill(cluster, "lz4", 0, 1_000);
+      commit(cluster, "night-shift", 100);
+      publishAsDevice(cluster, 0);
+      try (var admin = Admin.create(cluster.kafkaSettings(cluster.admin()))) {
+        var trim = Map.of(new TopicPartition("scans", 1), RecordsToDelete.beforeOffset(50));
+        admin.deleteRecords(trim).all().get();
+        admin.deleteTopics(List.of("gone")).all().get();
+      }
+
+      // All that goes to segments and the checkpoint. What follows stays in the write-ahead log.
+      node.restart();
+      node.awaitReady();
+      cluster.keelson("stream create late");
+      fill(cluster, "none", 1_000, 1_040);
+      commit(cluster, "day-shift", 510);
+      publishAsDevice(cluster, 1);
+      Files.write(work.resolve(FACTS), factsOf(cluster));
+      node.kill();
+      try (Stream<Path> files = Files.list(node.dataDirectory())) {
+        assertThat(files).anyMatch(file -> file.toString().endsWith(".segment"));
+      }
+    }
+    var tar = new ArrayList<>(List.of("tar", "--owner=0", "--group=0", "--sparse", "-czf"));
+    tar.addAll(List.of(archive.toString(), "-C", work.toString(), "n1", FACTS, PASSWORD_FILE));
+    Ran.program(new byte[0], tar).output();
+  }
+
+  /** Returns the node's answer. */
+  static String publishAsDevice(SecureCluster cluster, int sequence) throws Exception {
+    String[] headers = {"Producer-Id", "scanner-7", "Sequence", String.valueOf(sequence)};
+    var response = cluster.http(cluster.admin(), DEVICE_PUBLISH, headers);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return response.body();
+  }
+
+  private static void fill(SecureCluster cluster, String compression, int from, int to)
+      throws Exception {
+    Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
+    settings.putAll(Map.of("compression.type", compression, "batch.size", 2_000));
+    var sent = new ArrayList<Future<RecordMetadata>>();
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      for (int n = from; n < to; n++) {
+        var message = new ProducerRecord<>("scans", n % 2, "parcel " + n % 97, "scan " + n);
+        message.headers().add("depot", ("gate " + n % 5).getBytes(UTF_8));
+        sent.add(producer.send(message));
+      }
+    }
+    for (Future<RecordMetadata> each : sent) {
+      each.get();
+    }
+  }
+
+  /** As a member, so that the group's own records are stored too. */
+  private static void commit(SecureCluster cluster, String group, long offset) {
+    Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
+    settings.putAll(Map.of("group.id", group, "enable.auto.commit", false));
+    try (var consumer = consumer(settings)) {
+      consumer.subscribe(List.of("scans"));
+      while (consumer.assignment().isEmpty()) {
+        consumer.poll(POLL);
+      }
+      consumer.commitSync(
+          Map.of(new TopicPartition("scans", 0), new OffsetAndMetadata(offset, "by " + group)));
+    }
+  }
+
+  /** What a client can see of the cluster's contents, one fact to a line. */
+  static SortedSet<String> factsOf(SecureCluster cluster) throws Exception {
+    var facts = new TreeSet<String>();
+    Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
+    try (var admin = Admin.create(settings);
+        var reader = consumer(settings)) {
+      facts.add("cluster " + admin.describeCluster().clusterId().get());
+      var streams = new TreeSet<>(admin.listTopics().names().get());
+      facts.add("streams " + streams);
+      for (var stream : admin.describeTopics(streams).allTopicNames().get().values()) {
+        facts.add("stream %s has the id %s".formatted(stream.name(), stream.topicId()));
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, stream.name());
+        Config config =
+            requireNonNull(admin.describeConfigs(List.of(resource)).all().get().get(resource));
+        for (String name :
+            List.of("cleanup.policy", "retention.ms", "retention.bytes", "max.message.bytes")) {
+          ConfigEntry entry = config.get(name);
+          facts.add("stream %s has %s=%s".formatted(stream.name(), name, entry.value()));
+        }
+        for (int partition = 0; partition < stream.partitions().size(); partition++) {
+          facts.add(describe(reader, new TopicPartition(stream.name(), partition)));
+        }
+      }
+      for (GroupListing group : admin.listGroups().all().get()) {
+        admin
+            .listConsumerGroupOffsets(group.groupId())
+            .partitionsToOffsetAndMetadata()
+            .get()
+            .forEach(
+                (partition, at) ->
+                    facts.add(
+                        "group %s is at %d in %s, noted '%s'"
+                            .formatted(group.groupId(), at.offset(), partition, at.metadata())));
+      }
+      for (var rule : admin.describeAcls(AclBindingFilter.ANY).values().get()) {
+        var entry = rule.entry();
+        var pattern = rule.pattern();
+        facts.add(
+            "rule %s %s %s %s %s %s"
+                .formatted(
+                    entry.principal(),
+                    entry.permissionType(),
+                    entry.operation(),
+                    pattern.resourceType(),
+                    pattern.patternType(),
+                    pattern.name()));
+      }
+    }
+    return facts;
+  }
+
+  private static String describe(KafkaConsumer<String, String> reader, TopicPartition partition) {
+    reader.assign(List.of(partition));
+    reader.seekToBeginning(List.of(partition));
+    long start = reader.position(partition);
+    long end = requireNonNull(reader.endOffsets(List.of(partition)).get(partition));
+    var checksum = new CRC32C();
+    while (reader.position(partition) < end) {
+      for (ConsumerRecord<String, String> each : reader.poll(POLL)) {
+        String text =
+            "%d %d %s %s".formatted(each.offset(), each.timestamp(), each.key(), each.value());
+        checksum.update(text.getBytes(UTF_8));
+        for (Header header : each.headers()) {
+          checksum.update(header.key().getBytes(UTF_8));
+          checksum.update(header.value());
+        }
+      }
+    }
+    return "partition %s holds %d to %d, with the checksum %x"
+        .formatted(partition, start, end, checksum.getValue());
+  }
+
+  private static KafkaConsumer<String, String> consumer(Map<String, Object> settings) {
+    return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+  }
+}
