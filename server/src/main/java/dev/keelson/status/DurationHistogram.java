@@ -5,7 +5,7 @@ import dev.keelson.schema.Encoder;
 import java.util.Arrays;
 
 /**
- * A histogram of durations. The buckets are fixed, so that Prometheus and a {@link ClusterQuery}
+ * A histogram of durations. The buckets are fixed, so that Prometheus and a {@code ClusterQuery}
  * can both add up the histograms of many nodes. They are finest below the 20 ms that Keelson
  * promises.
  */

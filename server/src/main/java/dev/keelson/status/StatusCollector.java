@@ -2,6 +2,7 @@ package dev.keelson.status;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.FeatureStatus;
+import dev.keelson.cluster.gossip.ClusterQuery;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
@@ -9,6 +10,7 @@ import dev.keelson.cluster.placement.Racks;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.transport.Service;
 import dev.keelson.status.TroubledPartitions.Suspects;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -60,7 +62,8 @@ public final class StatusCollector {
     this.monitor = monitor;
     this.faults = faults;
     this.query =
-        new ClusterQuery(loop, peers, cluster::neighbours, this::decode, monitor::whenFresh);
+        new ClusterQuery(
+            loop, peers, Service.STATUS, cluster::neighbours, this::decode, monitor::whenFresh);
   }
 
   public List<Topic> topics() {

@@ -1,6 +1,6 @@
 /**
  * What an operator sees. {@link NodeMonitor} owns this node's statistics and timeline; {@link
- * StatusCollector} gathers those of every node through a {@link ClusterQuery}; {@link Diagnosis}
+ * StatusCollector} gathers those of every node through a {@code ClusterQuery}; {@link Diagnosis}
  * turns them into a health and a reason. The public records are the JSON bodies of the HTTP API.
  *
  * <p>Everything runs on the node's loop, which only counts and copies. Whatever is handed out as a

@@ -3,7 +3,8 @@
  * the health of nodes ({@code NodeHealth}) to every node, without the controller.
  *
  * <p>It owns the set of neighbours ({@code GossipPeers}) and the tables of leaders and health, none
- * of which is stored on disk. {@code Gossip} is the entry point. Runs on the node's event loop.
+ * of which is stored on disk. {@code Gossip} is the entry point. {@code ClusterQuery} puts a
+ * question to every node over the same links. Runs on the node's event loop.
  */
 @NullMarked
 package dev.keelson.cluster.gossip;

@@ -1,4 +1,4 @@
-package dev.keelson.status;
+package dev.keelson.cluster.gossip;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * nothing. So each node handles a few messages however large the cluster is, and copies the answers
  * that pass through it without decoding them.
  */
-final class ClusterQuery {
+public final class ClusterQuery {
 
   private static final long TIMEOUT_NANOS = Nanos.seconds(3);
 
@@ -44,7 +44,7 @@ final class ClusterQuery {
   /**
    * Decodes a question without changing any state, and returns a supplier of this node's answer.
    */
-  interface Responder {
+  public interface Responder {
     Supplier<ByteBuffer> decode(ByteBuffer question);
   }
 
@@ -64,6 +64,7 @@ final class ClusterQuery {
 
   private final Loop loop;
   private final Peers peers;
+  private final Service service;
   private final Supplier<List<Integer>> neighbours;
   private final Responder responder;
   private final Executor whenReady;
@@ -74,18 +75,20 @@ final class ClusterQuery {
    * {@code whenReady} decides when this node builds each of its own answers: at once, or in a later
    * cycle.
    */
-  ClusterQuery(
+  public ClusterQuery(
       Loop loop,
       Peers peers,
+      Service service,
       Supplier<List<Integer>> neighbours,
       Responder responder,
       Executor whenReady) {
     this.whenReady = whenReady;
     this.loop = loop;
     this.peers = peers;
+    this.service = service;
     this.neighbours = neighbours;
     this.responder = responder;
-    peers.rpc().respond(Service.STATUS, this::decode, this::onRequest);
+    peers.rpc().respond(service, this::decode, this::onRequest);
   }
 
   /**
@@ -93,7 +96,7 @@ final class ClusterQuery {
    * buffer for {@link #split}. A question that has to wait is dropped once it is {@code abandoned},
    * so the number of connected clients bounds the number of waiting questions.
    */
-  void ask(ByteBuffer question, BooleanSupplier abandoned, Consumer<ByteBuffer> done) {
+  public void ask(ByteBuffer question, BooleanSupplier abandoned, Consumer<ByteBuffer> done) {
     ask(question, loop.nanos(), abandoned, done);
   }
 
@@ -125,7 +128,7 @@ final class ClusterQuery {
     }
   }
 
-  static List<ByteBuffer> split(ByteBuffer answers) {
+  public static List<ByteBuffer> split(ByteBuffer answers) {
     var each = new ArrayList<ByteBuffer>();
     for (int at = answers.position(); at < answers.limit(); at += 4 + answers.getInt(at)) {
       each.add(answers.slice(at + 4, answers.getInt(at)));
@@ -172,10 +175,7 @@ final class ClusterQuery {
     }
   }
 
-  /**
-   * Checks only the lengths. The contents are decoded by the node that began the query, off its
-   * loop.
-   */
+  /** Checks only the lengths. The contents are decoded by the node that began the query. */
   private static ByteBuffer checkFraming(ByteBuffer answers) {
     split(answers);
     return answers;
@@ -209,7 +209,7 @@ final class ClusterQuery {
           .rpc()
           .call(
               node,
-              Service.STATUS,
+              service,
               request.duplicate(),
               timeoutNanos,
               ClusterQuery::checkFraming,
