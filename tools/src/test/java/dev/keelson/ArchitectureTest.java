@@ -54,7 +54,8 @@ class ArchitectureTest {
       """
       core
       group group.state
-      cluster.member cluster.recovery cluster.controller cluster.audit cluster.gossip cluster.placement
+      cluster.member cluster.recovery cluster.controller cluster.audit cluster.balance
+        cluster.gossip cluster.placement
         cluster cluster.metadata
       record
       partition.host partition.fetch partition.leadership partition.produce

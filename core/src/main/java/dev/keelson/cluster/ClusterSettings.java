@@ -12,6 +12,8 @@ import dev.keelson.schema.Release;
  * @param http where HTTP clients reach this node
  * @param peer where other nodes reach this node
  * @param maxReplicas how many replicas the controller may give this node
+ * @param capacity how many publishes of 1 KiB a second this node can lead, or 0 to keep it out of
+ *     the balancing of load
  * @param rebuildAfterNanos how long a node may be down before its replicas are rebuilt elsewhere.
  *     The value that counts is that of the node which leads the controller.
  */
@@ -21,6 +23,7 @@ public record ClusterSettings(
     Address http,
     Address peer,
     int maxReplicas,
+    int capacity,
     long rebuildAfterNanos,
     Release release) {
 

@@ -10,6 +10,7 @@
  *       applied.
  *   <li>{@code placement}: which nodes a partition's replicas should be on.
  *   <li>{@code gossip}: spreads metadata, partition leaders and node health to every node.
+ *   <li>{@code balance}: measures traffic, and moves leaders and replicas off the busiest nodes.
  *   <li>{@code controller}: the one writer of the metadata, and its client.
  *   <li>{@code recovery}: an operator's unclean recovery of partitions that have lost their
  *       majority.

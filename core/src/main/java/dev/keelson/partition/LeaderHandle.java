@@ -79,4 +79,7 @@ public interface LeaderHandle {
   void watch(Runnable watcher);
 
   void unwatch(Runnable watcher);
+
+  /** Includes earlier leaderships of the same replica. */
+  TrafficCounters traffic();
 }

@@ -85,7 +85,7 @@ final class PeerRig {
       var store =
           DiskStore.open(loop, disk, disk.queues(loop), SimDisk.settings(id, 256 << 10), _ -> {});
       var cluster =
-          new ClusterSettings("", at, at, at, 1_000, seconds(600), Release.ofThisBuild("test"));
+          new ClusterSettings("", at, at, at, 1_000, 0, seconds(600), Release.ofThisBuild("test"));
       core =
           new Core(
               loop,

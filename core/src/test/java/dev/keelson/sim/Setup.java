@@ -31,6 +31,7 @@ public final class Setup {
   public long restartWaitNanos = RestartWait.DEFAULT_NANOS;
   IntFunction<Release> releaseOf = _ -> Release.ofThisBuild("simulated");
   IntUnaryOperator maxReplicas = _ -> Integer.MAX_VALUE;
+  int capacity = 20_000;
   long maxCycleNanos;
   double cpuSlowness;
   @Nullable Consumer<String> trace;
@@ -91,6 +92,12 @@ public final class Setup {
     return this;
   }
 
+  /** How many publishes a second a node says that it can lead. A low figure scales a load down. */
+  public Setup capacity(int perSecond) {
+    capacity = perSecond;
+    return this;
+  }
+
   public Setup rebuildAfterNanos(long nanos) {
     rebuildAfterNanos = nanos;
     return this;
@@ -139,6 +146,7 @@ public final class Setup {
             new Address("n" + machine, 8080),
             peerAddress(machine),
             maxReplicas.applyAsInt(id),
+            capacity,
             rebuildAfterNanos,
             releaseOf.apply(id));
     return new Core.Settings(

@@ -107,6 +107,13 @@ public final class ServerCommand implements Callable<Integer> {
   String memory = "640m";
 
   @Option(
+      names = "--capacity",
+      paramLabel = "N",
+      description =
+          "How many publishes of 1 KB a second this node can lead. Load is balanced in proportion, and sooner as it nears this. 0 turns that off. Default: 5000 for each core, up to 16 cores.")
+  int capacity = 5_000 * Math.min(16, Runtime.getRuntime().availableProcessors());
+
+  @Option(
       names = "--rebuild-after",
       paramLabel = "SECONDS",
       description =
@@ -186,6 +193,7 @@ public final class ServerCommand implements Callable<Integer> {
     var listen = new NodeSettings.Listen(kafka, peer, http);
     require(id >= 1, "nodes are numbered from 1. Give another --id.");
     require(rebuildAfterSeconds > 0, "--rebuild-after must be a second or more.");
+    require(capacity >= 0, "--capacity must be 0 or more.");
     require(restartWaitSeconds >= 0, "--restart-wait must be 0 or more.");
     require(
         maxFeatureLevel >= Feature.LEVELS.min(),
@@ -211,6 +219,7 @@ public final class ServerCommand implements Callable<Integer> {
             advertised(http, advertisedHttp),
             advertised(peer, advertisedPeer),
             memory().maxReplicas(),
+            capacity,
             Nanos.seconds(rebuildAfterSeconds),
             Release.ofThisBuild(Version.current()).limitedTo(maxFeatureLevel)),
         new BrokerSettings(autoCreateTopics, defaultPartitions),

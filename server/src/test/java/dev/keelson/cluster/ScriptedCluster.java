@@ -86,7 +86,7 @@ public final class ScriptedCluster implements Cluster {
     leaderListeners.forEach(listener -> listener.accept(partitionId));
   }
 
-  private void apply(Change change) {
+  public void apply(Change change) {
     metadata.apply(metadata.version() + 1, List.of(change));
     changeListeners.forEach(Runnable::run);
   }

@@ -4,6 +4,7 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.TrafficCounters;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -96,6 +97,11 @@ final class MemoryPartitions implements Partitions {
     private Led(long partitionId, int epoch) {
       this.partitionId = partitionId;
       this.epoch = epoch;
+    }
+
+    @Override
+    public TrafficCounters traffic() {
+      return new TrafficCounters();
     }
 
     void save(ByteBuffer batch) {

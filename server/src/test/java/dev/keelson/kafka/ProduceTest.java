@@ -5,9 +5,12 @@ import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.only;
 import static dev.keelson.kafka.KafkaRequests.produce;
 import static dev.keelson.kafka.KafkaRequests.resealed;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.kafka.network.ClientContext;
 import dev.keelson.kafka.produce.ProducerSession;
 import dev.keelson.partition.Outcome;
@@ -78,6 +81,30 @@ class ProduceTest {
     assertThat(errorOf(client.answer(ProduceResponseData.class)))
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(node.memoryPartitions.publishes).hasSize(1);
+  }
+
+  @Test
+  void aProducerIsSentToALeaderThatWasMovedForTrafficIfItWillFollowAHint() {
+    long partitionId = scans.partitionId();
+    ByteBuffer idempotent =
+        resealed(batch("a").putLong(43, 7).putShort(51, (short) 0).putInt(53, 0));
+    node.memoryPartitions.savesAtOnce = false;
+    scans.end();
+    node.cluster.announce(partitionId, new LeaderAndEpoch(2, 2));
+    client.send(12, produce("scans", idempotent));
+    assertThat(node.memoryPartitions.publishes).as("forwarded after a hand-off").hasSize(1);
+
+    Placement before = requireNonNull(node.cluster.metadata().placement(partitionId));
+    node.cluster.apply(
+        new Change.Placed(before.movedTo(List.of(2, 1, 3), 9).withOrigin(before.replicas())));
+    node.connect().send(9, produce("scans", idempotent));
+    node.connect().send(12, produce("scans", batch("no producer id")));
+    var answer =
+        only(node.connect().ask(12, produce("scans", idempotent), ProduceResponseData.class));
+
+    assertThat(node.memoryPartitions.publishes).hasSize(3);
+    assertThat(answer.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(answer.currentLeader().leaderId()).isEqualTo(2);
   }
 
   @Test

@@ -4,6 +4,8 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.audit.AuditArchiver;
 import dev.keelson.cluster.audit.AuditRecorder;
+import dev.keelson.cluster.balance.LoadSurvey;
+import dev.keelson.cluster.balance.TrafficBalancer;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.metadata.MetadataCache;
 import dev.keelson.cluster.metadata.MetadataDelta;
@@ -49,6 +51,7 @@ public final class Controller {
   private final ControllerLog log;
   private final Placer placer;
   private final ReplicaMover mover;
+  private final TrafficBalancer balancer;
   private final CoalescedTask step;
   private final AuditArchiver archiver;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
@@ -61,6 +64,7 @@ public final class Controller {
       MetadataCache cache,
       NodeHealth health,
       IdClaims idClaims,
+      LoadSurvey survey,
       long rebuildAfterNanos) {
     this.loop = loop;
     this.leadership = leadership;
@@ -70,6 +74,8 @@ public final class Controller {
     log = new ControllerLog(loop, leadership, cache);
     placer = new Placer(health::canTakeReplicas);
     mover = new ReplicaMover(loop, health, placer, rebuildAfterNanos);
+    balancer =
+        new TrafficBalancer(loop, cache::metadata, survey::ask, health::canBePreferred, mover);
     step = new CoalescedTask(loop, DELTA_GAP_NANOS, this::step);
     archiver = new AuditArchiver(loop, partitions, step::ask);
     leadership.watch(step::ask);
@@ -90,7 +96,8 @@ public final class Controller {
   }
 
   /**
-   * Called a few times a second, so that {@link ReplicaMover} runs even when there are no requests.
+   * Called a few times a second, so that {@link ReplicaMover} and {@link TrafficBalancer} run even
+   * when there are no requests.
    */
   public void check() {
     step.ask();
@@ -135,6 +142,7 @@ public final class Controller {
       }
     }
     mover.contribute(delta);
+    balancer.contribute(delta);
     if (!delta.changes().isEmpty()) {
       log.append(delta.changes(), saved -> answer(answers, saved, delta));
     } else if (!answers.isEmpty()) {

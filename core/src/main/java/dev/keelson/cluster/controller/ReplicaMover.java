@@ -3,6 +3,7 @@ package dev.keelson.cluster.controller;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.balance.TrafficBalancer;
 import dev.keelson.cluster.gossip.NodeHealth;
 import dev.keelson.cluster.metadata.Change;
 import dev.keelson.cluster.metadata.Metadata;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * The controller's background work: it marks nodes that stay down as away, plans reassignments when
  * something has changed, and starts the planned moves a few at a time.
  */
-final class ReplicaMover {
+final class ReplicaMover implements TrafficBalancer.Mover {
   /**
    * How long to wait after a change before planning. Nodes come and go in groups, and one plan for
    * the whole group moves fewer replicas than a plan for each node.
@@ -83,7 +84,7 @@ final class ReplicaMover {
     } else if (delta.deletesTopics() || delta.placesByHand()) {
       replanSoon();
     }
-    if (checkIsDue && loop.nanos() >= planAtNanos) {
+    if (checkIsDue && loop.nanos() >= planAtNanos && !isBetweenSteps()) {
       plan(delta);
     }
     if (placer.placedOffCopysetsIn(delta)) {
@@ -95,6 +96,45 @@ final class ReplicaMover {
         replanSoon();
       }
     }
+  }
+
+  @Override
+  public void add(Move move) {
+    planned.add(move);
+  }
+
+  @Override
+  public Set<Integer> busyNodes(MetadataDelta delta) {
+    var nodes = new TreeSet<Integer>();
+    if (loop.nanos() >= planAtNanos && !planned.isEmpty()) {
+      // The plan that is due may have racks to repair, so no more moves for traffic get ahead of
+      // it.
+      delta.committed().nodes().forEach(node -> nodes.add(node.id()));
+    }
+    for (Move move : planned) {
+      nodes.addAll(move.from().replicas());
+      nodes.addAll(move.to());
+    }
+    for (long partitionId : moving) {
+      Placement placement = delta.placement(partitionId);
+      if (placement != null) {
+        placement.allSlots().forEach(slot -> nodes.add(slot.node()));
+      }
+    }
+    return nodes;
+  }
+
+  /**
+   * Whether a move for traffic has a step left that it can take. A new plan would find its
+   * partition on no copyset, and send it elsewhere.
+   */
+  private boolean isBetweenSteps() {
+    return planned.stream()
+        .anyMatch(
+            move ->
+                !move.origin().isEmpty()
+                    && move.from().replicas().stream().allMatch(health::keepsUp)
+                    && move.to().stream().allMatch(health::keepsUp));
   }
 
   private void watchNodes(MetadataDelta delta) {
@@ -211,7 +251,7 @@ final class ReplicaMover {
         moving.add(partitionId);
         delta.add(new Change.Placed(next));
         if (!next.replicas().equals(fitted.to())) {
-          later.add(new Move(next.settled(), fitted.to()));
+          later.add(new Move(next.settled(), fitted.to(), fitted.origin()));
         }
       }
     }
@@ -222,7 +262,7 @@ final class ReplicaMover {
   /** The placement with which the move begins, or null if it must wait. */
   private @Nullable Placement firstStep(
       Move move, Racks racks, long version, Int2IntCounterMap busy) {
-    Placement whole = move.from().movedTo(move.to(), version);
+    Placement whole = move.stepTo(move.to(), version);
     if (!canFinish(whole)
         || whole.allSlots().stream().anyMatch(s -> busy.get(s.node()) >= MOVES_AT_ONCE_PER_NODE)) {
       return null;
@@ -231,7 +271,7 @@ final class ReplicaMover {
     }
     // A step that kept a slot on a node that is down could not finish.
     return racks.firstSteps(move.from().replicas(), move.to()).stream()
-        .map(step -> move.from().movedTo(step, version))
+        .map(step -> move.stepTo(step, version))
         .filter(this::canFinish)
         .findFirst()
         .orElse(whole);

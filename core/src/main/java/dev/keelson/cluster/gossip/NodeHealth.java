@@ -113,6 +113,11 @@ public final class NodeHealth {
     return canTakeReplicas(node) && fitnessOf(node) != Fitness.SLOW;
   }
 
+  /** Whether the node is well, and has been for long enough to be made a preferred leader. */
+  public boolean canBePreferred(int node) {
+    return isUp(node) && fitnessOf(node) == Fitness.FIT;
+  }
+
   /** Called every {@link #CHECK_NANOS}. It sends nothing unless something has changed. */
   public void check(Fitness ownFitness) {
     awakeAtCheckNanos = awakeNanos();

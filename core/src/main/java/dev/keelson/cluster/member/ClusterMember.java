@@ -8,6 +8,7 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Recoveries;
 import dev.keelson.cluster.audit.NodeAuditLog;
+import dev.keelson.cluster.balance.LoadSurvey;
 import dev.keelson.cluster.controller.Controller;
 import dev.keelson.cluster.controller.ControllerClient;
 import dev.keelson.cluster.controller.ControllerReply;
@@ -75,6 +76,7 @@ public final class ClusterMember implements Cluster {
   private final Registration registration;
   private final Recoveries recoveries;
   private final AuditLog audit;
+  private final LoadSurvey survey;
   private @Nullable Controller controller;
   private List<Integer> down = List.of();
   private boolean caughtUp;
@@ -97,6 +99,7 @@ public final class ClusterMember implements Cluster {
     relink = new CoalescedTask(loop, RELINK_GAP_NANOS, this::chooseNeighbours);
     cache.onChange(changed -> changed.nodes().forEach(this::locate));
     gossip = new Gossip(loop, peers, cache);
+    survey = new LoadSurvey(loop, peers, this::neighbours, settings.capacity());
     client = new ControllerClient(loop, peers, cache, gossip.leaders());
     new FolderMarker(loop, peers, store, cache, client, settings.release().featureLevels());
     reconciler =
@@ -282,6 +285,7 @@ public final class ClusterMember implements Cluster {
 
   private void leadershipBegan(LeaderHandle leadership) {
     gossip.leaders().learn(self(), leadership.partitionId(), self(), leadership.epoch());
+    survey.onLeadership(leadership);
     if (leadership.partitionId() == CONTROLLER_PARTITION) {
       var idClaims = new IdClaims(peers.duplicateIds(), gossip.health());
       controller =
@@ -292,6 +296,7 @@ public final class ClusterMember implements Cluster {
               cache,
               gossip.health(),
               idClaims,
+              survey,
               settings.rebuildAfterNanos());
     }
   }

@@ -96,6 +96,7 @@ public final class ChangeFormat {
     out.tagged(2, placement.pinned(), false, out::flag);
     out.tagged(
         3, placement.movingFrom(), List.<Integer>of(), nodes -> out.list(nodes, out::number));
+    out.ignorable(4, placement.origin(), List.<Integer>of(), nodes -> out.list(nodes, out::number));
   }
 
   static void writeSlots(Encoder out, List<ReplicaSlot> slots) {
@@ -192,7 +193,8 @@ public final class ChangeFormat {
             in.shared(in.list(in::bits)),
             in.tagged(1, () -> readRecoveryPoint(in), RecoveryPoint.NONE),
             in.tagged(2, in::flag, false),
-            in.tagged(3, () -> in.list(in::integer), List.of()));
+            in.tagged(3, () -> in.list(in::integer), List.of()),
+            in.tagged(4, () -> in.shared(in.list(in::integer)), List.of()));
     Decoder.require(!placement.slots().isEmpty(), "a partition has no replica slots");
     return placement;
   }

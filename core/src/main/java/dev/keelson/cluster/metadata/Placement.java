@@ -6,6 +6,7 @@ import dev.keelson.partition.RecoveryPoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     to get it off a node that is out of service.
  * @param movingFrom during a move that was asked for by hand, the nodes to which cancelling it
  *     returns; otherwise empty
+ * @param origin the replicas that it had before it was moved for its traffic; empty if it was not
  */
 public record Placement(
     long partitionId,
@@ -25,7 +27,8 @@ public record Placement(
     List<Long> initialVoters,
     RecoveryPoint recovery,
     boolean pinned,
-    List<Integer> movingFrom) {
+    List<Integer> movingFrom,
+    List<Integer> origin) {
 
   /** For a partition that the controller has placed. */
   public Placement(
@@ -35,7 +38,8 @@ public record Placement(
       List<ReplicaSlot> leaving,
       List<Long> initialVoters,
       RecoveryPoint recovery) {
-    this(partitionId, version, slots, leaving, initialVoters, recovery, false, List.of());
+    this(
+        partitionId, version, slots, leaving, initialVoters, recovery, false, List.of(), List.of());
   }
 
   /** For a partition that has never been recovered. */
@@ -109,7 +113,8 @@ public record Placement(
         initialVoters,
         recovery,
         pinned,
-        movingFrom);
+        movingFrom,
+        List.of());
   }
 
   /** As {@link #movedTo}, but pinned. The number of replicas may change. */
@@ -120,12 +125,20 @@ public record Placement(
       from = replicas();
     }
     return new Placement(
-        partitionId, newVersion, moved.slots, moved.leaving, initialVoters, recovery, true, from);
+        partitionId,
+        newVersion,
+        moved.slots,
+        moved.leaving,
+        initialVoters,
+        recovery,
+        true,
+        from,
+        List.of());
   }
 
   public Placement withPinned(boolean value) {
     return new Placement(
-        partitionId, version, slots, leaving, initialVoters, recovery, value, movingFrom);
+        partitionId, version, slots, leaving, initialVoters, recovery, value, movingFrom, origin);
   }
 
   /** The nodes that the move under way is adding, if there is one. */
@@ -139,11 +152,36 @@ public record Placement(
 
   public Placement settled() {
     return new Placement(
-        partitionId, version, slots, List.of(), initialVoters, recovery, pinned, List.of());
+        partitionId, version, slots, List.of(), initialVoters, recovery, pinned, List.of(), origin);
   }
 
   public Placement withVersion(long newVersion) {
     return new Placement(
-        partitionId, newVersion, slots, leaving, initialVoters, recovery, pinned, movingFrom);
+        partitionId,
+        newVersion,
+        slots,
+        leaving,
+        initialVoters,
+        recovery,
+        pinned,
+        movingFrom,
+        origin);
+  }
+
+  public Placement withOrigin(List<Integer> nodes) {
+    return new Placement(
+        partitionId, version, slots, leaving, initialVoters, recovery, pinned, movingFrom, nodes);
+  }
+
+  /**
+   * The nodes for which the partition counts when numbers of leaders and replicas are evened out. A
+   * move for traffic changes no count, or the next evening out would undo it. That holds until the
+   * copysets change.
+   */
+  public List<Integer> countedAt(Predicate<List<Integer>> isCopyset) {
+    List<Integer> nodes = replicas();
+    return origin.size() == nodes.size() && isCopyset.test(origin) && isCopyset.test(nodes)
+        ? origin
+        : nodes;
   }
 }

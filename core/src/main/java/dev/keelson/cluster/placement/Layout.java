@@ -98,7 +98,11 @@ public final class Layout {
       }
     }
     weigh();
-    partitions.forEach(placement -> count(placement.replicas(), 1));
+    partitions.forEach(placement -> count(countedAt(placement), 1));
+  }
+
+  List<Integer> countedAt(Placement placement) {
+    return placement.countedAt(nodes -> setOf(nodes) != null);
   }
 
   /**
@@ -214,7 +218,8 @@ public final class Layout {
     return ledBy(Collections.min(order, Comparator.comparingInt(this::leads)), order);
   }
 
-  static List<Integer> ledBy(int leader, List<Integer> nodes) {
+  /** The same nodes, with {@code leader} first. */
+  public static List<Integer> ledBy(int leader, List<Integer> nodes) {
     var order = new ArrayList<>(nodes);
     Collections.swap(order, 0, order.indexOf(leader));
     return List.copyOf(order);

@@ -17,17 +17,31 @@ import org.jspecify.annotations.Nullable;
  * A second plan after those moves is empty, and a small imbalance alone causes no moves.
  */
 public final class Rebalance {
-  /** Gives {@code from}'s partition these nodes, the preferred leader first. */
-  public record Move(Placement from, List<Integer> to) {}
+  /**
+   * Gives {@code from}'s partition these nodes, the preferred leader first.
+   *
+   * @param origin see {@link Placement#origin}
+   */
+  public record Move(Placement from, List<Integer> to, List<Integer> origin) {
+    /** A move that is not made for the partition's traffic. */
+    public Move(Placement from, List<Integer> to) {
+      this(from, to, List.of());
+    }
+
+    /** The placement that starts this move, or a part of it. */
+    public Placement stepTo(List<Integer> nodes, long version) {
+      return from.movedTo(nodes, version).withOrigin(origin);
+    }
+  }
 
   /** A partition that may be moved, and where the plan has it so far. */
   private static final class Movable {
     final Placement placement;
     List<Integer> replicas;
 
-    Movable(Placement placement) {
+    Movable(Placement placement, List<Integer> replicas) {
       this.placement = placement;
-      replicas = placement.replicas();
+      this.replicas = replicas;
     }
   }
 
@@ -62,7 +76,7 @@ public final class Rebalance {
     plan.balanceCopysets();
     plan.balanceLeaders();
     return plan.movables.stream()
-        .filter(movable -> !movable.replicas.equals(movable.placement.replicas()))
+        .filter(movable -> !movable.replicas.equals(layout.countedAt(movable.placement)))
         .map(movable -> new Move(movable.placement, movable.replicas))
         .toList();
   }
@@ -84,15 +98,17 @@ public final class Rebalance {
       if (outOfService.isEmpty()) {
         if (!placement.isMoving() && nodes.stream().allMatch(isUp::test)) {
           (layout.racks.couldSpreadBetter(nodes) ? badlySpread : others)
-              .add(new Movable(placement));
+              .add(new Movable(placement, layout.countedAt(placement)));
         }
       } else if (hasMajorityUp(placement)
           && !(placement.isMoving() && outOfService.stream().allMatch(keepsUp::test))) {
         // A move that is under way is replaced by a new one only if it cannot finish.
-        movables.add(new Movable(placement));
+        movables.add(new Movable(placement, nodes));
       }
     }
     movables.addAll(badlySpread);
+    // Those that were moved for their traffic are filed first, and so are the last to be picked.
+    others.sort(Comparator.comparing(movable -> movable.placement.origin().isEmpty()));
     movables.addAll(others);
     movables.forEach(this::index);
   }

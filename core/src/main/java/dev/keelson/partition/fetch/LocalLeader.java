@@ -6,6 +6,7 @@ import dev.keelson.partition.LeaderHandle.EpochEnd;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.Replica;
@@ -147,6 +148,9 @@ public final class LocalLeader implements LeaderHandle {
         next = Payload.baseOffset(payload) + entry.records();
       }
     }
+    if (next > offset) {
+      traffic().fetched(Math.min(bytes, maxBytes));
+    }
     return next;
   }
 
@@ -206,6 +210,7 @@ public final class LocalLeader implements LeaderHandle {
         batches.add(Payload.batch(entry.payload()));
       }
     }
+    traffic().fetched(batches.stream().mapToLong(ByteBuffer::remaining).sum());
     return new ReadResult.Batches(batches, startOffset(), endOffset(), true);
   }
 
@@ -267,6 +272,11 @@ public final class LocalLeader implements LeaderHandle {
   @Override
   public void unwatch(Runnable watcher) {
     watchers.remove(watcher);
+  }
+
+  @Override
+  public TrafficCounters traffic() {
+    return appender.traffic();
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Reason;
+import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState.SequenceCheck;
@@ -55,6 +56,7 @@ public final class LeaderAppender {
   private final int self;
   private final Replica replica;
   private final Listener listener;
+  private final TrafficCounters traffic = new TrafficCounters();
   private final ArrayDeque<PendingProduce> inbox = new ArrayDeque<>(0);
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
   private final List<Parked> parked = new ArrayList<>(0);
@@ -74,6 +76,10 @@ public final class LeaderAppender {
     this.replica = replica;
     this.listener = listener;
     leaderKnownAtNanos = loop.nanos();
+  }
+
+  public TrafficCounters traffic() {
+    return traffic;
   }
 
   Replica replica() {
@@ -196,6 +202,7 @@ public final class LeaderAppender {
       throw new AssertionError("broken invariant: the log and the state agree on offsets");
     }
     listener.onAppending(payload.remaining());
+    traffic.published(payload.remaining());
     Payload.stamp(payload, offset, replica.state().logEpoch().number());
     long appendMillis =
         Payload.wantsAppendTime(payload) ? Payload.stampTime(payload, loop.wallMillis()) : -1;

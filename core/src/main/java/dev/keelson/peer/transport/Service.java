@@ -17,5 +17,6 @@ public enum Service {
   RELAY,
   PROBE,
   RECOVERY,
-  FIND_BY_TIME
+  FIND_BY_TIME,
+  LOAD
 }

@@ -4,6 +4,7 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
@@ -122,6 +123,16 @@ public final class Routing {
   public @Nullable LeaderAndEpoch otherLeaderOf(long partitionId) {
     LeaderAndEpoch leader = leaderOf(partitionId);
     return leader != null && leader.node() != cluster.self() && isUp(leader.node()) ? leader : null;
+  }
+
+  /** Whether another node leads the partition because the balancing of load has put it there. */
+  public boolean hasMovedForTraffic(long partitionId) {
+    Placement placement = metadata().placement(partitionId);
+    if (placement == null || placement.origin().isEmpty()) {
+      return false;
+    }
+    LeaderAndEpoch leader = otherLeaderOf(partitionId);
+    return leader != null && leader.node() == placement.preferredLeader();
   }
 
   /**
