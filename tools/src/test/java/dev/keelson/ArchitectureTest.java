@@ -47,6 +47,7 @@ class ArchitectureTest {
       metrics
       status
       security
+      socket
       boot
       """;
 

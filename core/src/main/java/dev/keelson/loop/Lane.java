@@ -2,33 +2,48 @@ package dev.keelson.loop;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A queue of tasks that may run beside those of other lanes: see {@link Lanes}. Each partition and
- * each plain-text Kafka connection belongs to one lane. A task in a lane may change only what
- * belongs to that lane, and may read whatever only serial code changes.
+ * A queue of tasks that may run beside those of other lanes: see {@link Lanes}. Each partition,
+ * link and Kafka connection belongs to one lane. A task in a lane may change only what belongs to
+ * that lane, and may read whatever only serial code changes.
+ *
+ * <p>A lane works in <i>rounds</i>. What its tasks post to other lanes, or leave for serial code,
+ * is passed on in one batch as the round ends. Serial code runs only between rounds.
  */
 public final class Lane {
   static final ThreadLocal<@Nullable Lane> CURRENT = new ThreadLocal<>();
 
-  private static final int PARTITIONS_PER_TASK = 4;
-
+  private final Lanes lanes;
   private final int index;
-  private final Runnable onQueued;
+
+  /** Batches of tasks from other lanes and other threads. No other field is shared. */
+  private final Queue<List<Runnable>> mailbox = new ConcurrentLinkedQueue<>();
+
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
-
-  /** What this lane's tasks have posted to each other lane in the present round. */
+  private final PriorityQueue<Timer> timers = new PriorityQueue<>();
   private final List<List<Runnable>> outboxes = new ArrayList<>();
-
-  private final List<Runnable> handOvers = new ArrayList<>();
+  private final List<Runnable> roundEnd = new ArrayList<>();
   private final List<Runnable> serialTasks = new ArrayList<>();
-  private int extraTasks;
+  private final List<Runnable> afterPosted = new ArrayList<>();
 
-  Lane(int index, int count, Runnable onQueued) {
+  /** A bit for each outbox that is not empty. */
+  private long usedOutboxes;
+
+  private boolean pauseWanted;
+  private long timersMade;
+
+  Lane(Lanes lanes, int index, int count) {
+    this.lanes = lanes;
     this.index = index;
-    this.onQueued = onQueued;
     while (outboxes.size() < count) {
       outboxes.add(new ArrayList<>());
     }
@@ -39,13 +54,27 @@ public final class Lane {
     return CURRENT.get();
   }
 
-  /** Runs {@code task} now if this is serial code, and otherwise as soon as the round has ended. */
+  /** Runs {@code task} now if this is serial code, and otherwise asks for a pause to run it in. */
   public static void serially(Runnable task) {
     Lane lane = current();
     if (lane == null) {
       task.run();
     } else {
-      lane.afterRound(task);
+      lane.serialTasks.add(task);
+      lane.pauseWanted = true;
+    }
+  }
+
+  /**
+   * As {@link #serially}, but it asks for no pause, so the task may wait for the next tick. It
+   * still runs before any serial code that begins after this round.
+   */
+  public static void atNextPause(Runnable task) {
+    Lane lane = current();
+    if (lane == null) {
+      task.run();
+    } else {
+      lane.serialTasks.add(task);
     }
   }
 
@@ -69,7 +98,7 @@ public final class Lane {
   }
 
   /**
-   * Runs {@code task} in this lane before the cycle ends, and never within this call. Tasks keep
+   * Runs {@code task} in this lane, and never within this call. Any thread may call. Tasks keep
    * their order if they are posted from one lane, or from one lane and serial code by turns.
    */
   public void post(Runnable task) {
@@ -77,78 +106,161 @@ public final class Lane {
     if (from == this) {
       queue.addLast(task);
     } else if (from == null) {
-      queue.addLast(task);
-      onQueued.run();
+      mailbox.add(List.of(task));
+      lanes.runner().wake(this, true);
     } else {
-      from.outboxes.get(index).add(task);
+      from.addToOutbox(index, task);
     }
   }
 
   /**
-   * As {@link #post}, for a task that walks many partitions. It counts as several when threads are
-   * woken. Only for serial code.
-   */
-  public void postWalk(int partitions, Runnable task) {
-    requireSerial();
-    post(task);
-    extraTasks += partitions / PARTITIONS_PER_TASK;
-  }
-
-  /**
-   * As {@link #post}, but never in the present round, so that it does not delay what that round
-   * sends.
+   * As {@link #post}, but never in the present round, so that it does not delay that round's end.
    */
   public void postForNextRound(Runnable task) {
     if (current() == this) {
-      outboxes.get(index).add(task);
+      addToOutbox(index, task);
     } else {
       post(task);
     }
   }
 
-  /** Runs {@code task} as serial code once this round has ended. Only for this lane's tasks. */
-  public void afterRound(Runnable task) {
-    serialTasks.add(task);
+  private void addToOutbox(int to, Runnable task) {
+    outboxes.get(to).add(task);
+    usedOutboxes |= 1L << to;
+  }
+
+  /** Runs {@code task} in this lane after a delay. Only for this lane's tasks, and serial code. */
+  public Loop.Timer schedule(long delayNanos, Runnable task) {
+    requireOwner();
+    var timer = new Timer(lanes.nanos() + delayNanos, timersMade++, task);
+    timers.add(timer);
+    if (current() == null) {
+      lanes.runner().wake(this, true);
+    }
+    return timer;
   }
 
   /**
-   * As {@link #afterRound}, but before any lane's other serial tasks. It is for moving what the
-   * lane has collected to its node-wide place, so {@code task} must call back into nothing.
+   * Runs {@code task} as this round ends, to pass on what the round has collected. Only for this
+   * lane's tasks.
    */
-  public void handOver(Runnable task) {
-    handOvers.add(task);
+  public void atRoundEnd(Runnable task) {
+    roundEnd.add(task);
   }
 
-  int queued() {
-    return queue.isEmpty() ? 0 : queue.size() + extraTasks;
+  /**
+   * Runs {@code task}, in any lane, once all that this round posts has run. That is when memory
+   * which was lent to those tasks can be taken back. Only for this lane's tasks.
+   */
+  public void afterPostedTasks(Runnable task) {
+    afterPosted.add(task);
   }
 
-  /** Runs the lane's part of a round, on whichever thread has taken it. */
-  void run() {
+  /** Whether a round would have a task to run, leaving timers aside. */
+  public boolean hasTasks() {
+    return !queue.isEmpty() || !mailbox.isEmpty();
+  }
+
+  /** When the next timer is due, or {@code Long.MAX_VALUE}. */
+  public long nextTimerNanos() {
+    Timer first = timers.peek();
+    return first == null ? Long.MAX_VALUE : first.dueNanos;
+  }
+
+  /**
+   * Runs one round on the calling thread: the tasks that have arrived, the timers that are due, and
+   * whatever they post to this lane. It ends early, after any task, if {@code mustEnd} says so.
+   */
+  public void runRound(BooleanSupplier mustEnd) {
     CURRENT.set(this);
     try {
+      for (List<Runnable> batch; (batch = mailbox.poll()) != null; ) {
+        for (int i = 0; i < batch.size(); i++) {
+          queue.addLast(batch.get(i));
+        }
+      }
+      for (long nowNanos = lanes.nanos(); nextTimerNanos() <= nowNanos; ) {
+        queue.addLast(timers.remove());
+      }
       for (Runnable task; (task = queue.poll()) != null; ) {
         task.run();
+        if (mustEnd.getAsBoolean()) {
+          break;
+        }
       }
+      endRound();
     } finally {
       CURRENT.set(null);
     }
   }
 
-  void endRound(List<Lane> lanes, ArrayDeque<Runnable> serial) {
-    handOvers.forEach(Runnable::run);
-    handOvers.clear();
-    extraTasks = 0;
-    for (Lane other : lanes) {
-      List<Runnable> outbox = outboxes.get(other.index);
-      outbox.forEach(other.queue::addLast);
-      outbox.clear();
+  private void endRound() {
+    for (int i = 0; i < roundEnd.size(); i++) {
+      roundEnd.get(i).run();
     }
-    serialTasks.forEach(serial::addLast);
-    serialTasks.clear();
+    roundEnd.clear();
+    if (!afterPosted.isEmpty()) {
+      countDownBehindPosts(List.copyOf(afterPosted));
+      afterPosted.clear();
+    }
+    // Before the outboxes, so that serial tasks run in the order of their causes.
+    if (!serialTasks.isEmpty()) {
+      lanes.leave(serialTasks, pauseWanted);
+      serialTasks.clear();
+      pauseWanted = false;
+    }
+    for (; usedOutboxes != 0; usedOutboxes &= usedOutboxes - 1) {
+      Lane to = lanes.get(Long.numberOfTrailingZeros(usedOutboxes));
+      List<Runnable> outbox = outboxes.get(to.index);
+      to.mailbox.add(Arrays.asList(outbox.toArray(new Runnable[outbox.size()])));
+      outbox.clear();
+      lanes.runner().wake(to, false);
+    }
   }
 
-  void clear() {
-    queue.clear();
+  private void countDownBehindPosts(List<Runnable> tasks) {
+    long waitFor = usedOutboxes | (usedOutboxes == 0 || !queue.isEmpty() ? 1L << index : 0);
+    var left = new AtomicInteger(Long.bitCount(waitFor));
+    Runnable countDown =
+        () -> {
+          if (left.decrementAndGet() == 0) {
+            tasks.forEach(Runnable::run);
+          }
+        };
+    for (; waitFor != 0; waitFor &= waitFor - 1) {
+      addToOutbox(Long.numberOfTrailingZeros(waitFor), countDown);
+    }
+  }
+
+  /** Any lane may cancel it. It stays in the heap until it is due, but lets go of its task. */
+  private static final class Timer implements Loop.Timer, Runnable, Comparable<Timer> {
+    private final long dueNanos;
+    private final long number;
+    private volatile @Nullable Runnable task;
+
+    Timer(long dueNanos, long number, Runnable task) {
+      this.dueNanos = dueNanos;
+      this.number = number;
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      Runnable wanted = task;
+      if (wanted != null) {
+        wanted.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+
+    @Override
+    public int compareTo(Timer other) {
+      int byTime = Long.compare(dueNanos, other.dueNanos);
+      return byTime != 0 ? byTime : Long.compare(number, other.number);
+    }
   }
 }

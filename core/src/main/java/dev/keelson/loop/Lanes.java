@@ -1,51 +1,62 @@
 package dev.keelson.loop;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * How a loop uses more than one core. Work that concerns one partition or one connection is posted
- * to its {@link Lane}. Before the cycle ends, the loop runs <i>rounds</i> until no lane has a task
- * left. In a round the lanes may run side by side, and the loop waits for them all.
+ * How a loop uses more than one core. The steady work of publishing and fetching runs in {@link
+ * Lane}s, side by side and each at its own pace.
  *
- * <p>All other code is <i>serial</i>. It never runs during a round, so it may touch anything, as if
- * the node had one thread. Only the few hot paths that run in lanes must know of them.
+ * <p>All other code is <i>serial</i>. It runs in a <i>pause</i>, for which every lane stands still
+ * between two rounds. So it may touch anything, as if the node had one thread, and only the hot
+ * paths must know of lanes. In return it must be seldom and brief.
  */
 public final class Lanes {
-  /** Runs a round, on the calling thread or with the help of others. */
+  public static final int MAX_SHARDS = 32;
+
+  private static final int SHARDS_PER_SERVICE_LANE = 4;
+
+  /** Runs the lanes' rounds, and makes the pauses. Any thread may call it. */
   public interface Runner {
     /**
-     * Runs each of {@code lanes} once, and returns when all have finished and their writes are
-     * visible. A lane is always at the same place in the list.
+     * The lane has a new task or timer.
      *
-     * @param tasks how many tasks each lane has at the start. A lane with none may be left out.
+     * @param atOnce false if the lane may first wait a moment for more, as it does when busy
      */
-    void run(List<Runnable> lanes, int[] tasks);
+    void wake(Lane lane, boolean atOnce);
+
+    /** A task waits for a pause, which must begin with {@link #runSerialTasks}. */
+    void pauseSoon();
   }
 
   private final Loop loop;
   private final Runner runner;
+  private final int shards;
+  private final int serviceLanes;
+
+  /** The shards' lanes, then those for links, then the log's, then those for consumers. */
   private final List<Lane> lanes = new ArrayList<>();
-  private final List<Runnable> bodies = new ArrayList<>();
-  private final List<Runnable> afterEachRound = new ArrayList<>();
-  private final int[] tasks;
-  private final ArrayDeque<Runnable> serial = new ArrayDeque<>();
-  private final ArrayDeque<Runnable> whenEmpty = new ArrayDeque<>();
-  private final Runnable drainAtCycleEnd = this::drainAtCycleEnd;
-  private boolean drainDue;
+
+  private final Queue<Runnable> serial = new ConcurrentLinkedQueue<>();
+  private int linksPlaced;
   private boolean stopped;
 
-  public Lanes(Loop loop, int count, Runner runner) {
+  /** {@code shards} is the number of lanes among which the partitions are divided. */
+  public Lanes(Loop loop, int shards, Runner runner) {
+    if (shards < 1 || shards > MAX_SHARDS) {
+      throw new IllegalArgumentException("cannot run " + shards + " shards");
+    }
     this.loop = loop;
     this.runner = runner;
-    this.tasks = new int[count];
+    this.shards = shards;
+    serviceLanes = Math.ceilDiv(shards, SHARDS_PER_SERVICE_LANE);
+    int count = shards + 1 + 2 * serviceLanes;
     while (lanes.size() < count) {
-      var lane = new Lane(lanes.size(), count, this::drainSoon);
-      lanes.add(lane);
-      bodies.add(lane::run);
+      lanes.add(new Lane(this, lanes.size(), count));
     }
   }
 
@@ -57,10 +68,32 @@ public final class Lanes {
     return lanes.get(index);
   }
 
+  /** The lanes that have partitions. They come first, so a shard's number is its lane's index. */
+  public List<Lane> shards() {
+    return lanes.subList(0, shards);
+  }
+
   /** The lane of a partition. IDs are mixed, because placement may follow a pattern in them. */
   public Lane of(long partitionId) {
     long hash = (partitionId * 0x9e3779b97f4a7c15L) >>> 32;
-    return lanes.get((int) ((hash * lanes.size()) >>> 32));
+    return lanes.get((int) ((hash * shards) >>> 32));
+  }
+
+  /** A lane to read and write one more peer's data connection. */
+  public Lane nextForLink() {
+    Lane.requireSerial();
+    linksPlaced = (linksPlaced + 1) % serviceLanes;
+    return lanes.get(shards + linksPlaced);
+  }
+
+  /** The lane that starts the write-ahead log's syncs, and hears of their ends. */
+  public Lane forLog() {
+    return lanes.get(shards + serviceLanes);
+  }
+
+  /** The lanes for consumers' connections, whose tasks are long enough to delay publishes. */
+  public List<Lane> forConsumers() {
+    return lanes.subList(shards + serviceLanes + 1, lanes.size());
   }
 
   /** Makes one object for each lane and one for serial code, and supplies the caller's own. */
@@ -72,33 +105,27 @@ public final class Lanes {
     };
   }
 
-  /** Runs {@code task} in this cycle, at a moment when no lane has a task. Only for serial code. */
-  public void whenEmpty(Runnable task) {
+  /** Runs what the lanes have left for serial code. */
+  public void runSerialTasks() {
     Lane.requireSerial();
-    whenEmpty.addLast(task);
-    drainSoon();
+    for (Runnable task; !stopped && (task = serial.poll()) != null; ) {
+      task.run();
+    }
   }
 
   /**
-   * For sending and writing what a round has produced, before the serial tasks that it has left.
-   * {@code task} must call back into nothing.
+   * Runs all that has been posted, now and on this thread. It is for the rare serial code that must
+   * come after that work.
    */
-  public void afterEachRound(Runnable task) {
-    afterEachRound.add(task);
-  }
-
-  /** Runs all that has been posted, now. It is for serial code that must come after that work. */
   public void drain() {
-    Lane.requireSerial();
-    while (!stopped) {
-      if (!serial.isEmpty()) {
-        serial.removeFirst().run();
-      } else if (countTasks() > 0) {
-        runner.run(bodies, tasks);
-        lanes.forEach(lane -> lane.endRound(lanes, serial));
-        afterEachRound.forEach(Runnable::run);
-      } else {
-        return;
+    for (boolean ranAny = true; ranAny && !stopped; ) {
+      runSerialTasks();
+      ranAny = false;
+      for (Lane lane : lanes) {
+        if (lane.hasTasks() && !stopped) {
+          lane.runRound(() -> stopped);
+          ranAny = true;
+        }
       }
     }
   }
@@ -106,32 +133,20 @@ public final class Lanes {
   /** No further task starts, as when the process is killed. */
   public void stop() {
     stopped = true;
-    lanes.forEach(Lane::clear);
   }
 
-  private int countTasks() {
-    int total = 0;
-    for (int i = 0; i < tasks.length; i++) {
-      tasks[i] = lanes.get(i).queued();
-      total += tasks[i];
-    }
-    return total;
+  long nanos() {
+    return loop.nanos();
   }
 
-  private void drainSoon() {
-    if (!drainDue) {
-      drainDue = true;
-      loop.atCycleEnd(drainAtCycleEnd);
-    }
+  Runner runner() {
+    return runner;
   }
 
-  private void drainAtCycleEnd() {
-    drain();
-    // Not in drain(), whose caller may be a task that still needs what these let go of.
-    while (!stopped && !whenEmpty.isEmpty()) {
-      whenEmpty.removeFirst().run();
-      drain();
+  void leave(List<Runnable> tasks, boolean pauseWanted) {
+    serial.addAll(tasks);
+    if (pauseWanted) {
+      runner.pauseSoon();
     }
-    drainDue = false;
   }
 }

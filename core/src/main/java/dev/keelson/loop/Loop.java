@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
  * tasks run on one thread, except those that are posted to its {@link Lanes}.
  */
 public interface Loop {
-  /** Monotonic time, read once a cycle. Never negative. */
+  /** Monotonic time, read once a cycle or round. Never negative. */
   long nanos();
 
   /** Wall-clock time. It may jump, so no safety rule, timeout or expiry depends on it. */
@@ -23,8 +23,8 @@ public interface Loop {
   void atCycleEnd(Runnable task);
 
   /**
-   * The loop's lanes. Their tasks may call {@link #nanos}, {@link #schedule} and {@link
-   * #atCycleEnd}.
+   * The loop's lanes. Their tasks may call {@link #nanos}, and also {@link #schedule} and {@link
+   * #atCycleEnd}, whose tasks then run as serial code.
    */
   Lanes lanes();
 

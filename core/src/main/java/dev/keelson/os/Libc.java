@@ -41,6 +41,13 @@ public final class Libc {
         Linker.Option.firstVariadicArg(fixedArguments));
   }
 
+  /**
+   * For a function that is called often, through {@code invokeExact}. Null if this system lacks it.
+   */
+  public @Nullable MethodHandle handle() {
+    return handle;
+  }
+
   public int call(Object... arguments) {
     try {
       return handle == null ? -1 : (int) handle.invokeWithArguments(arguments);

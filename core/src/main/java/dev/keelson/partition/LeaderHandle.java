@@ -78,6 +78,12 @@ public interface LeaderHandle {
    */
   void watch(Runnable watcher);
 
+  /**
+   * As {@link #watch}, but from any lane, and {@code watcher} may run in the partition's lane. Any
+   * lane may also ask for the epoch and the offsets, call {@link #readRecent}, and unwatch.
+   */
+  void watchFromLane(Runnable watcher);
+
   void unwatch(Runnable watcher);
 
   /** Includes earlier leaderships of the same replica. */

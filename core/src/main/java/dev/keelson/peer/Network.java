@@ -1,5 +1,6 @@
 package dev.keelson.peer;
 
+import dev.keelson.loop.Lane;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
 
@@ -40,13 +41,24 @@ public interface Network {
      */
     default void trust() {}
 
+    /**
+     * From now on frames are received in this lane, and that lane alone sends them. A frame's bytes
+     * then stay valid until the tasks that its handler has posted have run.
+     */
+    void moveTo(Lane lane);
+
+    /** Bytes that have been received, and that some lane has yet to finish with. */
+    default long lentBytes() {
+      return 0;
+    }
+
     /** Aborts the connection. Its handler hears nothing more. */
     void close();
   }
 
   /** What happens to a connection. */
   interface Handler {
-    /** The buffer is valid until this has returned and the loop's lanes are empty. */
+    /** The buffer is valid until this returns, or as {@link Connection#moveTo} says. */
     void received(ByteBuffer frame);
 
     void closed();

@@ -6,146 +6,155 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
-/** The order in which tasks run. Here a round runs its lanes one by one, from first to last. */
+/** Runs each round by hand, so that a test can choose their order. */
 class LanesTest {
   private final Scheduler scheduler = new Scheduler(1);
+  private final List<String> events = new ArrayList<>();
+  private int pausesAsked;
   private final Lanes lanes =
-      new Lanes(new SimLoop(scheduler), 2, (round, _) -> round.forEach(Runnable::run));
+      new Lanes(
+          new SimLoop(scheduler),
+          3,
+          new Lanes.Runner() {
+            @Override
+            public void wake(Lane lane, boolean atOnce) {}
+
+            @Override
+            public void pauseSoon() {
+              pausesAsked++;
+            }
+          });
   private final Lane first = lanes.get(0);
   private final Lane second = lanes.get(1);
-  private final List<String> ran = new ArrayList<>();
+  private final Lane third = lanes.get(2);
 
-  @Test
-  void postedTaskRunsInItsLaneByTheEndOfTheCycleAndNotAtOnce() {
-    second.post(() -> ran.add(Lane.current() == second ? "in its lane" : "elsewhere"));
-    assertThat(ran).isEmpty();
+  private Runnable note(String event) {
+    return () -> events.add(event);
+  }
 
-    endCycle();
-
-    assertThat(ran).containsExactly("in its lane");
-    assertThat(Lane.current()).isNull();
+  private static void round(Lane lane) {
+    lane.runRound(() -> false);
   }
 
   @Test
-  void taskForAnotherLaneWaitsForTheNextRound() {
+  void taskForItsOwnLaneRunsInTheSameRoundUnlessItAsksForTheNext() {
     first.post(
         () -> {
-          second.post(note("next round"));
-          first.afterRound(note("between"));
-          first.post(note("same round"));
+          first.postForNextRound(note("next"));
+          first.post(note("same"));
+          first.atRoundEnd(note("end"));
         });
 
-    endCycle();
-
-    assertThat(ran).containsExactly("same round", "between", "next round");
+    round(first);
+    assertThat(events).containsExactly("same", "end");
+    round(first);
+    assertThat(events).containsExactly("same", "end", "next");
   }
 
   @Test
-  void tasksKeepTheirOrderWhenALaneAndSerialCodePostByTurns() {
+  void roundThatIsCutShortStillPassesOnWhatItPostedBeforeSerialCodeCanPostMore() {
+    first.post(() -> second.post(note("from the lane")));
+    first.post(note("left over"));
+
+    first.runRound(() -> true);
+    second.post(note("from serial code"));
+    round(second);
+
+    assertThat(events).containsExactly("from the lane", "from serial code");
+    assertThat(first.hasTasks()).isTrue();
+  }
+
+  @Test
+  void serialTasksRunInTheOrderOfTheirCausesAndOnlySomeAskForAPause() {
     first.post(
         () -> {
-          second.post(note("1"));
-          first.afterRound(
-              () -> {
-                second.post(note("2"));
-                first.post(() -> second.post(note("3")));
-              });
+          second.post(() -> Lane.serially(note("effect")));
+          Lane.atNextPause(note("cause"));
         });
 
-    endCycle();
+    round(first);
+    assertThat(pausesAsked).isZero();
+    round(second);
+    assertThat(pausesAsked).isOne();
+    assertThat(events).isEmpty();
 
-    assertThat(ran).containsExactly("1", "2", "3");
+    lanes.runSerialTasks();
+    assertThat(events).containsExactly("cause", "effect");
   }
 
   @Test
-  void everyLaneHandsOverBeforeAnySerialTaskRuns() {
-    first.post(() -> Lane.serially(note("serial")));
-    second.post(() -> second.handOver(note("handed over")));
-
-    endCycle();
-
-    assertThat(ran).containsExactly("handed over", "serial");
-  }
-
-  @Test
-  void taskThatWaitsForEmptyLanesRunsAfterAllThatFollowsFromTheirWork() {
-    lanes.whenEmpty(note("empty"));
-    first.post(() -> first.afterRound(() -> second.post(note("last"))));
-
-    endCycle();
-
-    assertThat(ran).containsExactly("last", "empty");
-  }
-
-  /** Otherwise a frame could be released while the serial task is still reading it. */
-  @Test
-  void lanesDoNotCountAsEmptyWhileASerialTaskIsDrainingThem() {
-    lanes.whenEmpty(note("empty"));
-    first.post(
-        () ->
-            first.afterRound(
-                () -> {
-                  second.post(note("drained"));
-                  lanes.drain();
-                  ran.add("serial task ends");
-                }));
-
-    endCycle();
-
-    assertThat(ran).containsExactly("drained", "serial task ends", "empty");
-  }
-
-  @Test
-  void laneMayNotActAsSerialCodeOrAsAnotherLane() {
+  void lentMemoryComesBackOnlyWhenEveryBorrowerHasRun() {
     first.post(
         () -> {
-          first.requireOwner();
-          assertThatThrownBy(second::requireOwner).isInstanceOf(AssertionError.class);
-          assertThatThrownBy(lanes::drain).isInstanceOf(AssertionError.class);
-          ran.add("checked");
+          first.afterPostedTasks(note("returned"));
+          second.post(note("second"));
+          third.post(note("third"));
+          first.post(note("first"));
         });
 
-    endCycle();
+    first.runRound(() -> true);
+    round(third);
+    round(second);
+    round(first);
 
-    assertThat(ran).containsExactly("checked");
+    assertThat(events).containsExactly("third", "second", "first", "returned");
   }
 
   @Test
-  void eachLaneAndSerialCodeHaveALocalObjectOfTheirOwn() {
+  void timerRunsInItsLaneWhenDueUnlessCancelled() {
+    first.schedule(Nanos.millis(2), () -> events.add("in lane " + (Lane.current() == first)));
+    first.schedule(Nanos.millis(1), note("cancelled")).cancel();
+
+    round(first);
+    assertThat(events).isEmpty();
+    scheduler.runFor(Nanos.millis(2));
+    round(first);
+    assertThat(events).containsExactly("in lane true");
+  }
+
+  @Test
+  void drainRunsAllThatFollowsFromWhatWasPosted() {
+    third.post(() -> Lane.serially(() -> second.post(() -> first.post(note("last")))));
+
+    lanes.drain();
+
+    assertThat(events).containsExactly("last");
+  }
+
+  @Test
+  void laneMayTouchNeitherNodeWideStateNorAnotherLanes() {
+    first.post(Lane::requireSerial);
+    assertThatThrownBy(() -> round(first)).hasMessageContaining("only serial code");
+
+    first.post(second::requireOwner);
+    assertThatThrownBy(() -> round(first)).hasMessageContaining("its own state");
+  }
+
+  @Test
+  void eachLaneAndSerialCodeHaveTheirOwnLocalObject() {
     Supplier<Object> local = lanes.local(Object::new);
-    var objects = new ArrayList<>(List.of(local.get()));
-    first.post(() -> objects.add(local.get()));
-    second.post(() -> objects.add(local.get()));
+    Set<Object> seen = new HashSet<>(Set.of(local.get()));
+    lanes.shards().forEach(lane -> lane.post(() -> seen.add(local.get())));
 
-    endCycle();
+    lanes.drain();
 
-    assertThat(objects).hasSize(3).doesNotHaveDuplicates();
+    assertThat(seen).hasSize(4);
   }
 
   @Test
-  void nothingRunsOnceTheLanesAreStopped() {
-    lanes.whenEmpty(note("empty"));
-    first.post(
-        () -> {
-          first.afterRound(note("serial"));
-          lanes.stop();
-        });
+  void nothingRunsAfterAStop() {
+    first.post(lanes::stop);
+    first.post(note("same lane"));
     second.post(note("other lane"));
 
-    endCycle();
+    lanes.drain();
 
-    assertThat(ran).isEmpty();
-  }
-
-  private Runnable note(String name) {
-    return () -> ran.add(name);
-  }
-
-  private void endCycle() {
-    scheduler.runFor(Nanos.millis(1));
+    assertThat(events).isEmpty();
   }
 }

@@ -5,10 +5,9 @@ import dev.keelson.loop.Lanes;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +38,8 @@ public final class SimLoop implements Loop, Executor {
   private long busyUntilNanos;
   private long wallSkewMillis;
   private long tasksRun;
+  private long laneAlarmNanos;
+  private boolean pauseWanted;
   private boolean inCycle;
   private boolean waking;
   private boolean paused;
@@ -54,7 +55,7 @@ public final class SimLoop implements Loop, Executor {
     this.random = scheduler.newRandom();
     this.laneOrder = random.split();
     this.startNanos = scheduler.nanos();
-    this.lanes = new Lanes(this, 1 + laneOrder.nextInt(MAX_LANES), this::runLanes);
+    this.lanes = new Lanes(this, 1 + laneOrder.nextInt(MAX_LANES), new LaneRunner());
   }
 
   @Override
@@ -78,13 +79,75 @@ public final class SimLoop implements Loop, Executor {
     return lanes;
   }
 
-  /** Runs the lanes one after another, beginning at any of them and going either way. */
-  private void runLanes(List<Runnable> round, int[] tasks) {
-    tasksRun += Arrays.stream(tasks).sum();
-    int first = laneOrder.nextInt(tasks.length);
-    int step = laneOrder.nextBoolean() ? 1 : -1;
-    for (int i = 0; i < tasks.length && !dead; i++) {
-      round.get(Math.floorMod(first + i * step, tasks.length)).run();
+  
+  /**
+   * Runs rounds of the lanes, and pauses, in an order that the seed picks. Where cycles take time,
+   * work is now and then left for the next cycle, so that other serial code comes in between.
+   */
+  private void runLanes() {
+    BooleanSupplier mustEnd =
+ () -> {
+ tasksRun++;
+ return dead || laneOrder.nextInt(16) == 0;
+};
+    while (!dead) {
+      Lane lane = anyLaneWithWork();
+      if (lane == null && !pauseWanted) {
+        break;
+      } else if (maxCycleNanos > 0 && laneOrder.nextInt(64) == 0) {
+        wakeSoon();
+        break;
+      } else if (lane == null || (pauseWanted && laneOrder.nextInt(4) == 0)) {
+        beginPause();
+        run(cycleEnd, Integer.MAX_VALUE);
+      } else {
+        lane.runRound(mustEnd);
+      }
+    }
+    wakeForLaneTimers();
+  }
+
+  private void beginPause() {
+    pauseWanted = false;
+    lanes.runSerialTasks();
+  }
+
+  private @Nullable Lane anyLaneWithWork() {
+    int first = laneOrder.nextInt(lanes.count());
+    for (int i = 0; i < lanes.count(); i++) {
+      Lane lane = lanes.get((first + i) % lanes.count());
+      if (lane.hasTasks() || lane.nextTimerNanos() <= nanos()) {
+        return lane;
+      }
+    }
+    return null;
+  }
+
+  private void wakeForLaneTimers() {
+    long dueNanos = Long.MAX_VALUE;
+    for (int i = 0; i < lanes.count(); i++) {
+      dueNanos = Math.min(dueNanos, lanes.get(i).nextTimerNanos());
+    }
+    if (dueNanos != Long.MAX_VALUE && (dueNanos < laneAlarmNanos || laneAlarmNanos <= nanos())) {
+      laneAlarmNanos = dueNanos;
+      schedule(Math.max(0, dueNanos - nanos()), () -> {});
+    }
+  }
+
+  private final class LaneRunner implements Lanes.Runner {
+    @Override
+    public void wake(Lane lane, boolean atOnce) {
+      if (!inCycle && !dead) {
+        wakeSoon();
+      }
+    }
+
+    @Override
+    public void pauseSoon() {
+      pauseWanted = true;
+      if (!inCycle && !dead) {
+        wakeSoon();
+      }
     }
   }
 
@@ -97,7 +160,9 @@ public final class SimLoop implements Loop, Executor {
 
   @Override
   public void atCycleEnd(Runnable task) {
-    if (!dead) {
+    if (Lane.current() != null) {
+      Lane.serially(() -> atCycleEnd(task));
+    } else if (!dead) {
       cycleEnd.add(task);
       if (!inCycle) {
         wakeSoon();
@@ -203,6 +268,7 @@ public final class SimLoop implements Loop, Executor {
     if (maxCycleNanos > 0) {
       busyUntilNanos = scheduler.nanos() + random.nextLong(maxCycleNanos);
     }
+    beginPause();
     // A process that wakes from a pause may see its timers before its sockets, or after.
     if (!dueTimers.isEmpty() && !arrived.isEmpty() && random.nextBoolean()) {
       run(dueTimers, dueTimers.size());
@@ -210,7 +276,14 @@ public final class SimLoop implements Loop, Executor {
     run(arrived, arrived.size());
     run(dueTimers, dueTimers.size());
     run(cycleEnd, Integer.MAX_VALUE);
+    runLanes();
+    // Real lanes leave these for later. Here observers and tests look at the node between cycles.
+    beginPause();
+    run(cycleEnd, Integer.MAX_VALUE);
     inCycle = false;
+    if (anyLaneWithWork() != null && !dead) {
+      wakeSoon();
+    }
     busyUntilNanos = Math.max(busyUntilNanos, scheduler.nanos() + cycleCostNanos.getAsLong());
     if (!dead) {
       afterCycle.run();

@@ -26,7 +26,6 @@ import dev.keelson.kafka.fetch.OffsetForLeaderEpochApi;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.ApiRegistry;
 import dev.keelson.kafka.network.ConnectionLanes;
-import dev.keelson.kafka.network.DirectSocket;
 import dev.keelson.kafka.network.Dispatcher;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.network.KafkaConnection;
@@ -49,6 +48,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.BatchValidator;
+import dev.keelson.socket.DirectSocket;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -86,7 +86,7 @@ public final class KafkaListener implements ApiRegistry {
    * @param account what requests in progress and fetch sessions borrow from
    * @param background for large batches and answers. It gets at most one task a connection.
    * @param compression likewise, for converting batches to their topics' codecs
-   * @param diverter lets lanes read their connections' sockets
+   * @param poller lets lanes read their connections' sockets
    * @param onLoop runs a task on the loop, from any thread
    */
   public KafkaListener(
@@ -99,7 +99,7 @@ public final class KafkaListener implements ApiRegistry {
       HeapAccount account,
       Executor background,
       Executor compression,
-      DirectSocket.Diverter diverter,
+      DirectSocket.Poller poller,
       Executor onLoop) {
     this.loop = loop;
     this.partitions = partitions;
@@ -107,7 +107,7 @@ public final class KafkaListener implements ApiRegistry {
 
     this.requestBudget = new RequestBudget(loop, partitions, limitBytes);
     this.responseBudget = new ResponseBudget(loop, limitBytes);
-    this.lanes = new ConnectionLanes(loop.lanes(), diverter);
+    this.lanes = new ConnectionLanes(loop.lanes(), poller);
 
     this.heap = new RequestHeap(loop, account.share(limitBytes));
     this.throttle = new RequestThrottle(loop);

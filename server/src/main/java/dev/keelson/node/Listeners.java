@@ -71,7 +71,7 @@ final class Listeners {
             heap.account(),
             workers,
             threads("keelson-compress-", 2),
-            loop::divertReads,
+            loop.poller(),
             loop);
     var groups =
         new Groups(

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
-  private static final int MAX_LANES = 8;
+  private static final int MAX_SHARDS = 16;
   private static final long READY_POLL_NANOS = Nanos.millis(10);
   private static final long USUAL_START_NANOS = Nanos.seconds(15);
 
@@ -59,7 +59,7 @@ public final class Server {
             ? null
             : NodeSecrets.read(settings.security(), clientHosts, Instant.now());
     Wire wire = secrets == null ? new Wire.Plain() : new Wire.Encrypted(secrets::tls);
-    loop = new EventLoop(Server::crash, laneCount());
+    loop = newLoop();
 
     Disk disk = FileDisk.lock(settings.data());
     FaultyDisk faultyDisk =
@@ -210,11 +210,13 @@ public final class Server {
   }
 
   /**
-   * Half the cores, since the disk threads, the collector and the kernel's network code need the
-   * rest.
+   * The lanes leave a core to the disk threads, the collector and the kernel's network code. The
+   * two properties are for tests, which must reach the threads with a small load.
    */
-  private static int laneCount() {
-    return Integer.getInteger(
-        "keelson.lanes", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LANES));
+  private static EventLoop newLoop() {
+    int cores = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
+    int shards = Integer.getInteger("keelson.shards", Math.min(cores, MAX_SHARDS));
+    int minThreads = Integer.getInteger("keelson.minThreads", 1);
+    return new EventLoop(Server::crash, shards, minThreads, Math.max(cores, minThreads));
   }
 }

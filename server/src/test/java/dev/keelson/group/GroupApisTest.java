@@ -9,11 +9,11 @@ import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.network.ClientContext;
-import dev.keelson.kafka.network.DirectSocket;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
+import dev.keelson.socket.DirectSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -92,7 +92,7 @@ class GroupApisTest {
             HeapAccount.unlimited(),
             Runnable::run,
             Runnable::run,
-            DirectSocket.Diverter.NONE,
+            DirectSocket.Poller.NONE,
             node.loop());
     GroupApis.register(listener, rig.groupsOn(node));
     listener.authorizeWith(

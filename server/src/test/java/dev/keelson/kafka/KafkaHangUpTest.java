@@ -9,11 +9,11 @@ import dev.keelson.core.Core;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
-import dev.keelson.kafka.network.DirectSocket;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.socket.DirectSocket;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -112,7 +112,7 @@ class KafkaHangUpTest {
             heap,
             loop,
             loop,
-            DirectSocket.Diverter.NONE,
+            DirectSocket.Poller.NONE,
             loop);
     GroupApis.register(
         listener,

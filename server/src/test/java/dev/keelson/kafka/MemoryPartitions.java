@@ -248,6 +248,11 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
+    public void watchFromLane(Runnable watcher) {
+      watch(watcher);
+    }
+
+    @Override
     public void unwatch(Runnable watcher) {
       watchers.remove(watcher);
     }

@@ -5,7 +5,6 @@ import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.network.ClientContext;
-import dev.keelson.kafka.network.DirectSocket;
 import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.loop.HeapAccount;
@@ -13,6 +12,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
+import dev.keelson.socket.DirectSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -67,7 +67,7 @@ final class TestKafkaListener {
             heap,
             background::add,
             background::add,
-            DirectSocket.Diverter.NONE,
+            DirectSocket.Poller.NONE,
             loop);
   }
 

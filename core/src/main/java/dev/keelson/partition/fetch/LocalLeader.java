@@ -1,5 +1,6 @@
 package dev.keelson.partition.fetch;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.LeaderHandle.EpochEnd;
@@ -11,6 +12,7 @@ import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.PartitionCommand;
+import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoredLog;
@@ -37,11 +39,18 @@ public final class LocalLeader implements LeaderHandle {
   private final Replica replica;
   private final int epoch;
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+  private final List<Runnable> laneWatchers = new CopyOnWriteArrayList<>();
   private final ArrayDeque<PendingReadIndex> pendingReadIndexes = new ArrayDeque<>(0);
   private final DiskReads diskReads;
   private long confirmedRound;
   private long watchedOffset;
   private boolean over;
+  private boolean serialNoticeDue;
+
+  /** Copies of the state's offsets, for consumers' lanes. */
+  private volatile long startOffset;
+
+  private volatile long endOffset;
 
   public LocalLeader(
       Loop loop,
@@ -56,7 +65,16 @@ public final class LocalLeader implements LeaderHandle {
     this.coldReads = coldReads;
     this.diskReads = new DiskReads(loop);
     this.epoch = replica.state().logEpoch().number();
-    watchedOffset = replica.state().endOffset();
+    onCommit();
+    watchedOffset = endOffset;
+  }
+
+  public void onCommit() {
+    PartitionState state = replica.state();
+    if (startOffset != state.startOffset()) {
+      startOffset = state.startOffset();
+    }
+    endOffset = state.endOffset();
   }
 
   /** A leader that re-elects itself, with no other in between, has had one unbroken leadership. */
@@ -82,12 +100,12 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public long startOffset() {
-    return replica.startOffset();
+    return Math.max(startOffset, replica.log().base().offset());
   }
 
   @Override
   public long endOffset() {
-    return replica.state().endOffset();
+    return endOffset;
   }
 
   @Override
@@ -130,13 +148,11 @@ public final class LocalLeader implements LeaderHandle {
 
   private long visitCached(long offset, int maxBytes, BatchSink sink) {
     StoredLog log = replica.log();
-    long endOffset = endOffset();
-    long index = offset < endOffset ? log.cachedIndexOf(offset) : -1;
+    long end = endOffset;
+    long index = offset < end ? log.cachedIndexOf(offset) : -1;
     long next = offset;
     long bytes = 0;
-    for (Entry entry;
-        index >= 0 && next < endOffset && (entry = log.cached(index)) != null;
-        index++) {
+    for (Entry entry; index >= 0 && next < end && (entry = log.cached(index)) != null; index++) {
       if (entry.kind() == Entry.Kind.DATA) {
         ByteBuffer payload = entry.payload();
         int length = payload.remaining() - Payload.BATCH;
@@ -272,6 +288,12 @@ public final class LocalLeader implements LeaderHandle {
   @Override
   public void unwatch(Runnable watcher) {
     watchers.remove(watcher);
+    laneWatchers.remove(watcher);
+  }
+
+  @Override
+  public void watchFromLane(Runnable watcher) {
+    laneWatchers.add(watcher);
   }
 
   @Override
@@ -283,13 +305,31 @@ public final class LocalLeader implements LeaderHandle {
    * Completes the confirmed ReadIndex requests, and runs the watchers if the end offset has grown.
    */
   public void notifyWaiting() {
-    while (!pendingReadIndexes.isEmpty() && pendingReadIndexes.getFirst().round <= confirmedRound) {
-      pendingReadIndexes.removeFirst().done.accept(true);
+    boolean grown = endOffset > watchedOffset;
+    watchedOffset = endOffset;
+    if (grown) {
+      laneWatchers.forEach(Runnable::run);
     }
-    if (endOffset() > watchedOffset) {
-      watchedOffset = endOffset();
-      watchers.forEach(Runnable::run);
+    if (grown && !watchers.isEmpty() && !serialNoticeDue) {
+      serialNoticeDue = true;
+      Lane.serially(
+          () -> {
+            serialNoticeDue = false;
+            watchers.forEach(Runnable::run);
+          });
     }
+    if (isReadIndexConfirmed()) {
+      Lane.serially(
+          () -> {
+            while (isReadIndexConfirmed()) {
+              pendingReadIndexes.removeFirst().done.accept(true);
+            }
+          });
+    }
+  }
+
+  private boolean isReadIndexConfirmed() {
+    return !pendingReadIndexes.isEmpty() && pendingReadIndexes.getFirst().round <= confirmedRound;
   }
 
   public void end() {
@@ -301,5 +341,7 @@ public final class LocalLeader implements LeaderHandle {
     diskReads.giveUpAll();
     watchers.forEach(Runnable::run);
     watchers.clear();
+    laneWatchers.forEach(Runnable::run);
+    laneWatchers.clear();
   }
 }

@@ -8,12 +8,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The replicas that get ticks. A replica with nothing pending is left asleep until something
- * happens to it, so idle partitions cost no time, however many there are. When more are awake than
- * one tick has time for, as after a restart or the loss of a peer, they take turns.
+ * Those of one shard's replicas that get ticks. A replica with nothing pending is left asleep until
+ * something happens to it, so idle partitions cost no time, however many there are. When more are
+ * awake than one tick has time for, as after a restart or the loss of a peer, they take turns.
  */
 final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
-  /** A few milliseconds of work, which leaves the loop time for heartbeats and clients. */
+  /**
+   * For all shards together: a few milliseconds of work, which leaves the loop time for heartbeats
+   * and clients.
+   */
   static final int MAX_PER_TICK = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(ActiveReplicas.class);
@@ -36,13 +39,15 @@ final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
   }
 
   private final List<R> all;
+  private final int maxPerTick;
   private final List<R> due = new ArrayList<>();
   private final ArrayDeque<R> queued = new ArrayDeque<>();
   private long ticks;
   private int inspected;
 
-  ActiveReplicas(List<R> all) {
+  ActiveReplicas(List<R> all, int shards) {
     this.all = all;
+    maxPerTick = MAX_PER_TICK / shards;
   }
 
   /** The awake replicas whose turn it is. The list may grow while it is being walked. */
@@ -56,13 +61,12 @@ final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
     }
   }
 
-  /** Several lanes may wake their replicas at once. */
-  private synchronized void enqueue(R woken) {
+  private void enqueue(R woken) {
     Sleeper sleeper = woken;
     sleeper.awake = true;
     sleeper.lastTurn = ticks;
     sleeper.onWake();
-    if (sleeper.replica().isController() || (queued.isEmpty() && due.size() < MAX_PER_TICK)) {
+    if (sleeper.replica().isController() || (queued.isEmpty() && due.size() < maxPerTick)) {
       due.add(woken);
     } else {
       queued.addLast(woken);
@@ -71,7 +75,7 @@ final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
 
   /** How many ticks it takes for every awake replica to have a turn. At least 1. */
   int ticksPerRotation() {
-    return 1 + Math.ceilDiv(queued.size(), MAX_PER_TICK);
+    return 1 + Math.ceilDiv(queued.size(), maxPerTick);
   }
 
   /**
@@ -88,7 +92,7 @@ final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
     ticks++;
     boolean othersWait = !queued.isEmpty();
     due.removeIf(replica -> endTurn(replica, othersWait));
-    while (due.size() < MAX_PER_TICK && !queued.isEmpty()) {
+    while (due.size() < maxPerTick && !queued.isEmpty()) {
       due.add(queued.removeFirst());
     }
     if (!all.isEmpty()) {

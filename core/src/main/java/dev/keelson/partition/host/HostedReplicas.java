@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The node's replicas, and the order in which things happen to them. Publishes, commits and routine
- * Raft messages are handled in the lane of the partition's {@link Shard}. Ticks, elections and all
- * that is rare run serially.
+ * Raft messages are handled in the lane of the partition's {@link Shard}. So are leaders' ticks.
+ * Elections and all that is rare run serially.
  */
 final class HostedReplicas {
   /** The node-wide parts that replicas use. */
@@ -68,7 +68,7 @@ final class HostedReplicas {
   private final Shared node;
   private final List<Hosted> all = new ArrayList<>();
   private final Long2ObjectHashMap<Hosted> byPartition = new Long2ObjectHashMap<>();
-  private final ActiveReplicas<Hosted> active = new ActiveReplicas<>(all);
+  private final List<Ticker> tickers = new ArrayList<>();
   private final ElectionThrottle<Hosted> elections = new ElectionThrottle<>();
   private final Replication replication;
   private final List<Shard> shards = new ArrayList<>();
@@ -86,8 +86,7 @@ final class HostedReplicas {
   HostedReplicas(Shared node) {
     this.node = node;
     replication = new Replication(node.loop, node.store, node.links, node.acks, node.events);
-    while (shards.size() < node.loop.lanes().count()) {
-      Lane lane = node.loop.lanes().get(shards.size());
+    for (Lane lane : node.loop.lanes().shards()) {
       var produce =
           new ProduceService(
               node.loop,
@@ -101,8 +100,9 @@ final class HostedReplicas {
           new Shard(
               lane,
               produce,
-              new LiveSender(lane, node.links, replication),
+              new LiveSender(node.loop, lane, node.links, replication),
               node.coldReads::published));
+      tickers.add(new Ticker(shards.getLast()));
     }
   }
 
@@ -133,8 +133,9 @@ final class HostedReplicas {
     var hosted = new Hosted(log, isNew);
     byPartition.put(log.id(), hosted);
     all.add(hosted);
+    hosted.ticker.replicas.add(hosted);
     hosted.reviewLinks();
-    active.wake(hosted);
+    hosted.active.wake(hosted);
     return hosted.replica;
   }
 
@@ -158,6 +159,7 @@ final class HostedReplicas {
       }
     }
     all.removeIf(hosted -> hosted.replica.isDeleted());
+    tickers.forEach(ticker -> ticker.replicas.removeIf(hosted -> hosted.replica.isDeleted()));
     return deleted;
   }
 
@@ -175,13 +177,8 @@ final class HostedReplicas {
 
   /** Called before {@link #onLinkChanged}. */
   void onLinkDown(int peer) {
-    node.loop.lanes().drain();
-    shards.forEach(shard -> shard.produce().onLinkDown(peer));
-  }
 
-  /** Called just before the cycle's frames are sent. */
-  void sendEntries() {
-    replication.send();
+    shards.forEach(shard -> shard.produce().onLinkDown(peer));
   }
 
   /**
@@ -192,9 +189,7 @@ final class HostedReplicas {
    * acknowledged, before its own disk completes a majority.
    */
   void onLinkChanged(int peer) {
-    node.loop
-        .lanes()
-        .drain(); // What came over the old link counts as having come before the change.
+
     linkChangeByNode.put(peer, ++latestLinkChange);
     int told = 0;
     for (Hosted hosted : all) {
@@ -203,54 +198,97 @@ final class HostedReplicas {
           hosted.isAwake()
               && replica.raft().isLeader()
               && replica.log().commitIndex() < replica.log().lastIndex();
-      active.wake(hosted);
+      hosted.active.wake(hosted);
       if (committing || replica.isController() || told++ < ActiveReplicas.MAX_PER_TICK) {
         hosted.catchUpOnLinks();
       }
     }
   }
 
-  /**
-   * Runs the timers of the replicas whose turn it is, and returns the leaders that the balancer may
-   * act on.
-   */
-  List<Replica> beginTick() {
-    elections.review(node.loop.nanos(), Hosted::retryElection);
-    anyFull = node.quorum.isAnyDiskFull();
-    if (anyFull || !node.links.health().fitness().canLead()) {
-      all.forEach(active::wake);
-    }
-    for (int i = 0; i < active.due().size(); i++) {
-      Hosted hosted = active.due().get(i);
-      if (hosted.leadership == null) {
-        hosted.tick();
-      } else {
-        hosted.shard.lane().post(hosted::tickInLane);
-      }
-    }
-    node.loop.lanes().drain();
-    List<Replica> led = toBalance.stream().filter(replica -> replica.raft().isLeader()).toList();
+  /** The leaders that the balancer may act on, as the last tick found them. */
+  List<Replica> takeLeadersToBalance() {
+    List<Replica> led =
+        toBalance.stream()
+            .filter(replica -> !replica.isDeleted() && replica.raft().isLeader())
+            .distinct()
+            .toList();
     toBalance.clear();
     return led;
   }
 
-  void endTick(boolean isCutOff) {
+  /** Has each shard run the timers of the replicas whose turn it is. */
+  void tick(boolean isCutOff) {
+    elections.review(node.loop.nanos(), Hosted::retryElection);
+    anyFull = node.quorum.isAnyDiskFull();
+    boolean wakeLeaders = anyFull || !node.links.health().fitness().canLead();
+    tickers.forEach(ticker -> ticker.begin(wakeLeaders, isCutOff));
     replication.tick();
-    shards.forEach(shard -> shard.produce().tick(isCutOff));
-    active.endTick();
   }
 
   /** The replicas that have a turn in this tick. */
   List<Replica> activeReplicas() {
-    return active.due().stream().map(Hosted::replica).toList();
+    return tickers.stream()
+        .flatMap(ticker -> ticker.active.due().stream())
+        .map(Hosted::replica)
+        .toList();
   }
 
   boolean isIdle() {
-    return active.due().isEmpty();
+    return tickers.stream().allMatch(ticker -> ticker.active.due().isEmpty());
   }
 
   int ticksPerRotation() {
-    return active.ticksPerRotation();
+    return tickers.stream().mapToInt(ticker -> ticker.active.ticksPerRotation()).max().orElse(1);
+  }
+
+  /** Runs one shard's ticks. Only replicas that are not steady leaders need a pause for theirs. */
+  private final class Ticker {
+    private final Shard shard;
+    private final List<Hosted> replicas = new ArrayList<>();
+    private final ActiveReplicas<Hosted> active =
+        new ActiveReplicas<>(replicas, node.loop.lanes().shards().size());
+    private boolean underWay;
+
+    Ticker(Shard shard) {
+      this.shard = shard;
+    }
+
+    void begin(boolean wakeLeaders, boolean isCutOff) {
+      if (!underWay) {
+        underWay = true;
+        shard.lane().post(() -> tickInLane(wakeLeaders, isCutOff));
+      }
+    }
+
+    private void tickInLane(boolean wakeLeaders, boolean isCutOff) {
+      if (wakeLeaders) {
+        replicas.stream().filter(hosted -> hosted.replica.raft().isLeader()).forEach(active::wake);
+      }
+      var others = new ArrayList<Hosted>(0);
+      for (int i = 0; i < active.due().size(); i++) {
+        Hosted hosted = active.due().get(i);
+        if (hosted.mayTickInLane()) {
+          hosted.tick();
+        } else {
+          others.add(hosted);
+        }
+      }
+      shard.produce().tick(isCutOff);
+      if (others.isEmpty()) {
+        end();
+      } else {
+        Lane.serially(
+            () -> {
+              others.forEach(Hosted::tick);
+              end();
+            });
+      }
+    }
+
+    private void end() {
+      active.endTick();
+      underWay = false;
+    }
   }
 
   /**
@@ -262,6 +300,8 @@ final class HostedReplicas {
     private final Replica replica;
     private final LeaderAppender appender;
     private final Shard shard;
+    private final Ticker ticker;
+    private final ActiveReplicas<Hosted> active;
     private final LiveSender.Followers followers;
     private final Runnable notifyWaiters = this::notifyWaiters;
     private final Runnable settle = this::settle;
@@ -283,6 +323,8 @@ final class HostedReplicas {
 
     Hosted(StoredLog log, boolean isNew) {
       shard = shardOf(log.id());
+      ticker = tickers.get(shard.lane().index());
+      active = ticker.active;
       replica = new Replica(node.loop, node.links, node.directory, log, isNew, this);
       appender = new LeaderAppender(node.loop, node.store, node.links.self(), replica, this);
       followers = shard.sender().followersOf(replica);
@@ -314,15 +356,14 @@ final class HostedReplicas {
         return;
       }
       deferredMessages++;
-      shard
-          .lane()
-          .afterRound(
-              () -> {
-                deferredMessages--;
-                if (!replica.isDeleted() && replica.accepts(envelope)) {
-                  receive(from, envelope);
-                }
-              });
+      RaftCodec.Envelope kept = envelope.copy();
+      Lane.serially(
+          () -> {
+            deferredMessages--;
+            if (!replica.isDeleted() && replica.accepts(kept)) {
+              receive(from, kept);
+            }
+          });
     }
 
     private void receive(int from, RaftCodec.Envelope envelope) {
@@ -339,12 +380,8 @@ final class HostedReplicas {
      * A leader's tick may run in its lane, unless it has news of links, which can start an
      * election.
      */
-    void tickInLane() {
-      if (replica.raft().isLeader() && linkChangeSeen == latestLinkChange) {
-        tick();
-      } else {
-        Lane.serially(this::tick);
-      }
+    boolean mayTickInLane() {
+      return leadership != null && replica.raft().isLeader() && linkChangeSeen == latestLinkChange;
     }
 
     void tick() {
@@ -357,10 +394,13 @@ final class HostedReplicas {
       if (replica.raft().isLeader()) {
         appender.setOutOfSpace(anyFull && node.quorum.isOutOfSpace(replica));
         if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION)) {
-          Lane.serially(this::reconfigure);
+          boolean reportDue = active.hasPeriodEnded(this, TICKS_PER_SETTLED_REPORT);
+          if (reportDue || !Reconfiguration.isSettled(replica, node.links)) {
+            Lane.atNextPause(() -> reconfigure(reportDue));
+          }
         }
         if (node.balancer.mayAct(replica)) {
-          Lane.serially(() -> toBalance.add(replica));
+          Lane.atNextPause(() -> toBalance.add(replica));
         }
       }
     }
@@ -383,12 +423,12 @@ final class HostedReplicas {
       }
     }
 
-    void reconfigure() {
+    void reconfigure(boolean reportDue) {
       Assignment assignment = replica.assignment();
       if (replica.raft().isLeader()
           && Reconfiguration.advance(replica, node.links)
           && assignment != null
-          && active.hasPeriodEnded(this, TICKS_PER_SETTLED_REPORT)) {
+          && reportDue) {
         node.directory.settled(replica.partitionId(), assignment.version());
       }
     }
@@ -473,6 +513,9 @@ final class HostedReplicas {
 
     @Override
     public void onCommit() {
+      if (leadership != null) {
+        leadership.onCommit();
+      }
       if (leadership != null || appender.isWaiting()) {
         notifySoon();
       }
@@ -497,9 +540,8 @@ final class HostedReplicas {
     void notifyWaiters() {
       notifyDue = false;
       appender.onCommit();
-      LocalLeader leader = leadership;
-      if (leader != null) {
-        shard.lane().afterRound(leader::notifyWaiting);
+      if (leadership != null) {
+        leadership.notifyWaiting();
       }
     }
 

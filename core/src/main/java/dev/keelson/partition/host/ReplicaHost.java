@@ -107,7 +107,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
     List.copyOf(store.logs()).forEach(log -> open(log, false));
     links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, hosted::receive);
-    links.rpc().beforeFlush(hosted::sendEntries);
+    links.rpc().handleInLane(Service.RAFT);
     links.onNewIncarnation(() -> all.forEach(replica -> replica.raft().rename(replica.member())));
     links.addListener(
         new Peers.Listener() {
@@ -142,13 +142,13 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   private void tick() {
     hearPeers();
-    List<Replica> led = hosted.beginTick();
+
     eviction.tick(!hosted.isIdle());
-    balancer.tick(led, hosted.ticksPerRotation());
+    balancer.tick(hosted.takeLeadersToBalance(), hosted.ticksPerRotation());
     conflicts.tick();
     budget.tick();
     cutOff = links.isInMinority() && all.stream().noneMatch(replica -> replica.raft().isLeader());
-    hosted.endTick(cutOff);
+    hosted.tick(cutOff);
   }
 
   /**

@@ -44,7 +44,7 @@ final class Shard {
     boolean first = appendedBytes == 0;
     appendedBytes += payloadBytes;
     if (first) {
-      Lane.serially(reportAppended);
+      Lane.atNextPause(reportAppended);
     }
   }
 }

@@ -92,17 +92,11 @@ public final class ProduceForwarder {
     this.links = links;
     this.services = services;
     links.rpc().respond(Service.FORWARD, Request::decode, this::receive);
+    links.rpc().handleInLane(Service.FORWARD);
   }
 
   /** {@code isFirst} if no other publish to the partition is on its way from this node. */
   void send(int leader, long partitionId, ByteBuffer payload, boolean isFirst, Callback done) {
-    var request = ByteBuffer.allocate(13 + payload.remaining());
-    request
-        .putInt(links.self())
-        .putLong(partitionId)
-        .put((byte) (isFirst ? 1 : 0))
-        .put(payload.duplicate())
-        .flip();
     Lane lane = services.apply(partitionId).lane();
     Consumer<@Nullable Reply> onReply =
         reply ->
@@ -114,21 +108,22 @@ public final class ProduceForwarder {
                     done.accept(reply.outcome, reply.leader);
                   }
                 });
-    Runnable call =
-        () ->
-            links
+    int length = 13 + payload.remaining();
+    long timeoutNanos = ProduceRouter.ANSWER_WITHIN_NANOS;
+    boolean inLane = Lane.current() != null;
+    ByteBuffer request =
+        inLane
+            ? links
                 .rpc()
-                .call(
-                    leader,
-                    Service.FORWARD,
-                    request,
-                    ProduceRouter.ANSWER_WITHIN_NANOS,
-                    Reply::decode,
-                    onReply);
-    if (Lane.current() == null) {
-      call.run();
-    } else {
-      lane.handOver(call); // Before any serial task, which could forward a later publish.
+                .composeCall(
+                    lane, leader, Service.FORWARD, length, timeoutNanos, Reply::decode, onReply)
+            : ByteBuffer.allocate(length);
+    request.putInt(links.self()).putLong(partitionId).put((byte) (isFirst ? 1 : 0));
+    request.put(payload.duplicate());
+    if (!inLane) {
+      links
+          .rpc()
+          .call(leader, Service.FORWARD, request.flip(), timeoutNanos, Reply::decode, onReply);
     }
   }
 

@@ -247,12 +247,11 @@ final class ProduceRouter implements PendingProduce.Owner {
       return true;
     }
     LeaderAppender appender = appenders.apply(partitionId);
-    Lane lane = Lane.current();
-    if (lane != null && !knowsLeader()) {
+    if (Lane.current() != null && !knowsLeader()) {
       // Looking for the leader may open links.
       if (!serialDrainDue) {
         serialDrainDue = true;
-        lane.afterRound(
+        Lane.serially(
             () -> {
               serialDrainDue = false;
               drain();

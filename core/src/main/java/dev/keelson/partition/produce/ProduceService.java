@@ -155,14 +155,14 @@ public final class ProduceService {
   }
 
   /**
-   * Runs the routers' timers. {@code isCutOff} is true if this node cannot expect to reach any
-   * leader.
+   * Runs the routers' timers, in the lane. {@code isCutOff} is true if this node cannot expect to
+   * reach any leader.
    */
   public void tick(boolean isCutOff) {
     if (!dueForTick.isEmpty()) {
       List<ProduceRouter> due = List.copyOf(dueForTick);
       dueForTick.clear();
-      lane.postWalk(due.size(), () -> due.forEach(router -> tickInLane(router, isCutOff)));
+      due.forEach(router -> tickInLane(router, isCutOff));
     }
   }
 
@@ -171,7 +171,7 @@ public final class ProduceService {
       router.tick(isCutOff);
       return;
     }
-    lane.afterRound(
+    Lane.serially(
         () -> {
           if (!router.tick(isCutOff) && appenders.apply(router.partitionId()) == null) {
             routers.remove(router.partitionId(), router);

@@ -3,7 +3,8 @@ package dev.keelson.partition.replication;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.Lane;
-import dev.keelson.partition.replica.RaftCodec;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.replication.Replicator.FollowerCursor;
 import dev.keelson.peer.health.DiskReport;
@@ -13,11 +14,12 @@ import dev.keelson.raft.Progress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Sends the new entries of one lane's partitions to the followers that keep up, while credit is
- * ample. Any other follower is passed to the node's {@link Replicator} for its peer, which decides
- * whose turn it is and reads the disk.
+ * Sends the new entries of one lane's partitions to the followers that keep up. A follower that is
+ * briefly out of credit waits here, so that a busy node does not fall back on serial code. One that
+ * stays behind is passed to the node's {@link Replicator} for its peer, which paces its catch-up.
  */
 public final class LiveSender {
   /** One replica's followers, while it leads. */
@@ -32,11 +34,8 @@ public final class LiveSender {
     /** The log has grown by {@code entryBytes}, or the follower has begun to take entries. */
     public void onEntriesFor(Progress follower, int entryBytes) {
       FollowerCursor cursor = cursorOf(follower);
-      if (cursor.onEntries(entryBytes)) {
-        if (due.isEmpty()) {
-          lane.post(sendAll);
-        }
-        due.addLast(cursor);
+      if (cursor.onEntries(entryBytes, loop.nanos())) {
+        queueOf(nodeOf(follower.member())).add(cursor);
       }
     }
 
@@ -56,13 +55,19 @@ public final class LiveSender {
     }
   }
 
+  private static final long RETRY_NANOS = Nanos.millis(1);
+
+  /** How long a follower that commits do not wait for may lack credit, before it must catch up. */
+  private static final long PATIENCE_NANOS = Nanos.millis(100);
+
   private final Lane lane;
   private final Links links;
   private final Replication replication;
-  private final ArrayDeque<FollowerCursor> due = new ArrayDeque<>();
-  private final Runnable sendAll = this::sendAll;
+  private final Loop loop;
+  private final Int2ObjectHashMap<PeerQueue> queues = new Int2ObjectHashMap<>();
 
-  public LiveSender(Lane lane, Links links, Replication replication) {
+  public LiveSender(Loop loop, Lane lane, Links links, Replication replication) {
+    this.loop = loop;
     this.lane = lane;
     this.links = links;
     this.replication = replication;
@@ -72,28 +77,87 @@ public final class LiveSender {
     return new Followers(replica);
   }
 
-  private void sendAll() {
-    while (!due.isEmpty()) {
-      FollowerCursor cursor = due.removeFirst();
-      int peer = nodeOf(cursor.follower().member());
-      send(cursor, peer);
-      if (!cursor.tryRest()) {
-        lane.afterRound(() -> replication.replicatorOf(peer).add(cursor));
-      }
+  private PeerQueue queueOf(int peer) {
+    PeerQueue queue = queues.get(peer);
+    if (queue == null) {
+      queue = new PeerQueue(peer);
+      queues.put(peer, queue);
     }
+    return queue;
   }
 
-  private void send(FollowerCursor cursor, int peer) {
-    DiskReport disk = links.diskOf(peer);
-    if (disk == null || disk.fitness() == DiskReport.Fitness.FULL) {
-      return;
+  /** The followers on one peer that have entries to be sent. They take turns. */
+  private final class PeerQueue {
+    private final int peer;
+    private final ArrayDeque<FollowerCursor> due = new ArrayDeque<>();
+    private final Runnable sendAll = this::sendAll;
+    private long reviewedAtNanos;
+
+    PeerQueue(int peer) {
+      this.peer = peer;
     }
-    while (cursor.hasEntriesToSend() && !cursor.isBehind()) {
-      List<Entry> entries = cursor.cached(Replicator.CHUNK_BYTES);
-      if (RaftCodec.encodedBytes(entries) > links.rpc().creditBytes(peer)) {
-        return;
+
+    void add(FollowerCursor cursor) {
+      if (due.isEmpty()) {
+        lane.post(sendAll);
       }
-      cursor.send(entries);
+      due.addLast(cursor);
+    }
+
+    private void sendAll() {
+      DiskReport disk = links.diskOf(peer);
+      if (disk == null
+          || disk.fitness() == DiskReport.Fitness.FULL
+          || replication.hasUrgentCatchUp(peer)) {
+        due.forEach(this::restOrPassOn);
+        due.clear();
+      }
+      for (long credit; !due.isEmpty() && (credit = links.rpc().creditBytes(peer)) > 0; ) {
+        FollowerCursor cursor = due.removeFirst();
+        List<Entry> entries =
+            cursor.hasEntriesToSend() && !isFarBehind(cursor)
+                ? cursor.cached((int) Math.min(credit, Replicator.CHUNK_BYTES))
+                : List.of();
+        // Fetching a large entry takes time, in which other lanes may have used up the credit.
+        if (!entries.isEmpty() && (entries.size() > 1 || links.rpc().creditBytes(peer) > 0)) {
+          cursor.send(entries);
+        }
+        if (!entries.isEmpty() && cursor.hasEntriesToSend()) {
+          due.addLast(cursor);
+        } else {
+          restOrPassOn(cursor);
+        }
+      }
+      if (!due.isEmpty()) {
+        waitForCredit();
+      }
+    }
+
+    private void waitForCredit() {
+      if (loop.nanos() - reviewedAtNanos > PATIENCE_NANOS / 2) {
+        reviewedAtNanos = loop.nanos();
+        for (int left = due.size(); left > 0; left--) {
+          FollowerCursor cursor = due.removeFirst();
+          if (cursor.hasEntriesToSend() && !isFarBehind(cursor)) {
+            due.addLast(cursor);
+          } else {
+            restOrPassOn(cursor);
+          }
+        }
+      }
+      if (!due.isEmpty()) {
+        lane.schedule(RETRY_NANOS, sendAll);
+      }
+    }
+
+    private boolean isFarBehind(FollowerCursor cursor) {
+      return cursor.isBehind() && loop.nanos() - cursor.keptUpAtNanos() > PATIENCE_NANOS;
+    }
+
+    private void restOrPassOn(FollowerCursor cursor) {
+      if (!cursor.tryRest()) {
+        Lane.serially(() -> replication.replicatorOf(peer).add(cursor));
+      }
     }
   }
 }

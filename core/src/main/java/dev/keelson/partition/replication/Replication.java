@@ -35,16 +35,15 @@ public final class Replication {
   /** A frame has come from the node, and with it fresh credit. */
   public void onHeardFrom(int node) {
     Replicator replicator = byNode.get(node);
-    if (replicator != null && replicator.hasBacklog()) {
-      links.rpc().flushSoon();
+    if (replicator != null) {
+      replicator.onHeardFrom();
     }
   }
 
-  /** Puts all the entries that may go now into the frames that are about to be sent. */
-  public void send() {
-    for (int i = 0; i < replicators.size(); i++) {
-      replicators.get(i).drain();
-    }
+  /** Whether a commit may be waiting for the peer to catch up, which must then come first. */
+  boolean hasUrgentCatchUp(int node) {
+    Replicator replicator = byNode.get(node);
+    return replicator != null && replicator.hasUrgentCatchUp();
   }
 
   public void tick() {

@@ -1,5 +1,7 @@
 package dev.keelson.partition.replication;
 
+import dev.keelson.loop.CoalescedTask;
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.NodeEvent;
@@ -38,6 +40,7 @@ final class Replicator {
     private int grownBytes;
 
     private int lastEntryBytes;
+    private long keptUpAtNanos;
 
     /** Set while a read is under way, and for a while after a read that found damage. */
     private long busyUntilNanos;
@@ -50,10 +53,12 @@ final class Replicator {
     /**
      * Returns true if the cursor was in no queue, and must now be given to its {@link LiveSender}.
      */
-    boolean onEntries(int bytes) {
+    boolean onEntries(int bytes, long nowNanos) {
       boolean wasResting = queue == Queue.NONE;
       if (wasResting) {
         queue = Queue.IN_LANE;
+        // One that is behind already, as after a restart, gets no patience.
+        keptUpAtNanos = isBehind() ? Long.MIN_VALUE / 2 : nowNanos;
       } else if (queue == Queue.CATCH_UP) {
         grownBytes += bytes;
         lastEntryBytes = bytes;
@@ -79,6 +84,11 @@ final class Replicator {
         throw new AssertionError("broken invariant: uncommitted entries are in memory");
       }
       replica.raft().send(follower, entries);
+    }
+
+    /** When it last had all but the newest entry. */
+    long keptUpAtNanos() {
+      return keptUpAtNanos;
     }
 
     Progress follower() {
@@ -114,6 +124,8 @@ final class Replicator {
   private final Consumer<NodeEvent> events;
   private final int peer;
   private final CatchUpThrottle throttle;
+  private final CoalescedTask drain;
+  private boolean heardFrom;
   private final CatchUpWindow window = new CatchUpWindow();
   private final ArrayDeque<FollowerCursor> live = new ArrayDeque<>();
   private final ArrayDeque<FollowerCursor> behind = new ArrayDeque<>();
@@ -138,16 +150,33 @@ final class Replicator {
     this.events = events;
     this.peer = peer;
     throttle = new CatchUpThrottle(loop);
+    drain = new CoalescedTask(loop, 0, this::drain);
   }
 
   /** Takes over a follower that its {@link LiveSender} could not send everything. */
   void add(FollowerCursor cursor) {
     cursor.queue = Queue.LIVE;
     live.addLast(cursor);
-    links.rpc().flushSoon();
+    drain.ask();
   }
 
-  boolean hasBacklog() {
+  /** A message has come from the peer, and with it fresh credit. Called in the link's lane. */
+  void onHeardFrom() {
+    if (hasBacklog() && !heardFrom) {
+      heardFrom = true;
+      Lane.serially(
+          () -> {
+            heardFrom = false;
+            drain.ask();
+          });
+    }
+  }
+
+  boolean hasUrgentCatchUp() {
+    return mayHaveUrgent;
+  }
+
+  private boolean hasBacklog() {
     return !live.isEmpty() || !behind.isEmpty();
   }
 
@@ -171,11 +200,11 @@ final class Replicator {
     }
     window.tick(!behind.isEmpty());
     if (hasBacklog()) {
-      links.rpc().flushSoon();
+      drain.ask();
     }
   }
 
-  void drain() {
+  private void drain() {
     // Live entries could take all the credit for ever, so a waiting commit gets one turn first.
     int turns =
         tickPassed || (mayHaveUrgent && links.rpc().creditBytes(peer) > 0) ? behind.size() : 0;
@@ -214,7 +243,7 @@ final class Replicator {
         leaders -> {
           window.arrived(bytes);
           throttle.shareAmong(leaders);
-          links.rpc().flushSoon();
+          drain.ask();
         });
   }
 
@@ -319,7 +348,7 @@ final class Replicator {
         && (mayBeSent(cursor) || cursor.isUrgent())) {
       sendPaced(cursor, found.entries());
     }
-    links.rpc().flushSoon();
+    drain.ask();
   }
 
   private int chunkBytes() {

@@ -65,8 +65,6 @@ public final class Links implements Peers {
   }
 
   private void tick() {
-    loop.lanes()
-        .drain(); // Credit is granted by the room that is left once what has arrived is stored.
 
     long nowNanos = loop.nanos();
     long lateNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);

@@ -15,9 +15,9 @@ import java.util.zip.CRC32C;
 final class FrameBuilder {
   static final int FRAME_HEADER_BYTES = 20;
 
-  private static final int MESSAGE_HEADER_BYTES = 10;
+  static final int MESSAGE_HEADER_BYTES = 10;
   private static final int FIRST_CAPACITY = 256;
-  static final int RETAINED_CAPACITY = 1 << 20;
+  private static final int RETAINED_CAPACITY = 1 << 20;
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final List<Service> SERVICES = List.of(Service.values());
 
@@ -49,17 +49,6 @@ final class FrameBuilder {
 
   private ByteBuffer buffer = ByteBuffer.allocate(FIRST_CAPACITY).position(FRAME_HEADER_BYTES);
 
-  private final int retainedBytes;
-
-  FrameBuilder() {
-    this(RETAINED_CAPACITY);
-  }
-
-  /** A buffer that has grown beyond {@code retainedBytes} is given up after use. */
-  FrameBuilder(int retainedBytes) {
-    this.retainedBytes = retainedBytes;
-  }
-
   /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
   ByteBuffer add(Kind kind, Service service, int call, int length) {
     makeRoom(MESSAGE_HEADER_BYTES + length);
@@ -81,10 +70,15 @@ final class FrameBuilder {
   }
 
   void clear() {
-    if (buffer.capacity() > retainedBytes) {
-      buffer = ByteBuffer.allocate(FIRST_CAPACITY);
-    }
     buffer.clear().position(FRAME_HEADER_BYTES);
+    shrinkTo(RETAINED_CAPACITY);
+  }
+
+  /** Gives up the buffer of an empty builder, if it has grown beyond this. */
+  void shrinkTo(int bytes) {
+    if (buffer.capacity() > bytes) {
+      buffer = ByteBuffer.allocate(FIRST_CAPACITY).position(FRAME_HEADER_BYTES);
+    }
   }
 
   /** Throws unless the frame has the right checksum and is made of whole messages. Returns it. */

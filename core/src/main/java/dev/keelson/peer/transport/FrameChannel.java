@@ -1,5 +1,6 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ final class FrameChannel implements Network.Handler {
   private Network.@Nullable Connection connection;
   private Consumer<ByteBuffer> reader = _ -> {};
   private Runnable onClosed = () -> {};
+  private volatile boolean malformed;
 
   private FrameChannel(MalformedWarnings warnings) {
     this.warnings = warnings;
@@ -58,6 +60,16 @@ final class FrameChannel implements Network.Handler {
     }
   }
 
+  void moveTo(Lane lane) {
+    if (connection != null) {
+      connection.moveTo(lane);
+    }
+  }
+
+  long lentBytes() {
+    return connection == null ? 0 : connection.lentBytes();
+  }
+
   boolean isOpen() {
     return connection != null;
   }
@@ -80,12 +92,25 @@ final class FrameChannel implements Network.Handler {
   @Override
   public void received(ByteBuffer frame) {
     try {
-      reader.accept(frame);
+      if (!malformed) {
+        reader.accept(frame);
+      }
     } catch (MalformedException e) {
-      warnings.onClosing(e);
-      close();
-      onClosed.run();
+      closeFor(e);
     }
+  }
+
+  /** Any lane may call this. */
+  void closeFor(MalformedException e) {
+    malformed = true;
+    Lane.serially(
+        () -> {
+          if (isOpen()) {
+            warnings.onClosing(e);
+            close();
+            onClosed.run();
+          }
+        });
   }
 
   @Override

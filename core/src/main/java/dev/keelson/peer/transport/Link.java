@@ -1,5 +1,6 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Network;
@@ -14,6 +15,8 @@ import java.nio.ByteBuffer;
  * <p>Flow control is by credit: a limit on the total bytes that may be sent on the link. The
  * receiver keeps the limit ahead of what has arrived, by as much as it can hold in memory if its
  * disk stops. Only log entries wait for credit.
+ *
+ * <p>The data connection is read and written in the peer's lane. Everything else is serial.
  */
 final class Link implements FrameBuilder.Reader {
   /** What a link needs from the node that it belongs to, and reports to it. */
@@ -45,8 +48,10 @@ final class Link implements FrameBuilder.Reader {
   private final PeerProgress progress;
   private Heartbeat latest;
   private long heardAtNanos;
-  private long sentBytes;
-  private long sendLimit;
+  private volatile long sentBytes;
+  private volatile long sendLimit;
+  private long durablePosition;
+  private boolean positionReportDue;
   private long receivedBytes;
   private long receivedWhenGranted;
   private long arrivedBytesAtTick;
@@ -55,6 +60,7 @@ final class Link implements FrameBuilder.Reader {
 
   Link(
       Loop loop,
+      Lane lane,
       Hello hello,
       FrameChannel control,
       FrameChannel data,
@@ -72,6 +78,7 @@ final class Link implements FrameBuilder.Reader {
     onHeartbeat(first);
     control.readWith(Heartbeat::decode, this::onHeartbeat, owner::onBroken);
     data.readWith(FrameBuilder::check, this::onData, owner::onBroken);
+    data.moveTo(lane);
   }
 
   /** A random number that tells this link from all others, including those of earlier runs. */
@@ -92,8 +99,16 @@ final class Link implements FrameBuilder.Reader {
     return sentBytes;
   }
 
-  long receivedBytes() {
-    return receivedBytes;
+  /**
+   * The bytes that have been received and no longer wait in a lane. Credit is counted from here.
+   */
+  long finishedBytes() {
+    return receivedBytes - data.lentBytes();
+  }
+
+  /** Closes the link for a message that turned out to be malformed. Any lane may call this. */
+  void closeFor(MalformedException e) {
+    data.closeFor(e);
   }
 
   long creditBytes() {
@@ -110,15 +125,15 @@ final class Link implements FrameBuilder.Reader {
    */
   void send(FrameBuilder frame) {
     sentBytes += frame.sizeBytes();
-    receivedWhenGranted = receivedBytes;
-    data.send(frame.seal(owner.durablePosition(), receivedBytes + owner.creditShareBytes()));
+    receivedWhenGranted = finishedBytes();
+    data.send(frame.seal(owner.durablePosition(), finishedBytes() + owner.creditShareBytes()));
     frame.clear();
   }
 
   /** Whether the other end may run out of credit before anything else would renew it. */
   private boolean owesCredit() {
     long shareBytes = owner.creditShareBytes();
-    return shareBytes > 0 && receivedBytes - receivedWhenGranted > shareBytes / 2;
+    return shareBytes > 0 && finishedBytes() - receivedWhenGranted > shareBytes / 2;
   }
 
   /** Whether the other end has gone silent, or has stopped reading. */
@@ -177,6 +192,15 @@ final class Link implements FrameBuilder.Reader {
   public void header(long durablePosition, long creditLimit) {
     heardAtNanos = loop.nanos();
     sendLimit = creditLimit;
+    this.durablePosition = Math.max(this.durablePosition, durablePosition);
+    if (!positionReportDue) {
+      positionReportDue = true;
+      Lane.atNextPause(this::reportPosition);
+    }
+  }
+
+  private void reportPosition() {
+    positionReportDue = false;
     progress.onDurablePosition(durablePosition);
   }
 

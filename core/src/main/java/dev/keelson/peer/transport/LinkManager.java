@@ -44,7 +44,7 @@ public final class LinkManager {
 
   private static final Logger LOG = LoggerFactory.getLogger(LinkManager.class);
   private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
-  private static final long MAX_CREDIT_BYTES = 8 << 20;
+  private static final long MAX_CREDIT_BYTES = 32 << 20;
 
   private final Loop loop;
   private final Store store;
@@ -140,7 +140,7 @@ public final class LinkManager {
     for (Peer peer : table.all()) {
       Link link = peer.link();
       if (link != null) {
-        link.send(heartbeat(link.sentBytes(), link.receivedBytes(), peer.isWanted(loop.nanos())));
+        link.send(heartbeat(link.sentBytes(), link.finishedBytes(), peer.isWanted(loop.nanos())));
       }
     }
   }
@@ -175,19 +175,25 @@ public final class LinkManager {
   }
 
   private void establish(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first) {
+    loop.lanes().drain();
     int node = hello.node();
     Peer peer = table.peer(node);
     drop(peer);
 
     PeerProgress progress = identity.onLinkUp(hello);
     table.locate(node, hello.address());
-    table.setLink(peer, new Link(loop, hello, control, data, first, new LinkOwner(peer), progress));
+    table.setLink(
+        peer,
+        new Link(loop, peer.lane(), hello, control, data, first, new LinkOwner(peer), progress));
     rpc.forgetRouteTo(node);
-    rpc.flushSoon(peer);
+    peer.flushSoon();
     listeners.forEach(listener -> listener.up(node));
   }
 
   private void drop(Peer peer) {
+    if (peer.link() != null) {
+      loop.lanes().drain(); // What came over the link counts as having come before its end.
+    }
     Link link = peer.link();
     if (link != null) {
       link.close();
@@ -275,7 +281,7 @@ public final class LinkManager {
 
     @Override
     public void onCreditOwed() {
-      rpc.flushSoon(peer);
+      peer.flushSoon();
     }
 
     @Override

@@ -5,14 +5,20 @@ import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayDeque;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Another node to which a link is up or wanted. It outlives any one link, and holds the messages
  * that are waiting to be sent.
+ *
+ * <p>Each lane collects its messages for the peer, and adds them to the unsent frames as its round
+ * ends. The peer's own lane sends those frames, so many lanes' messages share one system call.
  */
 final class Peer {
   /** A link that no service keeps is wanted for this long after its last use. */
@@ -21,18 +27,29 @@ final class Peer {
   private static final long FIRST_REDIAL_NANOS = Nanos.millis(20);
   private static final long MAX_REDIAL_NANOS = Nanos.millis(300);
   private static final int FULL_FRAME_BYTES = 256 << 10;
+  private static final int MAX_SPARE_FRAMES = 3;
+  private static final int UNCOUNTED_BYTES = 16 << 10;
 
   private final Loop loop;
   private final int node;
   private final Backoff redialBackoff;
-  private final FrameBuilder unsent = new FrameBuilder();
+  private final Lane lane;
+  private final Runnable flush = this::flush;
+  private final AtomicBoolean flushDue = new AtomicBoolean();
 
-  /** What each lane has added in the present round. */
-  private final FrameBuilder[] fromLanes;
+  /** Both are guarded by this object's lock. */
+  private final ArrayDeque<FrameBuilder> unsent = new ArrayDeque<>(2);
+
+  private final ArrayDeque<FrameBuilder> spare = new ArrayDeque<>(2);
+
+  /** What has been composed and not yet sent, but for a few bytes in each lane. */
+  private final AtomicLong unsentBytes = new AtomicLong();
+
+  private final @Nullable LaneMessages[] fromLanes;
 
   private final Set<Service> keptFor = EnumSet.noneOf(Service.class);
   private @Nullable Link link;
-  private boolean flushDue;
+
   private long unsentSinceNanos;
   private long wantedUntilNanos;
   private long redialAtNanos;
@@ -40,10 +57,13 @@ final class Peer {
   Peer(Loop loop, int node) {
     this.loop = loop;
     this.node = node;
-    fromLanes = new FrameBuilder[loop.lanes().count()];
-    Arrays.setAll(
-        fromLanes, _ -> new FrameBuilder(FrameBuilder.RETAINED_CAPACITY / fromLanes.length));
+    lane = loop.lanes().nextForLink();
+    fromLanes = new LaneMessages[loop.lanes().count()];
     redialBackoff = new Backoff(loop, FIRST_REDIAL_NANOS, MAX_REDIAL_NANOS);
+  }
+
+  Lane lane() {
+    return lane;
   }
 
   int node() {
@@ -92,35 +112,52 @@ final class Peer {
 
   /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
   ByteBuffer add(FrameBuilder.Kind kind, Service service, int call, int length) {
-    if (unsent.sizeBytes() == 0) {
+    Lane from = Lane.current();
+    if (from != null) {
+      return messagesOf(from).add(kind, service, call, length);
+    }
+    if (unsentBytes.getAndAdd(FrameBuilder.MESSAGE_HEADER_BYTES + length) == 0) {
       unsentSinceNanos = loop.nanos();
     }
-    return unsent.add(kind, service, call, length);
+    flushSoon();
+    return openFrame().add(kind, service, call, length);
   }
 
-  FrameBuilder builderOf(Lane lane) {
-    return fromLanes[lane.index()];
+  private LaneMessages messagesOf(Lane from) {
+    LaneMessages messages = fromLanes[from.index()];
+    if (messages == null) {
+      messages = new LaneMessages(from);
+      fromLanes[from.index()] = messages;
+    }
+    return messages;
+  }
+
+  private synchronized FrameBuilder openFrame() {
+    if (unsent.isEmpty() || unsent.getLast().sizeBytes() >= FULL_FRAME_BYTES) {
+      unsent.addLast(emptyFrame());
+    }
+    return unsent.getLast();
+  }
+
+  private synchronized FrameBuilder emptyFrame() {
+    return spare.isEmpty() ? new FrameBuilder() : spare.removeLast();
   }
 
   /**
-   * Puts what a lane has added behind the unsent messages. A large amount is sent without a copy.
+   * Puts a lane's messages behind the unsent ones, and returns an empty builder for the lane. A
+   * large amount is not copied.
    */
-  void takeFrom(Lane lane) {
-    FrameBuilder added = builderOf(lane);
-    if (link != null && added.sizeBytes() >= FULL_FRAME_BYTES / 4) {
-      if (unsent.sizeBytes() > 0) {
-        link.send(unsent);
-      }
-      link.send(added);
-    } else {
-      sendIfFull();
-      unsentSinceNanos = unsent.sizeBytes() == 0 ? loop.nanos() : unsentSinceNanos;
-      unsent.takeFrom(added);
+  private synchronized FrameBuilder takeFrom(FrameBuilder added) {
+    if (added.sizeBytes() >= FULL_FRAME_BYTES / 2) {
+      unsent.addLast(added);
+      return emptyFrame();
     }
+    openFrame().takeFrom(added);
+    return added;
   }
 
-  int unsentBytes() {
-    return unsent.sizeBytes();
+  long unsentBytes() {
+    return unsentBytes.get();
   }
 
   /** When the oldest unsent message was added. */
@@ -128,43 +165,96 @@ final class Peer {
     return unsentSinceNanos;
   }
 
-  void discardUnsent() {
+  synchronized void discardUnsent() {
     unsent.clear();
+    unsentBytes.set(0);
   }
 
-  /** Returns false if the peer was already due to be flushed. */
-  boolean markFlushDue() {
-    boolean wasDue = flushDue;
-    flushDue = true;
-    return !wasDue;
-  }
-
-  /** Sends the unsent messages as one frame, if the link is up. An empty frame renews credit. */
-  void flush() {
-    flushDue = false;
-    if (link != null) {
-      link.send(unsent);
-    }
-  }
-
-  /** Sends a frame that has grown large without waiting for the cycle to end. */
-  void sendIfFull() {
-    if (link != null && unsent.sizeBytes() >= FULL_FRAME_BYTES) {
-      link.send(unsent);
+  /** Any lane may call this. */
+  void flushSoon() {
+    if (!flushDue.get() && !flushDue.getAndSet(true)) {
+      lane.postForNextRound(flush);
     }
   }
 
   /**
-   * The lanes share half of the credit. The rest is kept for serial code, which knows what is
-   * urgent.
+   * Sends the unsent frames, if the link is up. With none, it sends an empty one to renew credit.
    */
+  private void flush() {
+    flushDue.set(false);
+    if (link == null) {
+      return;
+    }
+    for (FrameBuilder frame : takeUnsent()) {
+      int bytes = frame.sizeBytes();
+      link.send(frame);
+      unsentBytes.addAndGet(-bytes);
+      recycle(frame);
+    }
+  }
+
+  private synchronized List<FrameBuilder> takeUnsent() {
+    List<FrameBuilder> frames = unsent.isEmpty() ? List.of(emptyFrame()) : List.copyOf(unsent);
+    unsent.clear();
+    return frames;
+  }
+
+  private synchronized void recycle(FrameBuilder frame) {
+    if (spare.size() < MAX_SPARE_FRAMES) {
+      spare.addLast(frame);
+    }
+  }
+
+  /** Lanes may each find the same credit free, and so overdraw it by an entry each. */
   long creditBytes() {
-    long bytes = link == null ? 0 : link.creditBytes() - unsent.sizeBytes();
-    Lane lane = Lane.current();
-    return lane == null ? bytes : bytes / 2 / fromLanes.length - builderOf(lane).sizeBytes();
+    long bytes = link == null ? 0 : link.creditBytes() - unsentBytes.get();
+    Lane from = Lane.current();
+    return from == null ? bytes : bytes - messagesOf(from).uncountedBytes;
   }
 
   long queuedBytes() {
     return link == null ? 0 : link.queuedBytes();
+  }
+
+  /** What one lane has composed in its present round. */
+  private final class LaneMessages {
+    private final Lane from;
+    private final Runnable endRound = this::endRound;
+    private FrameBuilder builder = new FrameBuilder();
+    private int uncountedBytes;
+    private boolean addedInThisRound;
+
+    LaneMessages(Lane from) {
+      this.from = from;
+    }
+
+    ByteBuffer add(FrameBuilder.Kind kind, Service service, int call, int length) {
+      if (!addedInThisRound) {
+        addedInThisRound = true;
+        from.atRoundEnd(endRound);
+      } else if (builder.sizeBytes() >= FULL_FRAME_BYTES) {
+        builder = takeFrom(builder);
+      }
+      uncountedBytes += FrameBuilder.MESSAGE_HEADER_BYTES + length;
+      if (uncountedBytes > UNCOUNTED_BYTES) {
+        count();
+      }
+      return builder.add(kind, service, call, length);
+    }
+
+    private void count() {
+      unsentBytes.addAndGet(uncountedBytes);
+      uncountedBytes = 0;
+    }
+
+    private void endRound() {
+      addedInThisRound = false;
+      count();
+      int bytes = builder.sizeBytes();
+      builder = takeFrom(builder);
+      // There is a builder for each lane and peer, so only a busy lane may keep a large one.
+      builder.shrinkTo(Math.max(UNCOUNTED_BYTES, 16 * bytes));
+      flushSoon();
+    }
   }
 }

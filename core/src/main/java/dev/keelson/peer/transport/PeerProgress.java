@@ -2,7 +2,7 @@ package dev.keelson.peer.transport;
 
 /** Takes what the node at the other end of one link reports of itself. */
 public interface PeerProgress {
-  /** Called for each heartbeat, and for each frame before any of its messages is delivered. */
+  /** Called before any serial code can learn of the heartbeat or the frame that gave it. */
   void onDurablePosition(long position);
 
   /** Called for each heartbeat. */

@@ -6,23 +6,26 @@ import dev.keelson.peer.transport.FrameBuilder.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects a cycle's messages into one frame for each node, and hands out those that arrive.
+ * Sends messages and calls to other nodes, and hands out those that arrive.
  *
  * <p>Code that receives messages, requests or replies supplies a decoder and a handler. The decoder
  * reads and validates all that the handler will rely on, and changes no state. If it throws, the
  * input is malformed, and the link is closed. If the handler throws, that is a bug, and the node
- * stops. What is decoded may share the bytes that it came in, which are valid until the handler has
- * returned and the loop's lanes are empty.
+ * stops. What is decoded may share the bytes that it came in, which are valid until the handler,
+ * and any task that it posts to a lane, has returned.
  *
- * <p>A lane may {@link #compose}, reply to a call, and ask for the path and the credit of a link
- * that is up.
+ * <p>Handlers are serial code, except those of services that are {@link #handleInLane}. A lane may
+ * {@link #compose}, call, reply, and ask for the path and the credit, all on a link that is up.
  */
 public final class PeerRpc {
   /** A link, or a route through a third node. */
@@ -42,23 +45,24 @@ public final class PeerRpc {
 
   private static final int MAX_WAITING_BYTES = 4 << 20;
 
-  private final PendingCalls calls = new PendingCalls();
+  /** One for each lane, and last that of serial code. */
+  private final List<PendingCalls> calls = new ArrayList<>();
+
+  private final Set<Service> handledInLane = EnumSet.noneOf(Service.class);
   private final Map<Service, Receiver<ByteBuffer>> receivers = new EnumMap<>(Service.class);
   private final Map<Service, Responder<ByteBuffer>> responders = new EnumMap<>(Service.class);
   private final Loop loop;
   private final PeerTable table;
   private final Dialer dialer;
   private final Relays relays;
-  private final List<Peer> dueForFlush = new ArrayList<>();
-  private final Runnable flush = this::flush;
-  private Runnable beforeFlush = () -> {};
-  private boolean flushScheduled;
 
   PeerRpc(Loop loop, PeerTable table, Dialer dialer) {
     this.loop = loop;
     this.table = table;
     this.dialer = dialer;
-    loop.lanes().afterEachRound(this::sendFrames);
+    while (calls.size() <= loop.lanes().count()) {
+      calls.add(new PendingCalls(calls.size()));
+    }
     relays = new Relays(loop, table, dialer, this);
   }
 
@@ -71,6 +75,15 @@ public final class PeerRpc {
   public <T> void respond(
       Service service, Function<ByteBuffer, T> decoder, Responder<T> responder) {
     responders.put(service, decoding(decoder, responder));
+  }
+
+  /**
+   * Has a service's messages and requests handled in the lane of the link that they come by. They
+   * may then overtake those of other services. A request that comes through a relay is still
+   * serial.
+   */
+  public void handleInLane(Service service) {
+    handledInLane.add(service);
   }
 
   static <T> Responder<ByteBuffer> decoding(
@@ -93,7 +106,7 @@ public final class PeerRpc {
    * As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up.
    */
   public ByteBuffer compose(int node, Service service, int length) {
-    return add(table.peer(node), Kind.MESSAGE, service, 0, length);
+    return table.peer(node).add(Kind.MESSAGE, service, 0, length);
   }
 
   /**
@@ -108,13 +121,14 @@ public final class PeerRpc {
       long timeoutNanos,
       Function<ByteBuffer, T> decoder,
       Consumer<@Nullable T> done) {
+    Lane.requireSerial();
     if (node != table.self()
         && Relays.RELAYED.contains(service)
         && pathTo(node) instanceof Relays.Route route) {
       relays.call(route, node, service, request, timeoutNanos, decoder, done);
       return;
     }
-    int id = calls.add(node, loop.nanos() + timeoutNanos, decoder, done);
+    int id = calls.getLast().add(node, loop.nanos() + timeoutNanos, decoder, done);
     if (node == table.self()) {
       ByteBuffer copy = copyOf(request);
       loop.atCycleEnd(() -> respond(node, service, copy, reply -> answerLater(id, copyOf(reply))));
@@ -123,6 +137,22 @@ public final class PeerRpc {
     } else {
       answerLater(id, null);
     }
+  }
+
+  /**
+   * As {@link #call} with no copy, for a lane: the caller fills in {@code length} bytes. The link
+   * must be up. {@code done} runs in that lane, or as serial code if the call fails.
+   */
+  public <T> ByteBuffer composeCall(
+      Lane lane,
+      int node,
+      Service service,
+      int length,
+      long timeoutNanos,
+      Function<ByteBuffer, T> decoder,
+      Consumer<@Nullable T> done) {
+    int id = calls.get(lane.index()).add(node, loop.nanos() + timeoutNanos, decoder, done);
+    return table.peer(node).add(Kind.CALL, service, id, length);
   }
 
   /**
@@ -167,86 +197,60 @@ public final class PeerRpc {
     return link == null ? 0 : link.queuedBytes();
   }
 
-  /** Runs {@code task} before each flush, so that what it sends shares the frames. */
-  public void beforeFlush(Runnable task) {
-    beforeFlush = task;
-  }
-
-  public void flushSoon() {
-    Lane.requireSerial();
-    if (!flushScheduled) {
-      flushScheduled = true;
-      loop.atCycleEnd(flush);
-    }
-  }
-
-  void flushSoon(Peer peer) {
-    if (peer.markFlushDue()) {
-      dueForFlush.add(peer);
-      flushSoon();
-    }
-  }
-
-  /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
-  private ByteBuffer add(Peer peer, Kind kind, Service service, int call, int length) {
-    Lane lane = Lane.current();
-    if (lane != null) {
-      FrameBuilder builder = peer.builderOf(lane);
-      if (builder.sizeBytes() == 0) {
-        lane.handOver(
-            () -> {
-              peer.takeFrom(lane);
-              flushSoon(peer);
-            });
-      }
-      return builder.add(kind, service, call, length);
-    }
-    peer.sendIfFull();
-    flushSoon(peer);
-    return peer.add(kind, service, call, length);
-  }
-
-  private void add(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {
-    add(peer, kind, service, call, bytes.remaining()).put(bytes.duplicate());
-  }
-
-  private void flush() {
-    loop.lanes().drain();
-    beforeFlush.run();
-    flushScheduled = false;
-    sendFrames();
-  }
-
-  private void sendFrames() {
-    for (Peer peer : dueForFlush) {
-      peer.flush();
-    }
-    dueForFlush.clear();
+  private static void add(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {
+    peer.add(kind, service, call, bytes.remaining()).put(bytes.duplicate());
   }
 
   /** Drops what has not been sent to the peer, and fails the calls that it has not answered. */
   void abandon(Peer peer) {
     peer.discardUnsent();
-    calls.failTo(peer.node());
+    calls.forEach(pending -> pending.failTo(peer.node()));
   }
 
   void expireCalls(long nowNanos) {
-    calls.expire(nowNanos);
+    calls.forEach(pending -> pending.expire(nowNanos));
   }
 
   private void answerLater(int call, @Nullable ByteBuffer reply) {
-    loop.atCycleEnd(() -> calls.answer(call, reply));
+    loop.atCycleEnd(() -> calls.getLast().answer(call, reply));
   }
 
+  /** Called in the peer's lane. */
   void deliver(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {
+    Link link = Objects.requireNonNull(peer.link());
+    if (kind == Kind.REPLY && PendingCalls.callerOf(call) < loop.lanes().count()) {
+      loop.lanes()
+          .get(PendingCalls.callerOf(call))
+          .post(() -> handleIfUp(peer, link, kind, service, call, bytes));
+    } else if (kind != Kind.REPLY && handledInLane.contains(service)) {
+      handle(peer, link, kind, service, call, bytes);
+    } else {
+      ByteBuffer copy = copyOf(bytes);
+      Lane.serially(() -> handleIfUp(peer, link, kind, service, call, copy));
+    }
+  }
+
+  private void handleIfUp(
+      Peer peer, Link link, Kind kind, Service service, int call, ByteBuffer bytes) {
+    try {
+      if (link.equals(peer.link())) {
+        handle(peer, link, kind, service, call, bytes);
+      }
+    } catch (MalformedException e) {
+      link.closeFor(e);
+    }
+  }
+
+  private void handle(
+      Peer peer, Link link, Kind kind, Service service, int call, ByteBuffer bytes) {
     switch (kind) {
       case MESSAGE -> receivers.getOrDefault(service, (_, _) -> {}).received(peer.node(), bytes);
-      case REPLY -> calls.answer(call, bytes);
+      case REPLY ->
+          calls.get(Math.min(PendingCalls.callerOf(call), calls.size() - 1)).answer(call, bytes);
       case CALL -> {
-        Link link = peer.link();
         Consumer<ByteBuffer> reply =
             answer -> {
-              if (link != null && link.equals(peer.link())) {
+              if (link.equals(peer.link())) {
                 add(peer, Kind.REPLY, service, call, answer);
               }
             };

@@ -9,8 +9,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Requests to other nodes that are waiting for their replies. */
+/**
+ * The requests to other nodes that one lane, or serial code, has made and that are waiting for
+ * their replies. The low bits of a call's ID say whose it is.
+ */
 final class PendingCalls {
+  private static final int CALLERS = 64;
+
   private record Call<T>(
       int id,
       int node,
@@ -21,9 +26,21 @@ final class PendingCalls {
   private final Map<Integer, Call<?>> waiting = new LinkedHashMap<>();
   private int lastId;
 
+  /** No call's deadline is before this. */
+  private long earliestDeadlineNanos = Long.MAX_VALUE;
+
+  PendingCalls(int caller) {
+    lastId = caller;
+  }
+
+  static int callerOf(int id) {
+    return id & (CALLERS - 1);
+  }
+
   <T> int add(
       int node, long deadlineNanos, Function<ByteBuffer, T> decoder, Consumer<@Nullable T> done) {
-    lastId++;
+    lastId += CALLERS;
+    earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadlineNanos);
     waiting.put(lastId, new Call<>(lastId, node, deadlineNanos, decoder, done));
     return lastId;
   }
@@ -47,7 +64,11 @@ final class PendingCalls {
   }
 
   void expire(long nowNanos) {
-    fail(call -> nowNanos >= call.deadlineNanos);
+    if (nowNanos >= earliestDeadlineNanos) {
+      fail(call -> nowNanos >= call.deadlineNanos);
+      earliestDeadlineNanos =
+          waiting.values().stream().mapToLong(Call::deadlineNanos).min().orElse(Long.MAX_VALUE);
+    }
   }
 
   private void fail(Predicate<Call<?>> which) {

@@ -1,5 +1,7 @@
 package dev.keelson.store.disk;
 
+import dev.keelson.loop.Lane;
+
 /** A disk thread as the loop sees it. Jobs run one at a time, and complete, in the order given. */
 public interface DiskQueue {
   /** Work for a disk thread. */
@@ -15,6 +17,17 @@ public interface DiskQueue {
   /** Makes a disk thread with the given name. */
   interface Factory {
     DiskQueue open(String name);
+
+    /** As {@link #open(String)}, for a thread whose jobs complete in a lane. */
+    default DiskQueue open(String name, Lane lane) {
+      DiskQueue queue = open(name);
+      return job ->
+          queue.submit(
+              () -> {
+                Completion completion = job.run();
+                return tookNanos -> lane.post(() -> completion.run(tookNanos));
+              });
+    }
   }
 
   /** Never blocks. */

@@ -1,5 +1,6 @@
 package dev.keelson.store.disk;
 
+import dev.keelson.loop.Lane;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -19,8 +20,18 @@ public final class DiskThreads implements DiskQueue.Factory {
 
   @Override
   public DiskQueue open(String name) {
+    return open(name, loop);
+  }
+
+  @Override
+  public DiskQueue open(String name, Lane lane) {
+    return open(name, (Executor) lane::post);
+  }
+
+  private static DiskQueue open(String name, Executor completions) {
     Queue<DiskQueue.Job> jobs = new ConcurrentLinkedQueue<>();
-    Thread thread = Thread.ofPlatform().name("disk-" + name).daemon().unstarted(() -> work(jobs));
+    Thread thread =
+        Thread.ofPlatform().name("disk-" + name).daemon().unstarted(() -> work(jobs, completions));
     return job -> {
       jobs.add(job);
       if (thread.getState() == Thread.State.NEW) {
@@ -31,7 +42,7 @@ public final class DiskThreads implements DiskQueue.Factory {
     };
   }
 
-  private void work(Queue<DiskQueue.Job> jobs) {
+  private static void work(Queue<DiskQueue.Job> jobs, Executor completions) {
     while (true) {
       DiskQueue.Job job = jobs.poll();
       if (job == null) {
@@ -41,7 +52,7 @@ public final class DiskThreads implements DiskQueue.Factory {
       long startNanos = System.nanoTime();
       DiskQueue.Completion completion = job.run();
       long tookNanos = System.nanoTime() - startNanos;
-      loop.execute(() -> completion.run(tookNanos));
+      completions.execute(() -> completion.run(tookNanos));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.keelson.store.disk;
 
+import dev.keelson.loop.Lane;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +28,9 @@ public final class DiskWorkers {
    */
   public static final int WAL_THREADS = 2;
 
-  private static final int FLUSH_THREADS = 4;
+  private static final int FLUSH_THREADS = 8;
 
-  /** These write and sync the write-ahead log, and nothing else. */
+  /** These write and sync the write-ahead log, and nothing else. They report to the log's lane. */
   public final List<Worker> wal = new ArrayList<>();
 
   /**
@@ -57,10 +58,10 @@ public final class DiskWorkers {
   private volatile boolean stopped;
   private boolean reported;
 
-  public DiskWorkers(DiskQueue.Factory queues, Consumer<Throwable> onFatal) {
+  public DiskWorkers(DiskQueue.Factory queues, Lane logLane, Consumer<Throwable> onFatal) {
     this.onFatal = onFatal;
     while (wal.size() < WAL_THREADS) {
-      wal.add(new Worker(queues.open("wal" + wal.size())));
+      wal.add(new Worker(queues.open("wal" + wal.size(), logLane)));
     }
     while (flush.size() < FLUSH_THREADS) {
       flush.add(new Worker(queues.open("flush" + flush.size())));
@@ -118,7 +119,7 @@ public final class DiskWorkers {
         };
       } catch (IOException | RuntimeException | Error failure) {
         stopped = true;
-        return _ -> report(failure);
+        return _ -> Lane.serially(() -> report(failure));
       }
     }
   }

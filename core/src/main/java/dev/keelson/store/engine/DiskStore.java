@@ -105,7 +105,9 @@ public final class DiskStore implements Store {
       Consumer<Throwable> onFatal)
       throws IOException {
     StoreRecovery.Result start = new StoreRecovery(loop, disk, settings, featureLevels).run();
-    DiskStore store = new DiskStore(loop, disk, settings, new DiskWorkers(queues, onFatal), start);
+    DiskStore store =
+        new DiskStore(
+            loop, disk, settings, new DiskWorkers(queues, loop.lanes().forLog(), onFatal), start);
     start.logs().forEach(store::add);
     store.flusher.start();
     store.scrubber.start();

@@ -192,9 +192,9 @@ final class SegmentFlusher {
     }
   }
 
-  /** The second chain joins at a backlog of 1.5, and another at each half beyond that. */
+  /** The second chain joins at a backlog of 1.25, and another at each quarter beyond that. */
   private void addChainIfBehind() {
-    for (int i = 0; i < chains.size() && i <= 2 * (backlog() - 1) && !left.isEmpty(); i++) {
+    for (int i = 0; i < chains.size() && i <= 4 * (backlog() - 1) && !left.isEmpty(); i++) {
       if (!chains.get(i).active) {
         step(chains.get(i));
         return;

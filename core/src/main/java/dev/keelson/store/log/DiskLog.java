@@ -112,7 +112,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     if (!tracked) {
       tracked = true;
       pendingPosition = position;
-      wal.track(this);
+      wal.track(state.id(), this);
     }
   }
 

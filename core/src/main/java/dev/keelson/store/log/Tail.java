@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * The entries of one log that are in memory. Most are positions in {@link WalMemory}, held in a
  * ring of primitives. An entry that has not been flushed when that memory is released, usually
  * because it still waits for a commit, is copied to the heap.
+ *
+ * <p>A consumer's lane may read committed entries while the partition's lane adds others, so those
+ * three methods are synchronized. On a leader every other change is made by serial code.
  */
 public final class Tail {
   /** Small, because most of the logs on a crowded node are idle. */
@@ -62,7 +65,7 @@ public final class Tail {
   }
 
   /** The entry, whose payload is valid only until memory is next released. */
-  Entry entry(long index, WalMemory.View view) {
+  synchronized Entry entry(long index, WalMemory.View view) {
     byte[] copy = onHeap(index);
     return copy != null
         ? EntryBody.decode(ByteBuffer.wrap(copy))
@@ -77,7 +80,7 @@ public final class Tail {
   }
 
   /** The last entry whose records start at {@code offset} or before, or -1. */
-  long indexOf(long offset) {
+  synchronized long indexOf(long offset) {
     int found = BinarySearch.lastNearEnd(count, i -> offset(firstIndex + i) <= offset);
     return found < 0 ? -1 : firstIndex + found;
   }
@@ -120,7 +123,7 @@ public final class Tail {
   }
 
   /** Only recovery gives a {@code copy}, and it gives one for every entry. */
-  void add(long position, long offset, int length, byte @Nullable [] copy) {
+  synchronized void add(long position, long offset, int length, byte @Nullable [] copy) {
     if (count == capacity) {
       resize();
     }

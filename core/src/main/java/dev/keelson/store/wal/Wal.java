@@ -17,7 +17,10 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The write-ahead log as the loop sees it: records go in, and are durable some time later. */
+/**
+ * The write-ahead log as the loop sees it: records go in, and are durable some time later. Shards
+ * append side by side. The log's own lane starts the syncs, and tells the shards of their ends.
+ */
 public final class Wal {
   /** A log that has writes under way. */
   public interface Watcher {
@@ -41,7 +44,6 @@ public final class Wal {
   private static final class PendingSync {
     final long queuedAtNanos;
     WalWriter.@Nullable Synced synced;
-    long tookNanos;
 
     PendingSync(long queuedAtNanos) {
       this.queuedAtNanos = queuedAtNanos;
@@ -60,30 +62,29 @@ public final class Wal {
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final List<LongConsumer> syncListeners = new ArrayList<>();
 
-  /**
-   * The logs that have writes under way, by the lane that appended to them. The last list is that
-   * of serial code.
-   */
-  private final List<List<Watcher>> watchers = new ArrayList<>();
+  private final Lane lane;
+  private final Shard[] shards;
 
+  private long publishedPosition;
   private int nextThread;
   private long nextSyncNanos;
   private long gapNanos;
-  private volatile boolean publishScheduled;
-  private Place durable;
+  private boolean publishPostedBySerialCode;
+  private volatile Place durable;
+
+  /** When the oldest pending sync was queued, or -1. It is for other lanes to read. */
+  private volatile long pendingSinceNanos = -1;
 
   /** The log goes on at {@code start}, and marks its frames with {@code salt}. */
   public Wal(
       Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, long salt, Place start) {
     this.loop = loop;
-    loop.lanes().afterEachRound(publish);
-
-    while (watchers.size() <= loop.lanes().count()) {
-      watchers.add(new ArrayList<>());
-    }
+    lane = loop.lanes().forLog();
+    shards = loop.lanes().shards().stream().map(Shard::new).toArray(Shard[]::new);
     this.workers = workers.wal;
     this.salt = salt;
     this.durable = start;
+    this.publishedPosition = start.position();
     this.memory = new WalMemory(disk, settings, workers.memory, durable.position());
     this.files = new WalFiles(disk, settings, workers.maintenance, durable.file());
     this.writer = new WalWriter(disk, settings, memory, files, salt, durable);
@@ -115,10 +116,13 @@ public final class Wal {
     ByteBuffer header = ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
     int bodyBytes = EntryBody.length(entry);
     WalRecord.Append.putPrefix(header, log, commitIndex, bodyBytes);
+    EntryBody.putHeader(header, entry, offset).flip();
+    Shard shard = shardOf(log);
+    shard.beginAppend();
     long position = memory.reserve(WalRecord.APPEND_PREFIX_BYTES + bodyBytes);
-    memory.put(position, EntryBody.putHeader(header, entry, offset).flip());
+    memory.put(position, header);
     memory.put(position + header.limit(), entry.payload());
-    schedulePublish();
+    shard.endAppend();
     return position + WalRecord.APPEND_PREFIX_BYTES;
   }
 
@@ -126,13 +130,19 @@ public final class Wal {
     Lane.requireSerial();
     ByteBuffer bytes = WalRecord.encode(record);
     memory.put(memory.reserve(bytes.remaining()), bytes);
-    schedulePublish();
+    publishFromSerialCode();
   }
 
-  /** Tells {@code log} of each sync, for as long as it says that it has writes under way. */
-  public void track(Watcher log) {
-    Lane lane = Lane.current();
-    (lane == null ? watchers.getLast() : watchers.get(lane.index())).add(log);
+  /**
+   * Tells a log of each sync, in its partition's lane, for as long as it says that it has writes
+   * under way.
+   */
+  public void track(long log, Watcher watcher) {
+    shardOf(log).track(watcher);
+  }
+
+  private Shard shardOf(long log) {
+    return shards[loop.lanes().of(log).index()];
   }
 
   /** Runs {@code task} once everything written so far is durable, and never within this call. */
@@ -144,6 +154,7 @@ public final class Wal {
     }
   }
 
+  /** Listeners are serial code, and may hear of a sync as much as a tick later. */
   public void onSync(LongConsumer durationNanos) {
     syncListeners.add(durationNanos);
   }
@@ -153,31 +164,42 @@ public final class Wal {
    * does not cover, so this is also the age of the oldest write that is not durable.
    */
   public long oldestPendingWriteNanos() {
-    return pendingSyncs.isEmpty() || durable.position() == end()
-        ? 0
-        : loop.nanos() - pendingSyncs.getFirst().queuedAtNanos;
+    long sinceNanos = pendingSinceNanos;
+    return sinceNanos < 0 || durable.position() == end() ? 0 : loop.nanos() - sinceNanos;
   }
 
-  /** Two lanes may both find it unscheduled. The second run then has nothing to do. */
-  private void schedulePublish() {
-    if (!publishScheduled) {
-      publishScheduled = true;
-      loop.atCycleEnd(publish);
+  /** Only for serial code. */
+  private void publishFromSerialCode() {
+    if (!publishPostedBySerialCode) {
+      publishPostedBySerialCode = true;
+      lane.post(publish);
     }
+  }
+
+  /** The position before which no shard is still copying a record in. */
+  private long filledPosition() {
+    long position = memory.end();
+    for (Shard shard : shards) {
+      position = Math.min(position, shard.appendingFrom);
+    }
+    return position;
   }
 
   private void publish() {
-    if (!publishScheduled) {
+    publishPostedBySerialCode = false;
+    long position = filledPosition();
+    if (position <= publishedPosition) {
       return;
     }
-    publishScheduled = false;
-    if (writer.publish(memory.end())) {
+    publishedPosition = position;
+    if (writer.publish(position)) {
       PendingSync sync = new PendingSync(loop.nanos());
       pendingSyncs.add(sync);
+      pendingSinceNanos = pendingSyncs.getFirst().queuedAtNanos;
       if (loop.nanos() >= nextSyncNanos) {
         submit(sync);
       } else {
-        loop.schedule(nextSyncNanos - loop.nanos(), () -> submit(sync));
+        lane.schedule(nextSyncNanos - loop.nanos(), () -> submit(sync));
       }
     }
   }
@@ -197,7 +219,11 @@ public final class Wal {
             () -> writer.writeAndSync(thread),
             (synced, tookNanos) -> {
               sync.synced = synced;
-              sync.tookNanos = tookNanos / synced.syncs();
+              if (synced.syncs() > 0) {
+                long eachNanos = tookNanos / synced.syncs();
+                Lane.atNextPause(
+                    () -> syncListeners.forEach(listener -> listener.accept(eachNanos)));
+              }
               gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / workers.size()) - gapNanos) / 8;
               acceptInOrder();
             });
@@ -208,42 +234,101 @@ public final class Wal {
         first != null && first.synced != null;
         first = pendingSyncs.peek()) {
       pendingSyncs.remove();
-      onSynced(first.synced, first.tookNanos);
+      pendingSinceNanos = pendingSyncs.isEmpty() ? -1 : pendingSyncs.getFirst().queuedAtNanos;
+      onSynced(first.synced);
     }
   }
 
-  private void onSynced(WalWriter.Synced synced, long tookNanos) {
+  private void onSynced(WalWriter.Synced synced) {
     long position = synced.next().position();
     if (position == durable.position()) {
       return;
     }
     durable = synced.next();
     writer.confirm(position);
-    files.entered(synced.enteredFiles());
-    for (int i = 0; i < loop.lanes().count(); i++) {
-      List<Watcher> logs = watchers.get(i);
-      if (!logs.isEmpty()) {
-        loop.lanes().get(i).postWalk(logs.size(), () -> advance(logs, position));
+    for (Shard shard : shards) {
+      if (shard.hasWritesUnderWay) {
+        shard.lane.post(shard.advance);
       }
     }
-    advance(watchers.getLast(), position);
-    loop.lanes().drain();
+    Lane.atNextPause(() -> files.entered(synced.enteredFiles()));
+    if (!waiters.isEmpty() && waiters.getFirst().position() <= position) {
+      lane.afterPostedTasks(() -> Lane.serially(() -> runWaitersUpTo(position)));
+    }
+  }
+
+  private void runWaitersUpTo(long position) {
     while (!waiters.isEmpty() && waiters.getFirst().position() <= position) {
       waiters.removeFirst().task().run();
     }
-    syncListeners.forEach(listener -> listener.accept(tookNanos));
   }
 
-  private static void advance(List<Watcher> logs, long position) {
-    Watcher[] advanced = logs.toArray(Watcher[]::new);
-    logs.clear();
-    for (Watcher log : advanced) {
-      if (log.advance(position)) {
-        logs.add(log);
+  /** One shard's part in the log. The two volatile fields are read by the log's lane. */
+  private final class Shard {
+    private final Lane lane;
+    private final List<Watcher> watchers = new ArrayList<>();
+    private final Runnable advance = this::advance;
+    private final Runnable endRound = this::endRound;
+    private boolean appendedInThisRound;
+    private long advancedTo;
+
+    /** While a record is being copied in, the start of a record that is not after it. */
+    private volatile long appendingFrom = Long.MAX_VALUE;
+
+    private volatile boolean hasWritesUnderWay;
+
+    Shard(Lane lane) {
+      this.lane = lane;
+    }
+
+    void beginAppend() {
+      lane.requireOwner();
+      // Not only in track(): another shard's sync could cover the record before that is called.
+      if (!hasWritesUnderWay) {
+        hasWritesUnderWay = true;
+      }
+      appendingFrom = memory.end();
+    }
+
+    void endAppend() {
+      appendingFrom = Long.MAX_VALUE;
+      if (Lane.current() == null) {
+        publishFromSerialCode();
+      } else if (!appendedInThisRound) {
+        appendedInThisRound = true;
+        lane.atRoundEnd(endRound);
       }
     }
-    for (Watcher log : advanced) {
-      log.announce();
+
+    private void endRound() {
+      appendedInThisRound = false;
+      Wal.this.lane.post(publish);
+    }
+
+    void track(Watcher log) {
+      watchers.add(log);
+      if (!hasWritesUnderWay) {
+        hasWritesUnderWay = true;
+      }
+    }
+
+    private void advance() {
+      long position = durable.position();
+      if (position == advancedTo) {
+        return;
+      }
+      advancedTo = position;
+      Watcher[] advanced = watchers.toArray(new Watcher[0]);
+      watchers.clear();
+      for (Watcher log : advanced) {
+        if (log.advance(position)) {
+          watchers.add(log);
+        }
+      }
+      hasWritesUnderWay = !watchers.isEmpty();
+      for (Watcher log : advanced) {
+        log.announce();
+      }
     }
   }
 }

@@ -89,7 +89,7 @@ final class WalWriter {
     long end = published;
     WalMemory.View view = memory.view();
     List<Integer> entered = new ArrayList<>(0);
-    int syncs = 1;
+    int syncs = place.position() < end ? 1 : 0;
     while (place.position() < end) {
       Disk.File file = handle.forWriting(place.file());
       handle.unsynced = true;

@@ -45,7 +45,7 @@ class OrderAcrossLanesTest {
 
     lane.post(
         () -> {
-          lane.afterRound(() -> publishSerially(node));
+          Lane.serially(() -> publishSerially(node));
           publishInLane(node);
         });
 

@@ -3,6 +3,7 @@ package dev.keelson.sim.network;
 import static dev.keelson.loop.Nanos.seconds;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Lane;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.fault.Retransmissions;
 import dev.keelson.peer.fault.Retransmissions.Hold;
@@ -41,6 +42,8 @@ final class SimSocket implements Network.Connection {
   private final Runnable pump = this::pump;
   private Network.@Nullable Handler handler;
   private @Nullable SimSocket other;
+  private @Nullable Lane lane;
+  private long lentBytes;
   private boolean open = true;
   private boolean pumping;
   private Loop.@Nullable Timer pumpTimer;
@@ -280,12 +283,38 @@ final class SimSocket implements Network.Connection {
         () -> {
           sender.unreadBytes -= frame.length;
           readBytes += frame.length;
-          if (handler != null) {
-            handler.received(ByteBuffer.wrap(frame));
-            // The buffer was only lent: spoil it, so that a handler that kept it is found out.
-            process.loop.lanes().whenEmpty(() -> Arrays.fill(frame, (byte) 0xDB));
+          if (lane == null) {
+            receive(frame);
+          } else {
+            lane.post(() -> receive(frame));
           }
         });
+  }
+
+  private void receive(byte[] frame) {
+    Lane current = Lane.current();
+    if (handler != null) {
+      handler.received(ByteBuffer.wrap(frame));
+    }
+    // The buffer was only lent: spoil it, so that a handler that kept it is found out.
+    Runnable spoil = () -> Arrays.fill(frame, (byte) 0xDB);
+    if (current == null) {
+      spoil.run();
+    } else {
+      lentBytes += frame.length;
+      current.afterPostedTasks(spoil);
+      current.afterPostedTasks(() -> lentBytes -= frame.length);
+    }
+  }
+
+  @Override
+  public long lentBytes() {
+    return lentBytes;
+  }
+
+  @Override
+  public void moveTo(Lane newLane) {
+    lane = newLane;
   }
 
   private void closedByPeer() {
@@ -298,6 +327,9 @@ final class SimSocket implements Network.Connection {
   private void tellClosed() {
     process.loop.execute(
         () -> {
+          if (lane != null) {
+            process.loop.lanes().drain();
+          }
           Network.Handler told = handler;
           handler = null;
           if (told != null) {

@@ -1,8 +1,10 @@
 package dev.keelson.store.disk;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -53,12 +55,13 @@ final class SimFolder {
     changes.removeIf(change -> change.atNanos > nowNanos);
     settle(nowNanos);
     showDurable();
-    durable.values().forEach(file -> file.crash(nowNanos));
+    Set<SimFile> files = new LinkedHashSet<>(durable.values());
     for (Change change : changes) {
       change.durableAtNanos = Long.MAX_VALUE;
       change.action.accept(visible);
-      visible.values().forEach(file -> file.crash(nowNanos));
+      files.addAll(visible.values());
     }
+    files.forEach(file -> file.crash(nowNanos));
   }
 
   /** After a {@link #crash}, keeps each unsynced change and sector with the given chance. */

@@ -18,6 +18,14 @@ public interface BudgetedConnection {
   /** Tells a connection that a budget made wait to try its next request again. */
   void resume();
 
+  /**
+   * Has the connection's lane resume it, ahead of those that wait to publish. False if it has no
+   * lane.
+   */
+  default boolean takeTurnInLane() {
+    return false;
+  }
+
   /** Closes the connection at once, and gives back what it holds. {@code reason} is logged. */
   void drop(String reason);
 

@@ -42,6 +42,11 @@ public final class RequestBudget {
 
   private static final long RETRY_NANOS = Nanos.millis(1);
 
+  /**
+   * Lanes start these later, so only the next retry can see whether they have filled the budget.
+   */
+  private static final int TURNS_PER_RETRY = 512;
+
   private final Loop loop;
   private final Partitions partitions;
   private final long limitBytes;
@@ -103,6 +108,11 @@ public final class RequestBudget {
   /** Whether a publish may start now. If not, the connection will be resumed in its turn. */
   public boolean mayPublish(BudgetedConnection connection) {
     return (!anyWaitsToPublish && !partitions.isCongested()) || mayPublishInTurn(connection);
+  }
+
+  /** As {@link #mayPublish}, for a connection that has been given its turn. */
+  public boolean mayPublishAhead(BudgetedConnection connection) {
+    return !partitions.isCongested() || mayPublishInTurn(connection);
   }
 
   private synchronized boolean mayPublishInTurn(BudgetedConnection connection) {
@@ -193,8 +203,14 @@ public final class RequestBudget {
 
   private void retry() {
     retryScheduled = false;
-    while (!waitingToPublish.isEmpty() && !partitions.isCongested()) {
+    for (int inLanes = 0;
+        inLanes < TURNS_PER_RETRY && !waitingToPublish.isEmpty() && !partitions.isCongested(); ) {
       BudgetedConnection first = waitingToPublish.getFirst();
+      if (first.takeTurnInLane()) {
+        waitingToPublish.remove(first);
+        inLanes++;
+        continue;
+      }
       first.resume();
       waitingToPublish.remove(first);
       // If it has more to publish, it now joins the back of the line.

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.budget;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.Collection;
@@ -67,12 +68,14 @@ public final class ResponseBudget {
 
   /** Charges {@code bytes} when their turn comes, and then runs {@code granted}. */
   public void reserve(int bytes, Runnable granted) {
+    Lane.requireSerial();
     waitingToReserve.put(granted, bytes);
     retry.ringBy(loop.nanos() + RETRY_NANOS);
   }
 
   /** Gives up a place in line, and says whether there was one. */
   public boolean cancel(Runnable granted) {
+    Lane.requireSerial();
     boolean waited = !waitingToReserve.isEmpty() && waitingToReserve.remove(granted) != null;
     if (waited) {
       retry.ringBy(loop.nanos() + RETRY_NANOS);

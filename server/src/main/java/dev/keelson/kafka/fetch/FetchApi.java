@@ -9,6 +9,7 @@ import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import io.netty.util.AttributeKey;
+import java.util.SplittableRandom;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -33,7 +34,8 @@ public final class FetchApi implements Api<FetchRequest> {
             metadataWaiters,
             responseBudget,
             sessions,
-            new BorrowedBatches(),
+            loop.lanes().local(BorrowedBatches::new),
+            loop.lanes().local(() -> new SplittableRandom(loop.random().nextLong())),
             new ResponsePace(loop));
   }
 

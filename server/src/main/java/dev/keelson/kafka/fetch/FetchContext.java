@@ -5,6 +5,8 @@ import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /**
  * The collaborators that all fetch sessions on a node have in common. They are bundled so that each
@@ -18,5 +20,14 @@ record FetchContext(
     MetadataWaiters metadataWaiters,
     ResponseBudget responseBudget,
     HeapAccount.Share heap,
-    BorrowedBatches borrowed,
-    ResponsePace pace) {}
+    Supplier<BorrowedBatches> borrowedByLane,
+    Supplier<RandomGenerator> randomByLane,
+    ResponsePace pace) {
+  BorrowedBatches borrowed() {
+    return borrowedByLane.get();
+  }
+
+  RandomGenerator random() {
+    return randomByLane.get();
+  }
+}

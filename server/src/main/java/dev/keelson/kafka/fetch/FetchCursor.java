@@ -4,6 +4,7 @@ import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.Routing;
+import dev.keelson.loop.Lane;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
@@ -58,6 +59,9 @@ final class FetchCursor {
   private String topicName;
   private long unservedSinceNanos = SERVED;
   private boolean closed;
+
+  /** Whether the poll has been told that the partition has changed, and has yet to look. */
+  private volatile boolean changed;
 
   /**
    * The batches that are read and not yet sent are <i>staged</i>. They run from this offset to
@@ -242,7 +246,7 @@ final class FetchCursor {
       case Routing.Here here -> {
         leadership = here.leadership();
         partitionId = leadership.partitionId();
-        leadership.watch(watcher);
+        leadership.watchFromLane(watcher);
       }
       case Routing.Elsewhere(LeaderAndEpoch leader) -> {
         hint = leader;
@@ -301,6 +305,7 @@ final class FetchCursor {
       borrowed.truncate(first);
       return false;
     }
+    endOffset = Math.max(endOffset, after); // The partition may have grown meanwhile.
     firstBorrowed = first;
     borrowedBatches = borrowed.size() - first;
     context.responseBudget().charge(bytes);
@@ -339,7 +344,7 @@ final class FetchCursor {
     long offset = nextOffset;
     reading = true;
     cold = false;
-    serving.read(offset, bytes, result -> found(serving, offset, result));
+    Lane.serially(() -> serving.read(offset, bytes, result -> found(serving, offset, result)));
     if (reading) {
       cold = true;
       poll.diskReadBegan();
@@ -487,9 +492,15 @@ final class FetchCursor {
    * through the same leader handle.
    */
   private void unwatch() {
-    if (whenReserved != null && context.responseBudget().cancel(whenReserved)) {
-      whenReserved = null;
-      endRead(nextOffset, null);
+    Runnable queued = whenReserved;
+    if (queued != null) {
+      Lane.serially(
+          () -> {
+            if (context.responseBudget().cancel(queued)) {
+              whenReserved = null;
+              endRead(nextOffset, null);
+            }
+          });
     }
     if (leadership != null) {
       leadership.unwatch(watcher);
@@ -498,7 +509,16 @@ final class FetchCursor {
   }
 
   private void partitionChanged() {
-    poll.revisit(this);
-    poll.wake();
+    if (!changed) {
+      changed = true;
+      poll.onChanged(this);
+    }
+  }
+
+  void onChangeSeen() {
+    changed = false;
+    if (!closed) {
+      poll.revisit(this);
+    }
   }
 }

@@ -2,13 +2,16 @@ package dev.keelson.kafka.fetch;
 
 import dev.keelson.kafka.budget.Alarm;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * has happened, in turn, so that none is starved. A read that must wait for the disk does not hold
  * up the rest: its batches go in a later answer. A consumer that replays has its next batches read
  * while it works on the last.
+ *
+ * <p>It runs in its connection's lane, or as serial code. Only {@link #onChanged} is called from
+ * elsewhere.
  */
 final class LongPoll {
   private static final Logger log = LoggerFactory.getLogger(LongPoll.class);
@@ -71,6 +77,14 @@ final class LongPoll {
   /** The cursors whose batches were in the last response, until the next fetch. */
   private final List<FetchCursor> sent = new ArrayList<>();
 
+  /** Cursors whose partitions have grown, and whether their lanes need not tell this one again. */
+  private final Queue<FetchCursor> changed = new ConcurrentLinkedQueue<>();
+
+  private volatile boolean serveDue;
+
+  /** The latest fetch's call, which is the way to the connection's lane. */
+  private volatile @Nullable Call latestCall;
+
   private @Nullable Fetch fetch;
   private long notBeforeNanos;
   private int stagedBytes;
@@ -80,14 +94,18 @@ final class LongPoll {
   private boolean replaying;
 
   private boolean urgent;
-  private boolean woken;
+
   private boolean awaitsMetadata;
 
   LongPoll(FetchContext context) {
     this.context = context;
     this.loop = context.loop();
-    this.deadline = new Alarm(loop, this::checkDeadline);
-    this.pace = new Alarm(loop, serve);
+    this.deadline = new Alarm(loop, this::schedule, this::checkDeadline);
+    this.pace = new Alarm(loop, this::schedule, serve);
+  }
+
+  private Loop.Timer schedule(long delayNanos, Runnable task) {
+    return Objects.requireNonNull(latestCall).schedule(delayNanos, task);
   }
 
   void begin(Call call, FetchRequest request, int sessionId, @Nullable List<FetchCursor> listed) {
@@ -101,6 +119,7 @@ final class LongPoll {
             loop.nanos(),
             loop.nanos() + waitNanos,
             listed);
+    latestCall = call;
     sent.forEach(FetchCursor::followClient);
     sent.clear();
     call.holdLaterRequests();
@@ -108,24 +127,34 @@ final class LongPoll {
     serve();
   }
 
-  /** Serves the fetch in progress once, however many partitions change in this cycle. */
-  void wake() {
-    if (fetch != null && !woken) {
-      woken = true;
-      loop.atCycleEnd(serve);
+  /** Serves the fetch in progress once, however many partitions change meanwhile. */
+  private void wake() {
+    Call call = latestCall;
+    if (!serveDue && call != null) {
+      serveDue = true;
+      call.post(serve);
     }
   }
 
+  /** Called in the lane of the cursor's partition. */
+  void onChanged(FetchCursor cursor) {
+    changed.add(cursor);
+    wake();
+  }
+
   private void serve() {
-    woken = false;
     Fetch current = fetch;
     if (current == null) {
       return;
     }
     if (loop.nanos() < notBeforeNanos) {
-      woken = true;
+      serveDue = true;
       pace.ringBy(notBeforeNanos);
       return;
+    }
+    serveDue = false;
+    for (FetchCursor cursor; (cursor = changed.poll()) != null; ) {
+      cursor.onChangeSeen();
     }
     try {
       visitCursors(current);
@@ -324,13 +353,12 @@ final class LongPoll {
   private void awaitMetadata() {
     if (!awaitsMetadata) {
       awaitsMetadata = true;
-      context
-          .metadataWaiters()
-          .next(
-              () -> {
-                awaitsMetadata = false;
-                wake();
-              });
+      Runnable then =
+          () -> {
+            awaitsMetadata = false;
+            wake();
+          };
+      Lane.serially(() -> context.metadataWaiters().next(then));
     }
   }
 

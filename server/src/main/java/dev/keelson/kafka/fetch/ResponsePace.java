@@ -27,7 +27,7 @@ final class ResponsePace {
   }
 
   /** Counts the recent batches in a response, and returns the interval that is to follow it. */
-  long intervalAfter(int sentBatches) {
+  synchronized long intervalAfter(int sentBatches) {
     batches += sentBatches;
     long elapsedNanos = loop.nanos() - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {

@@ -1,6 +1,7 @@
 package dev.keelson.kafka.network;
 
 import dev.keelson.cluster.Actor;
+import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -245,6 +246,16 @@ public final class Call {
    */
   public void execute(Runnable task) {
     connection.execute(task);
+  }
+
+  /** As {@link #execute}, but always later. */
+  public void post(Runnable task) {
+    connection.post(task);
+  }
+
+  /** As {@link #execute}, after a delay. The call may have been answered by then. */
+  public Loop.Timer schedule(long delayNanos, Runnable task) {
+    return connection.schedule(delayNanos, task);
   }
 
   /** Says where one of the call's batches has gone, so that the connection can follow. */

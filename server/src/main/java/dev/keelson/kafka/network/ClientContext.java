@@ -52,7 +52,7 @@ public final class ClientContext {
   }
 
   public void onClose(Runnable task) {
-    channel.closeFuture().addListener(_ -> task.run());
+    Lane.atNextPause(() -> channel.closeFuture().addListener(_ -> task.run()));
   }
 
   void disconnect() {

@@ -8,6 +8,7 @@ import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.network.Dispatcher.BadRequestException;
 import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
+import dev.keelson.socket.DirectSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -31,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * bounds costs no system call until one of them is reached.
  *
  * <p>A plain-text connection belongs to a lane, which reads its socket, starts its publishes and
- * writes its answers. Other requests, and whatever touches the Netty channel, wait for serial code.
+ * fetches, and * writes its answers. Other requests, and whatever touches the Netty channel, wait
+ * for serial code.
  */
 public final class KafkaConnection extends ChannelInboundHandlerAdapter
     implements BudgetedConnection {
@@ -74,8 +76,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   private final RequestBudget requestBudget;
   private final ResponseBudget responseBudget;
   private final ConnectionLanes lanes;
-  private final Runnable read = this::read;
+
   private final Runnable flush = this::flush;
+  private final Runnable flushInLane = () -> execute(flush);
   private final RequestHeap heap;
   private final RequestThrottle throttle;
   private final IntFunction<ByteBuf> answerAllocator = this::allocateAnswer;
@@ -89,7 +92,11 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   /** Both are null for a connection that only serial code serves. */
   private final @Nullable DirectSocket socket;
 
-  private @Nullable Lane lane;
+  private volatile @Nullable Lane lane;
+
+  /** The lane to move to, once no request is under way. */
+  private @Nullable Lane nextLane;
+
   private @Nullable Lane batchesWentTo;
 
   /** The first batch is enough: a device may send only one a second. */
@@ -106,6 +113,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   private int writesInProgress;
   private boolean parked;
   private boolean starting;
+  private boolean hasTurn;
+  private boolean awaitsSerialStart;
   private boolean flushDue;
   private boolean readingLargeRequest;
   private boolean outlivesClient;
@@ -132,27 +141,39 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     this.onClosed = onClosed;
     this.client = new ClientContext(channel);
     this.requestBuffer = new RequestBuffer(requestBudget);
-    this.socket = DirectSocket.of(channel, lanes.diverter(), () -> post(read));
-    this.lane = socket == null ? null : lanes.join();
+    Lane first = lanes.forNewConnection();
+    this.socket = lanes.open(channel, first, this::read);
+    this.lane = socket == null ? null : first;
   }
 
-  private void post(Runnable task) {
-    if (lane == null) {
+  /** As {@link #execute}, but always later. */
+  void post(Runnable task) {
+    Lane own = lane;
+    if (own == null) {
       loop.atCycleEnd(task);
     } else {
-      lane.postForNextRound(task);
+      own.post(() -> execute(task));
     }
+  }
+
+  /** As {@link #execute}, after a delay. Only for code that may touch this connection. */
+  Loop.Timer schedule(long delayNanos, Runnable task) {
+    Lane own = lane;
+    return own == null
+        ? loop.schedule(delayNanos, task)
+        : own.schedule(delayNanos, () -> execute(task));
   }
 
   /** Runs {@code task} where it may touch this connection: now, if the caller's lane may. */
   void execute(Runnable task) {
     Lane current = Lane.current();
-    if (current == null || current == lane) {
+    Lane own = lane;
+    if (current == null || current == own) {
       task.run();
-    } else if (lane == null) {
-      current.afterRound(task);
+    } else if (own == null) {
+      Lane.serially(task);
     } else {
-      lane.post(task);
+      own.post(() -> execute(task));
     }
   }
 
@@ -165,29 +186,42 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     batchesWentTo = theirs;
     if (lane != null && theirs != lane && --batchesUntilMove <= 0) {
       batchesUntilMove = BATCHES_BEFORE_MOVE;
-      if (lanes.hasRoom(theirs)) {
-        lanes.whenEmpty(() -> moveTo(theirs));
-      }
+      nextLane = lanes.hasRoom(theirs) ? theirs : null;
     }
   }
 
-  private void moveTo(Lane next) {
-    if (lane != null && state == State.OPEN && lanes.hasRoom(next)) {
-      lanes.move(lane, next);
-      lane = next;
+  /**
+   * Gives the connection to another lane, after which this one must not touch it. A batch that is
+   * still on its way from here could be overtaken, so none may be unanswered, or sent with acks=0.
+   */
+  private void moveIfIdle() {
+    Lane from = lane;
+    Lane to = nextLane;
+    if (from != null
+        && to != null
+        && socket != null
+        && state == State.OPEN
+        && calls.size() == 0
+        && !flushDue
+        && !outlivesClient) {
+      nextLane = null;
+      lanes.move(from, to);
+      socket.watch().moveTo(to);
+      lane = to;
     }
   }
 
   /** Reads the socket once, in the connection's lane. */
   private void read() {
-    if (socket == null || lane == null || !reading) {
+    Lane own = lane;
+    if (socket == null || own == null || own != Lane.current() || !reading) {
       return;
     }
     int maxBytes =
         !requestBudget.isFull() || requestBudget.isFinisher(this)
             ? ConnectionLanes.READ_BUFFER_BYTES
             : ReadSizes.SCARCE_BYTES;
-    ByteBuf arrived = lanes.borrowReadBuffer(lane, channel.alloc());
+    ByteBuf arrived = lanes.borrowReadBuffer(own, channel.alloc());
     try {
       socket.read(arrived, maxBytes);
     } catch (IOException e) {
@@ -305,9 +339,26 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
       requestBuffer.settle();
       if (state == State.OPEN && reading != wantsMore) {
         reading = wantsMore;
-        Lane.serially(() -> channel.config().setAutoRead(reading));
+        if (socket == null) {
+          channel.config().setAutoRead(reading);
+        } else {
+          socket.watch().setReading(reading);
+        }
       }
     }
+  }
+
+  @Override
+  public boolean takeTurnInLane() {
+    if (lane != null) {
+      post(
+          () -> {
+            hasTurn = true;
+            resume();
+            hasTurn = false;
+          });
+    }
+    return lane != null;
   }
 
   /** Returns whether more should be read from the socket. */
@@ -323,9 +374,13 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
         readingLargeRequest = length > RequestBudget.SMALL_REQUEST_BYTES;
         return !readingLargeRequest || requestBudget.mayKeepReading(this, length);
       }
-      if (Lane.current() != null && (api != ApiKeys.PRODUCE || lastPublishRefused)) {
-        Lane.serially(this::resume);
-        return true;
+      if (Lane.current() != null && !mayStartInLane(api)) {
+        boolean firstTime = !awaitsSerialStart;
+        awaitsSerialStart = true;
+        if (firstTime) {
+          Lane.serially(this::startSerially);
+        }
+        return firstTime;
       }
       if (!mayStart(api) || !dispatcher.start(this, api, requestBuffer.peek())) {
         return false;
@@ -334,6 +389,15 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
       endLargeRequest();
     }
     return true;
+  }
+
+  private boolean mayStartInLane(ApiKeys api) {
+    return api == ApiKeys.FETCH || (api == ApiKeys.PRODUCE && !lastPublishRefused);
+  }
+
+  private void startSerially() {
+    awaitsSerialStart = false;
+    resume();
   }
 
   /**
@@ -345,7 +409,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
       return false;
     }
     return api == ApiKeys.PRODUCE
-        ? requestBudget.mayPublish(this) && (!lastPublishRefused || throttle.mayStart(this))
+        ? (hasTurn ? requestBudget.mayPublishAhead(this) : requestBudget.mayPublish(this))
+            && (!lastPublishRefused || throttle.mayStart(this))
         : api == ApiKeys.FETCH || (responseBudget.mayStartRequest(this) && throttle.mayStart(this));
   }
 
@@ -366,8 +431,11 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   /** Null if the request must wait for memory. */
   @Nullable Call begin(RequestHeaderData header, int frameBytes, long weightBytes) {
     short api = header.requestApiKey();
-    if (api != ApiKeys.PRODUCE.id) {
-      throttle.spend(api == ApiKeys.FETCH.id ? 0 : weightBytes);
+    if (api == ApiKeys.FETCH.id) {
+      Lane own = lane;
+      nextLane = own == null || batchesWentTo != null ? nextLane : lanes.forConsumer(own);
+    } else if (api != ApiKeys.PRODUCE.id) {
+      throttle.spend(weightBytes);
     } else if (lastPublishRefused) {
       throttle.spend(RequestThrottle.REFUSED_PUBLISH_BYTES + weightBytes);
     }
@@ -476,7 +544,12 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   private void flushAtCycleEnd() {
     if (!flushDue && state != State.CLOSED) {
       flushDue = true;
-      post(flush);
+      Lane own = lane;
+      if (own == null) {
+        loop.atCycleEnd(flush);
+      } else {
+        own.postForNextRound(flushInLane);
+      }
     }
   }
 
@@ -499,6 +572,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
       client.disconnect();
     }
     resume();
+    if (nextLane != null) {
+      moveIfIdle();
+    }
   }
 
   /**
@@ -599,11 +675,16 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     }
     if (Lane.current() != null) {
       state = State.DROPPED;
+      if (socket != null) {
+        socket.watch().setReading(false);
+      }
       Lane.serially(this::dispose);
       return;
     }
-    if (lane != null) {
-      lanes.leave(lane);
+    Lane own = lane;
+    if (own != null && socket != null) {
+      lanes.leave(own);
+      socket.watch().cancel();
     }
     chargeUnsent(-unsentBytes);
     state = State.CLOSED;

@@ -61,7 +61,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
   private final Supplier<BatchValidator> validator;
   private final Recompressor recompressor;
   private final Supplier<MessageDigest> sha256;
-  private PublishListener listener = (_, _, _, _) -> {};
+  private Supplier<PublishReports> reports;
   private boolean redirecting;
   private boolean refusing;
 
@@ -80,6 +80,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
     this.validator = validator;
     this.recompressor = recompressor;
     this.sha256 = loop.lanes().local(ProduceApi::newSha256);
+    this.reports = loop.lanes().local(() -> new PublishReports((_, _, _, _) -> {}));
   }
 
   private static MessageDigest newSha256() {
@@ -99,7 +100,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
   }
 
   public void onPublish(PublishListener listener) {
-    this.listener = listener;
+    reports = loop.lanes().local(() -> new PublishReports(listener));
   }
 
   @Override
@@ -418,13 +419,9 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           answer.setErrorMessage(
               "The partition's disks are full. Shorten retention, or add a node.");
         }
-        report(outcome, messages, sizeBytes, loop.nanos() - startNanos);
+        reports.get().add(outcome, messages, sizeBytes, loop.nanos() - startNanos);
         outcomes.end();
       }
     }
-  }
-
-  private void report(Outcome outcome, int messages, int bytes, long latencyNanos) {
-    Lane.serially(() -> listener.published(outcome, messages, bytes, latencyNanos));
   }
 }

@@ -4,11 +4,13 @@ import dev.keelson.loop.Lane;
 import dev.keelson.loop.Lanes;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.socket.DirectSocket;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -17,42 +19,43 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The real loop, which belongs to the thread that creates it. A cycle waits for sockets, tasks from
- * other threads or the next timer; handles them in that order; then runs the cycle-end tasks. The
- * few methods that lanes may call are synchronized against each other; the cycle itself never runs
- * beside a lane.
+ * other threads or the next timer, while the lanes run. It then pauses the lanes; runs what they
+ * have left, and what it waited for; and runs the cycle-end tasks. All of that is serial code.
  */
 public final class EventLoop implements Loop, Executor {
   private static final long MAX_WAIT_NANOS = Nanos.seconds(1);
   private static final long MAX_GATHER_NANOS = Nanos.micros(500);
   private static final int CYCLES_PER_SYNC = 5;
-  private static final long UNREAD = -1;
+  private static final long MAX_RESPITE_NANOS = Nanos.millis(2);
 
   private final Thread thread = Thread.currentThread();
   private final boolean epoll = Epoll.isAvailable();
   private final ManualIoEventLoop sockets;
-  private final Lanes lanes;
-  private @Nullable ReadyEvents readyEvents;
+  private final LaneThreads laneThreads;
   private final TreeSet<ScheduledTask> timers = new TreeSet<>();
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final long originNanos = System.nanoTime();
   private final Consumer<Throwable> onFailure;
 
-  private long nowNanos = UNREAD;
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final AtomicBoolean pauseAsked = new AtomicBoolean();
+  private boolean paused = true;
+  private long pausedAtNanos;
   private long timersMade;
   private long longestCycleNanos;
   private volatile boolean wokenByTask;
@@ -60,42 +63,38 @@ public final class EventLoop implements Loop, Executor {
 
   /** {@code onFailure} must end the process: after an exception, no state can be trusted. */
   public EventLoop(Consumer<Throwable> onFailure) {
-    this(onFailure, 1);
+    this(onFailure, 1, 1, 1);
   }
 
-  public EventLoop(Consumer<Throwable> onFailure, int laneCount) {
+  /** The lanes get between {@code minThreads} and {@code maxThreads}, as their load calls for. */
+  public EventLoop(Consumer<Throwable> onFailure, int shards, int minThreads, int maxThreads) {
     this.onFailure = onFailure;
+    IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     sockets =
         new ManualIoEventLoop(
-            thread,
-            epoll
-                ? executor ->
-                    readyEvents = new ReadyEvents(EpollIoHandler.newFactory().newHandler(executor))
-                : NioIoHandler.newFactory());
-    var threads = new LaneThreads(laneCount, onFailure);
-    lanes =
-        new Lanes(
-            this,
-            laneCount,
-            (round, tasks) -> {
-              long _ = nanos(); // Lanes must find the clock read.
-              threads.run(round, tasks);
-            });
+            thread, executor -> new PausingIoHandler(handlers.newHandler(executor), this::pause));
+    laneThreads = new LaneThreads(this, shards, minThreads, maxThreads, new LaneOwner());
+    every(LaneThreads.REVIEW_NANOS, () -> laneThreads.review(nanos()));
   }
 
   @Override
   public Lanes lanes() {
-    return lanes;
+    return laneThreads.lanes();
   }
 
-  /** See {@link ReadyEvents#divert}. */
-  public boolean divertReads(FileDescriptor socket, Runnable onReadable) {
-    return readyEvents != null && readyEvents.divert(socket, onReadable);
+  /** Lets lanes read their own sockets. */
+  public DirectSocket.Poller poller() {
+    return laneThreads;
+  }
+
+  /** How many threads the lanes are spread over now. */
+  public int laneThreads() {
+    return laneThreads.threadsInUse();
   }
 
   /** Runs cycles until one fails. */
   public void run() {
-    nowNanos = UNREAD;
+    pausedAtNanos = advanceClock();
     try {
       while (true) {
         cycle();
@@ -107,52 +106,65 @@ public final class EventLoop implements Loop, Executor {
 
   void cycle() {
     long endedNanos = clock();
-    longestCycleNanos = Math.max(longestCycleNanos, endedNanos - nanos());
+    long tookNanos = endedNanos - pausedAtNanos;
+    longestCycleNanos = Math.max(longestCycleNanos, tookNanos);
+    paused = false;
+    if (laneThreads.resume()) {
+      // However much serial work there is, the lanes get their share of the time.
+      sleepUntil(endedNanos + Math.min(tookNanos, MAX_RESPITE_NANOS), false);
+    }
     if (cycleEnd.isEmpty()) {
-      endedNanos = gather(endedNanos, nanos() + gatherNanos);
+      sleepUntil(pausedAtNanos + gatherNanos, laneThreads() == 1);
     }
     wokenByTask = false;
-    long waitNanos = timers.isEmpty() ? MAX_WAIT_NANOS : timers.first().dueNanos - endedNanos;
-
-    // Netty waits and handles in one call, so the clock is read by whoever first needs it.
-    nowNanos = UNREAD;
+    long waitNanos = timers.isEmpty() ? MAX_WAIT_NANOS : timers.first().dueNanos - clock();
     if (waitNanos > 0 && cycleEnd.isEmpty()) {
       sockets.run(waitNanos);
     } else {
       sockets.runNow();
     }
+    pause();
 
     // A timer made here waits for the next cycle, or one with no delay could starve the sockets.
     long now = nanos();
     long madeBefore = timersMade;
     while (!timers.isEmpty() && timers.first().isDue(now, madeBefore)) {
-      timers.removeFirst().task.run();
+      timers.removeFirst().run();
     }
     for (Runnable task; (task = cycleEnd.poll()) != null; ) {
       task.run();
     }
   }
 
-  /**
-   * Keeps the starts of cycles a fraction of an fsync apart. Requests that arrive in between would
-   * mostly have waited for the disk anyway, and now share one wake-up and one set of packets. An
-   * idle loop is never held back.
-   */
-  public void paceFor(long syncNanos) {
-    gatherNanos = Math.min(syncNanos / CYCLES_PER_SYNC, MAX_GATHER_NANOS);
+  private void pause() {
+    if (!paused) {
+      paused = true;
+      laneThreads.pause();
+      pausedAtNanos = advanceClock();
+      pauseAsked.set(false);
+      try {
+        lanes().runSerialTasks();
+      } catch (Throwable failure) {
+        fail(failure);
+      }
+    }
   }
 
   /**
-   * Sleeps without polling sockets. A task from another thread ends the sleep, so that a finished
-   * fsync is acted on at once.
+   * Keeps the starts of cycles, and of each thread's turns of its lanes, a fraction of an fsync
+   * apart. Requests that arrive in between would mostly have waited for the disk anyway, and now
+   * share one wake-up and one set of packets. An idle loop is never held back.
    */
-  private long gather(long fromNanos, long untilNanos) {
-    long now = fromNanos;
-    while (now < untilNanos && !wokenByTask) {
+  public void paceFor(long syncNanos) {
+    gatherNanos = Math.min(syncNanos / CYCLES_PER_SYNC, MAX_GATHER_NANOS);
+    laneThreads.setGatherNanos(gatherNanos);
+  }
+
+  /** Sleeps without polling sockets. */
+  private void sleepUntil(long untilNanos, boolean untilTask) {
+    for (long now; (now = clock()) < untilNanos && !(untilTask && wokenByTask); ) {
       LockSupport.parkNanos(untilNanos - now);
-      now = clock();
     }
-    return now;
   }
 
   /** For code that Netty calls, since Netty would log an exception and carry on. */
@@ -178,10 +190,11 @@ public final class EventLoop implements Loop, Executor {
 
   @Override
   public long nanos() {
-    if (nowNanos == UNREAD) {
-      nowNanos = clock();
-    }
-    return nowNanos;
+    return nowNanos.get();
+  }
+
+  private long advanceClock() {
+    return nowNanos.accumulateAndGet(clock(), Math::max);
   }
 
   @Override
@@ -196,16 +209,19 @@ public final class EventLoop implements Loop, Executor {
   }
 
   @Override
-  public synchronized Timer schedule(long delayNanos, Runnable task) {
-    long dueNanos = nanos() + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2);
-    var timer = new ScheduledTask(dueNanos, timersMade++, task);
-    timers.add(timer);
+  public Timer schedule(long delayNanos, Runnable task) {
+    var timer = new ScheduledTask(nanos() + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2), task);
+    Lane.serially(timer::start);
     return timer;
   }
 
   @Override
-  public synchronized void atCycleEnd(Runnable task) {
-    cycleEnd.add(task);
+  public void atCycleEnd(Runnable task) {
+    if (Lane.current() == null) {
+      cycleEnd.add(task);
+    } else {
+      Lane.serially(() -> cycleEnd.add(task));
+    }
   }
 
   /** The longest cycle since the last call, not counting its wait. */
@@ -243,15 +259,52 @@ public final class EventLoop implements Loop, Executor {
     return System.nanoTime() - originNanos;
   }
 
+  private final class LaneOwner implements LaneThreads.Owner {
+    @Override
+    public long advanceClock() {
+      return EventLoop.this.advanceClock();
+    }
+
+    @Override
+    public long clock() {
+      return EventLoop.this.clock();
+    }
+
+    @Override
+    public void pauseSoon() {
+      if (!pauseAsked.getAndSet(true)) {
+        execute(() -> lanes().runSerialTasks());
+      }
+    }
+
+    @Override
+    public void fail(Throwable failure) {
+      EventLoop.this.fail(failure);
+    }
+  }
+
   private final class ScheduledTask implements Timer, Comparable<ScheduledTask> {
     final long dueNanos;
-    final long number;
-    final Runnable task;
+    private final Runnable task;
+    private long number = -1;
+    private boolean cancelled;
 
-    ScheduledTask(long dueNanos, long number, Runnable task) {
+    ScheduledTask(long dueNanos, Runnable task) {
       this.dueNanos = dueNanos;
-      this.number = number;
       this.task = task;
+    }
+
+    void start() {
+      if (!cancelled) {
+        number = timersMade++;
+        timers.add(this);
+      }
+    }
+
+    void run() {
+      if (!cancelled) {
+        task.run();
+      }
     }
 
     boolean isDue(long nowNanos, long madeBefore) {
@@ -260,9 +313,8 @@ public final class EventLoop implements Loop, Executor {
 
     @Override
     public void cancel() {
-      synchronized (EventLoop.this) {
-        timers.remove(this);
-      }
+      cancelled = true;
+      Lane.atNextPause(() -> timers.remove(this));
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.keelson.node.net;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.peer.Network;
+import dev.keelson.socket.DirectSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -8,15 +10,23 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One TCP connection between nodes. A frame is a 32-bit length and that many bytes. */
+/**
+ * One TCP connection between nodes. A frame is a 32-bit length and that many bytes.
+ *
+ * <p>Once it has moved to a lane, that lane reads and writes the socket itself if it can. Netty, in
+ * serial code, is left with what the socket has no room for.
+ */
 final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.Connection {
   /** The limit on a caller's frames, until the layer above has found that it is a node. */
   static final int MAX_HANDSHAKE_BYTES = 16 << 10;
@@ -31,6 +41,7 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
     }
   }
 
+  private static final int MIN_READ_BYTES = 16 << 10;
   private static final int MAX_READ_BYTES = 1 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(PeerSocket.class);
 
@@ -41,7 +52,17 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
   private Network.@Nullable Handler handler;
   private @Nullable Caller untrusted;
   private boolean closed;
+  private boolean broken;
   private long arrivedBytes;
+  private @Nullable Lane lane;
+  private @Nullable DirectSocket socket;
+  private int readBytes = MIN_READ_BYTES;
+  private final AtomicLong lentBytes = new AtomicLong();
+
+  /**
+   * Frames that were left to Netty, and that it has not written yet. Later ones must follow them.
+   */
+  private int channelWrites;
 
   /** The start of a frame, with its length, that the last read ended in. */
   private ByteBuf partial = Unpooled.EMPTY_BUFFER;
@@ -73,11 +94,68 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
     int length = frame.remaining();
     ByteBuf framed = channel.alloc().ioBuffer(Integer.BYTES + length).writeInt(length);
     framed.writeBytes(frame.duplicate());
-    if (channel.isActive() && untilConnected.isEmpty()) {
-      channel.writeAndFlush(framed, channel.voidPromise());
-    } else {
-      untilConnected.add(framed);
+    if (socket != null && channelWrites == 0) {
+      socket.write(List.of(framed));
     }
+    if (framed.isReadable()) {
+      channelWrites++;
+      Lane.serially(() -> sendByChannel(framed));
+    } else {
+      framed.release();
+    }
+  }
+
+  private void sendByChannel(ByteBuf frame) {
+    if (closed) {
+      frame.release();
+    } else if (channel.isActive() && untilConnected.isEmpty()) {
+      write(frame);
+    } else {
+      untilConnected.add(frame);
+    }
+  }
+
+  private void write(ByteBuf frame) {
+    channel
+        .writeAndFlush(frame)
+        .addListener(
+            written -> {
+              channelWrites--;
+              if (!written.isSuccess()) {
+                Wire.abort(channel);
+              }
+            });
+  }
+
+  @Override
+  public void moveTo(Lane newLane) {
+    lane = newLane;
+    socket = DirectSocket.of(channel, loop.poller(), newLane, this::read);
+  }
+
+  @Override
+  public long lentBytes() {
+    return lentBytes.get();
+  }
+
+  private void read() {
+    if (socket == null || closed) {
+      return;
+    }
+    ByteBuf in = channel.alloc().directBuffer(readBytes);
+    try {
+      socket.read(in, readBytes);
+    } catch (IOException e) {
+      LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), e.toString());
+      Lane.serially(() -> Wire.abort(channel));
+    }
+    int wanted =
+        in.isWritable()
+            ? Math.max(2 * in.readableBytes(), readBytes - readBytes / 8)
+            : 4 * readBytes;
+    readBytes = Math.clamp(wanted, MIN_READ_BYTES, MAX_READ_BYTES);
+    arrivedBytes += in.readableBytes();
+    take(in);
   }
 
   @Override
@@ -99,33 +177,51 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     var in = (ByteBuf) bytes;
     arrivedBytes += in.readableBytes();
-    while (!closed && channel.isOpen() && in.isReadable()) {
-      if (partial.isReadable() || !deliverWholeFrame(in)) {
-        addToPartial(in);
-      }
-    }
-    releaseWhenRead(in);
+    take(in);
     if (untrusted != null) {
       untrusted.meter().accept(partial.capacity());
     }
   }
 
-  @Override
-  public void handlerRemoved(ChannelHandlerContext context) {
-    partial.release();
-    partial = Unpooled.EMPTY_BUFFER;
+  private void take(ByteBuf in) {
+    int bytes = in.readableBytes();
+    while (!closed && !broken && in.isReadable()) {
+      if (lane != null && Lane.current() == null) {
+        lane.post(() -> take(in));
+        return;
+      }
+      if (partial.isReadable() || !deliverWholeFrame(in)) {
+        addToPartial(in);
+      }
+    }
+    releaseWhenRead(in, bytes);
   }
 
-  /** Lanes read frames in place, after {@link #deliver} has returned. */
-  private void releaseWhenRead(ByteBuf frames) {
-    loop.lanes().whenEmpty(frames::release);
+  /** Other lanes read frames in place, after {@link #deliver} has returned. */
+  private void releaseWhenRead(ByteBuf frames, int bytes) {
+    Lane current = Lane.current();
+    if (current == null) {
+      frames.release();
+      return;
+    }
+    lentBytes.addAndGet(bytes);
+    current.afterPostedTasks(
+        () -> {
+          lentBytes.addAndGet(-bytes);
+          frames.release();
+        });
   }
 
   @Override
   public void close() {
     closed = true;
+    if (socket != null) {
+      socket.watch().cancel();
+    }
     untilConnected.forEach(ByteBuf::release);
     untilConnected.clear();
+    partial.release();
+    partial = Unpooled.EMPTY_BUFFER;
     Wire.abort(channel);
   }
 
@@ -141,9 +237,8 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
   @Override
   public void channelActive(ChannelHandlerContext context) {
     for (ByteBuf frame; (frame = untilConnected.poll()) != null; ) {
-      channel.write(frame, channel.voidPromise());
+      write(frame);
     }
-    channel.flush();
   }
 
   /**
@@ -157,7 +252,8 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
     int length = in.getInt(in.readerIndex());
     if (length < 0
         || length > (untrusted == null ? Network.MAX_FRAME_BYTES : MAX_HANDSHAKE_BYTES)) {
-      Wire.abort(channel);
+      broken = true;
+      Lane.serially(() -> Wire.abort(channel));
       return -1;
     }
     return Integer.BYTES + length;
@@ -193,7 +289,7 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
       ByteBuf whole = partial;
       partial = Unpooled.EMPTY_BUFFER;
       deliverWholeFrame(whole);
-      releaseWhenRead(whole);
+      releaseWhenRead(whole, whole.writerIndex());
     }
   }
 
@@ -222,6 +318,9 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
   }
 
   private void lost() {
+    if (!closed && lane != null) {
+      loop.lanes().drain(); // The last frames may still wait in the lane.
+    }
     if (!closed && handler != null) {
       close();
       handler.closed();

@@ -1,5 +1,6 @@
 package dev.keelson.node.net;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
@@ -196,6 +197,9 @@ public final class TcpNetwork implements Network {
 
     @Override
     public void send(ByteBuffer frame) {}
+
+    @Override
+    public void moveTo(Lane lane) {}
 
     @Override
     public long queuedBytes() {

@@ -1,8 +1,9 @@
-package dev.keelson.kafka.network;
+package dev.keelson.socket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.keelson.loop.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
@@ -44,7 +45,8 @@ class DirectSocketTest {
 
   @Test
   void answersArriveInOrder() throws IOException {
-    new DirectSocket(socket).write(List.of(buffer().writeByte(1), buffer().writeByte(2)));
+    new DirectSocket(socket, new Unwatched())
+        .write(List.of(buffer().writeByte(1), buffer().writeByte(2)));
 
     assertThat(buffers).noneMatch(ByteBuf::isReadable);
     assertThat(client.getInputStream().readNBytes(2)).containsExactly(1, 2);
@@ -56,7 +58,7 @@ class DirectSocketTest {
     buffers.add(answer);
     answer.addComponent(true, ByteBufAllocator.DEFAULT.directBuffer().writeByte(1));
     answer.addComponent(true, Unpooled.wrappedBuffer(new byte[] {2, 3}));
-    new DirectSocket(socket).write(List.of(answer));
+    new DirectSocket(socket, new Unwatched()).write(List.of(answer));
     assertThat(answer.isReadable()).isFalse();
     assertThat(client.getInputStream().readNBytes(3)).containsExactly(1, 2, 3);
   }
@@ -66,7 +68,7 @@ class DirectSocketTest {
     ByteBuf large = buffer().writeZero(64 << 20);
     ByteBuf small = buffer().writeInt(7);
 
-    new DirectSocket(socket).write(List.of(large, small));
+    new DirectSocket(socket, new Unwatched()).write(List.of(large, small));
 
     assertThat(large.readerIndex()).isStrictlyBetween(0, large.writerIndex());
     assertThat(small.readerIndex()).isZero();
@@ -77,7 +79,7 @@ class DirectSocketTest {
     ByteBuf answer = buffer().writeInt(7);
     socket.shutdown();
 
-    new DirectSocket(socket).write(List.of(answer));
+    new DirectSocket(socket, new Unwatched()).write(List.of(answer));
 
     assertThat(answer.readerIndex()).isZero();
   }
@@ -85,5 +87,16 @@ class DirectSocketTest {
   private ByteBuf buffer() {
     buffers.add(ByteBufAllocator.DEFAULT.directBuffer());
     return buffers.getLast();
+  }
+
+  private static final class Unwatched implements DirectSocket.Watch {
+    @Override
+    public void moveTo(Lane lane) {}
+
+    @Override
+    public void setReading(boolean reading) {}
+
+    @Override
+    public void cancel() {}
   }
 }

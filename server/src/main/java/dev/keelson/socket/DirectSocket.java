@@ -1,5 +1,6 @@
-package dev.keelson.kafka.network;
+package dev.keelson.socket;
 
+import dev.keelson.loop.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.Channel;
@@ -20,43 +21,73 @@ import org.jspecify.annotations.Nullable;
  * closed while a lane uses it.
  */
 public final class DirectSocket {
-  /** Has {@code onReadable} run, in place of Netty's read, whenever the socket has data. */
-  public interface Diverter {
-    Diverter NONE = (_, _) -> false;
+  /** Watches sockets for something to read. */
+  public interface Poller {
+    Poller NONE = (_, _, _) -> null;
 
-    /** False if it cannot. */
-    boolean divert(FileDescriptor socket, Runnable onReadable);
+    /** Posts {@code onReadable} to the lane for as long as there is data. Null if it cannot. */
+    @Nullable Watch watch(FileDescriptor socket, Lane lane, Runnable onReadable);
+  }
+
+  /** One socket's place in the poller. A task that was posted before a change may still run. */
+  public interface Watch {
+    void moveTo(Lane lane);
+
+    void setReading(boolean reading);
+
+    /** Only for serial code. */
+    void cancel();
   }
 
   private final Socket socket;
+  private final Watch watch;
 
-  DirectSocket(Socket socket) {
+  DirectSocket(Socket socket, Watch watch) {
     this.socket = socket;
+    this.watch = watch;
   }
 
-  /** Null if the channel must be used after all, as it must under TLS. */
-  static @Nullable DirectSocket of(Channel channel, Diverter diverter, Runnable onReadable) {
-    return channel instanceof UnixChannel unix
-            && unix.fd() instanceof Socket socket
-            && channel.pipeline().get(SslHandler.class) == null
-            && diverter.divert(socket, onReadable)
-        ? new DirectSocket(socket)
-        : null;
-  }
-
-  /** Reads once. At the end of the stream it reads nothing, and Netty will report the hang-up. */
-  void read(ByteBuf into, int maxBytes) throws IOException {
-    if (socket.isOpen()) {
-      int from = into.writerIndex();
-      into.writerIndex(
-          from + Math.max(0, socket.recvAddress(into.memoryAddress(), from, from + maxBytes)));
+  /**
+   * Takes over the reading from Netty, which from then on reads only what is left when the other
+   * end hangs up. Null if the channel must be used after all, as it must under TLS.
+   */
+  public static @Nullable DirectSocket of(
+      Channel channel, Poller poller, Lane lane, Runnable onReadable) {
+    if (!(channel instanceof UnixChannel unix && unix.fd() instanceof Socket socket)
+        || channel.pipeline().get(SslHandler.class) != null) {
+      return null;
     }
+    Watch watch = poller.watch(socket, lane, onReadable);
+    if (watch == null) {
+      return null;
+    }
+    channel.config().setAutoRead(false);
+    return new DirectSocket(socket, watch);
+  }
+
+  public Watch watch() {
+    return watch;
+  }
+
+  /** Reads once. At the end of the stream it stops reading, and Netty will report the hang-up. */
+  public void read(ByteBuf into, int maxBytes) throws IOException {
+    int from = into.writerIndex();
+    int bytes = -1;
+    try {
+      bytes =
+          socket.isOpen() ? socket.recvAddress(into.memoryAddress(), from, from + maxBytes) : -1;
+    } finally {
+      if (bytes < 0) {
+        watch.setReading(false);
+      }
+    }
+    into.writerIndex(from + Math.max(0, bytes));
   }
 
   /**
    * Tries one write, and moves each reader index past what the socket took, which may be nothing.
    */
-  void write(List<ByteBuf> answers) {
+  public void write(List<ByteBuf> answers) {
     try {
       long sentBytes = socket.isOpen() ? send(answers) : 0;
       for (ByteBuf answer : answers) {
