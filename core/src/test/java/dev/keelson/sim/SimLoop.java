@@ -79,17 +79,16 @@ public final class SimLoop implements Loop, Executor {
     return lanes;
   }
 
-  
   /**
    * Runs rounds of the lanes, and pauses, in an order that the seed picks. Where cycles take time,
    * work is now and then left for the next cycle, so that other serial code comes in between.
    */
   private void runLanes() {
     BooleanSupplier mustEnd =
- () -> {
- tasksRun++;
- return dead || laneOrder.nextInt(16) == 0;
-};
+        () -> {
+          tasksRun++;
+          return dead || laneOrder.nextInt(16) == 0;
+        };
     while (!dead) {
       Lane lane = anyLaneWithWork();
       if (lane == null && !pauseWanted) {

@@ -1,5 +1,6 @@
 package dev.keelson.peer.fault;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
@@ -7,9 +8,11 @@ import dev.keelson.peer.Network;
 import dev.keelson.peer.fault.Retransmissions.Hold;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Impairs a node's connections to its peers from inside the process, so it needs no privilege. It
  * only ever holds frames back, as TCP would over a bad wire. With no fault they pass straight
- * through.
+ * through. A connection that has moved to a lane holds its frames back in that lane.
  */
 public final class FaultyNetwork implements Network {
   /**
@@ -35,7 +38,7 @@ public final class FaultyNetwork implements Network {
 
   private final Loop loop;
   private final Network network;
-  private final Set<HeldFrames> holding = new LinkedHashSet<>();
+  private final Set<HeldFrames> holding = Collections.synchronizedSet(new LinkedHashSet<>());
   private Impairment impairment = Impairment.NONE;
   private boolean impaired;
 
@@ -78,6 +81,7 @@ public final class FaultyNetwork implements Network {
     private final ArrayDeque<Held> queue = new ArrayDeque<>(0);
     private final Consumer<@Nullable ByteBuffer> sink;
     private Loop.@Nullable Timer timer;
+    private @Nullable Lane lane;
     private long bytes;
 
     HeldFrames(Consumer<@Nullable ByteBuffer> sink) {
@@ -115,7 +119,11 @@ public final class FaultyNetwork implements Network {
       if (queue.isEmpty()) {
         holding.remove(this);
       } else if (!impairment.cut) {
-        timer = loop.schedule(Math.max(0, waitNanos()), this::release);
+        long nanos = Math.max(0, waitNanos());
+        timer =
+            lane == null
+                ? loop.schedule(nanos, this::release)
+                : lane.schedule(nanos, this::release);
       }
     }
 
@@ -128,7 +136,11 @@ public final class FaultyNetwork implements Network {
       while (!queue.isEmpty() && waitNanos() <= 0) {
         ByteBuffer frame = queue.remove().frame;
         bytes -= frame == null ? 0 : frame.remaining();
-        sink.accept(frame);
+        if (frame == null) {
+          Lane.serially(() -> sink.accept(null));
+        } else {
+          sink.accept(frame);
+        }
       }
       setTimer();
     }
@@ -138,7 +150,8 @@ public final class FaultyNetwork implements Network {
   private final class FaultyConnection implements Connection, Handler {
     private final HeldFrames outbound = new HeldFrames(this::transmit);
     private final HeldFrames inbound = new HeldFrames(this::deliver);
-    private final Retransmissions retransmissions = new Retransmissions(loop.random());
+    private final Retransmissions retransmissions =
+        new Retransmissions(new SplittableRandom(loop.random().nextLong()));
 
     /** Null once the real connection has closed. */
     private @Nullable Connection real;
@@ -175,6 +188,20 @@ public final class FaultyNetwork implements Network {
     }
 
     @Override
+    public void moveTo(Lane lane) {
+      inbound.lane = lane;
+      outbound.lane = lane;
+      if (real != null) {
+        real.moveTo(lane);
+      }
+    }
+
+    @Override
+    public long lentBytes() {
+      return real == null ? 0 : real.lentBytes();
+    }
+
+    @Override
     public void trust() {
       if (real != null) {
         real.trust();
@@ -203,8 +230,11 @@ public final class FaultyNetwork implements Network {
       } else if (inbound.bytes < MAX_QUEUED_BYTES) {
         inbound.add(frame, Hold.NONE);
       } else {
-        transmit(null);
-        closed();
+        Lane.serially(
+            () -> {
+              transmit(null);
+              closed();
+            });
       }
     }
 

@@ -2,8 +2,8 @@ package dev.keelson.sim.network;
 
 import static dev.keelson.loop.Nanos.seconds;
 
-import dev.keelson.loop.Loop;
 import dev.keelson.loop.Lane;
+import dev.keelson.loop.Loop;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.fault.Retransmissions;
 import dev.keelson.peer.fault.Retransmissions.Hold;
