@@ -173,7 +173,7 @@ final class Replicator {
   }
 
   boolean hasUrgentCatchUp() {
-    return mayHaveUrgent;
+    return mayHaveUrgent && !behind.isEmpty();
   }
 
   private boolean hasBacklog() {

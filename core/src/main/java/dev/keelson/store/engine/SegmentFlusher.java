@@ -88,6 +88,11 @@ final class SegmentFlusher {
   private final long flushBytes;
   private boolean running;
   private boolean outOfSpace;
+  private long startedAtNanos;
+
+  /** Whether the last flush began so recently that small steps would mean too many pauses. */
+  private boolean followsClosely;
+
   private long flushedPosition;
   private long targetPosition;
   private long heapBytes;
@@ -160,6 +165,9 @@ final class SegmentFlusher {
     if (!running) {
       running = true;
       targetPosition = wal.durable().position();
+      followsClosely =
+          backlog() >= 1 && loop.nanos() - startedAtNanos < settings.flushIntervalNanos() / 4;
+      startedAtNanos = loop.nanos();
       left.addAll(contents.logs());
       outOfSpace = false;
       space.refresh(() -> step(chains.getFirst()));
@@ -172,7 +180,10 @@ final class SegmentFlusher {
   }
 
   private boolean isHurried() {
-    return backlog() > 1.25 || roomBytes() < settings.memoryBytes() / 2 || checkpointer.isUrgent();
+    return followsClosely
+        || backlog() > 1.25
+        || roomBytes() < settings.memoryBytes() / 2
+        || checkpointer.isUrgent();
   }
 
   private void step(Chain chain) {
@@ -279,9 +290,11 @@ final class SegmentFlusher {
         left.addFirst(write.log());
       }
     }
-    loop.schedule(
-        isHurried() || left.isEmpty() ? 0 : settings.flushIntervalNanos() / PAUSES_PER_INTERVAL,
-        () -> step(chain));
+    if (isHurried() || left.isEmpty()) {
+      step(chain);
+    } else {
+      loop.schedule(settings.flushIntervalNanos() / PAUSES_PER_INTERVAL, () -> step(chain));
+    }
   }
 
   /**

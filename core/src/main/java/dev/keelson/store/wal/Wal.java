@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -180,7 +181,7 @@ public final class Wal {
   private long filledPosition() {
     long position = memory.end();
     for (Shard shard : shards) {
-      position = Math.min(position, shard.appendingFrom);
+      position = Math.min(position, shard.appendingFrom.get());
     }
     return position;
   }
@@ -263,7 +264,7 @@ public final class Wal {
     }
   }
 
-  /** One shard's part in the log. The two volatile fields are read by the log's lane. */
+  /** One shard's part in the log. Its last two fields are read by the log's lane. */
   private final class Shard {
     private final Lane lane;
     private final List<Watcher> watchers = new ArrayList<>();
@@ -273,7 +274,7 @@ public final class Wal {
     private long advancedTo;
 
     /** While a record is being copied in, the start of a record that is not after it. */
-    private volatile long appendingFrom = Long.MAX_VALUE;
+    private final AtomicLong appendingFrom = new AtomicLong(Long.MAX_VALUE);
 
     private volatile boolean hasWritesUnderWay;
 
@@ -287,11 +288,11 @@ public final class Wal {
       if (!hasWritesUnderWay) {
         hasWritesUnderWay = true;
       }
-      appendingFrom = memory.end();
+      appendingFrom.setRelease(memory.end());
     }
 
     void endAppend() {
-      appendingFrom = Long.MAX_VALUE;
+      appendingFrom.setRelease(Long.MAX_VALUE);
       if (Lane.current() == null) {
         publishFromSerialCode();
       } else if (!appendedInThisRound) {

@@ -56,10 +56,18 @@ final class SimFolder {
     settle(nowNanos);
     showDurable();
     Set<SimFile> files = new LinkedHashSet<>(durable.values());
+    Map<String, SimFile> replayed =
+        new TreeMap<>(visible) {
+          @Override
+          public SimFile put(String name, SimFile file) {
+            files.add(file);
+            return super.put(name, file);
+          }
+        };
     for (Change change : changes) {
       change.durableAtNanos = Long.MAX_VALUE;
       change.action.accept(visible);
-      files.addAll(visible.values());
+      change.action.accept(replayed);
     }
     files.forEach(file -> file.crash(nowNanos));
   }

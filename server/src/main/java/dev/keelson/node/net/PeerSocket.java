@@ -42,7 +42,7 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
   }
 
   private static final int MIN_READ_BYTES = 16 << 10;
-  private static final int MAX_READ_BYTES = 1 << 20;
+  private static final int MAX_READ_BYTES = 512 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(PeerSocket.class);
 
   private final EventLoop loop;
