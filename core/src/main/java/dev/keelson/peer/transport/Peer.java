@@ -222,6 +222,7 @@ final class Peer {
     private final Runnable endRound = this::endRound;
     private FrameBuilder builder = new FrameBuilder();
     private int uncountedBytes;
+ private int recentBytes;
     private boolean addedInThisRound;
 
     LaneMessages(Lane from) {
@@ -250,10 +251,10 @@ final class Peer {
     private void endRound() {
       addedInThisRound = false;
       count();
-      int bytes = builder.sizeBytes();
-      builder = takeFrom(builder);
+      recentBytes = Math.max(builder.sizeBytes(), recentBytes - recentBytes / 256);
+ builder = takeFrom(builder);
       // There is a builder for each lane and peer, so only a busy lane may keep a large one.
-      builder.shrinkTo(Math.max(UNCOUNTED_BYTES, 16 * bytes));
+      builder.shrinkTo(Math.max(UNCOUNTED_BYTES, 8 * recentBytes));
       flushSoon();
     }
   }
