@@ -19,7 +19,7 @@ and recovery carry it as they carry any value. The stream is made only once 128 
 to survive that too. It is simpler to let the copy in, since a reader can pass over any id that is not above the last. An id is a time in microseconds,
 so the stream's index by time also finds an id, and ids go on rising after a recovery has rolled the metadata back, if the clock is right.
 
-**Refusals are not the controller's.** At first the controller was to record its own refusals. But most refusals never reach it, and a client that creates
+**Refusals are not the controller's.** The controller could record its own refusals. But most refusals never reach it, and a client that creates
 its stream "if absent" at each start would have waited for a commit each time. So a listener reports the failures in whatever answer it sends, within an allowance for each user.
 
 **When the stream is stuck,** the choice is between refusing all changes and losing old records. A full disk is mended by deleting streams, and a lost

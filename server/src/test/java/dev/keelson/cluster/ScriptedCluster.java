@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Three nodes as node 1 sees them, where the test says what happens. Commands are only noted. */
 public final class ScriptedCluster implements Cluster {
   public final List<Command> commands = new ArrayList<>();
-  public final List<AuditRecord> reported = new ArrayList<>();
   public final Set<Integer> down = new HashSet<>();
   public boolean ready = true;
 
@@ -149,14 +148,12 @@ public final class ScriptedCluster implements Cluster {
   public AuditLog audit() {
     return new AuditLog() {
       @Override
-      public void report(Actor actor, String action, List<AuditRecord.Item> items) {
-        reported.add(new AuditRecord(0, 0, actor, action, items));
-      }
+      public void report(Actor actor, String action, List<AuditRecord.Item> items) {}
 
       @Override
       public void reportFirst(
           Actor actor, String action, List<AuditRecord.Item> items, Runnable change) {
-        report(actor, action, items);
+
         change.run();
       }
 

@@ -2,6 +2,7 @@ package dev.keelson.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.command.ServerCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine.Model.CommandSpec;
 
 /** What can be checked of the container's files without root. bin/check-image runs them. */
 class ContainerTest {
@@ -59,7 +61,7 @@ class ContainerTest {
         "deploy/kubernetes/keelson.yaml"
       })
   void everyVariableIsAnOptionOfTheServer(String file) throws IOException {
-    var server = Keelson.commandLine().getSubcommands().get("server").getCommandSpec();
+    var server = CommandSpec.forAnnotatedObject(new ServerCommand());
     var options =
         Pattern.compile("KEELSON_(\\w+)")
             .matcher(Files.readString(Path.of(file)))

@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreatePartitionsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -35,6 +37,8 @@ class AuditIT {
     try (var cluster = new SecureCluster(secrets, 3)) {
       var bob = cluster.addUser("bob", "--manage own-* --read * --monitor");
       cluster.keelson("stream create payroll");
+      cluster.attempt("stream create payroll");
+      cluster.keelson("stream set payroll --retention 1h");
       cluster.keelson("publish payroll salaries");
       assertThat(cluster.attempt("node drain 3").exitCode()).isNotZero();
       assertThat(cluster.http(bob, "DELETE /v1/streams/payroll").statusCode()).isEqualTo(403);
@@ -49,6 +53,8 @@ class AuditIT {
                 new AlterConfigOp(new ConfigEntry("password", SECRET), AlterConfigOp.OpType.SET));
         var payroll = new ConfigResource(ConfigResource.Type.TOPIC, "payroll");
         assertFails(asAdmin.incrementalAlterConfigs(Map.of(payroll, setSecret)).all());
+        var trial = new CreatePartitionsOptions().validateOnly(true);
+        asAdmin.createPartitions(Map.of("payroll", NewPartitions.increaseTo(2)), trial).all().get();
         var first = Map.of(new TopicPartition("payroll", 0), RecordsToDelete.beforeOffset(1));
         asAdmin.deleteRecords(first).all().get();
         // Enough to move the records above out of the metadata.
@@ -63,13 +69,14 @@ class AuditIT {
       while (!cluster.keelson("audit --from start").matches("(?s)(.*denied){3}.*")) {}
 
       cluster.nodes().node(2).kill();
-      String log = cluster.attempt("audit --from start").output();
+      String log = cluster.attempt("audit --from start").output().replaceAll(" +", " ");
 
-      assertThat(log.replaceAll(" +", " "))
+      assertThat(log)
           .contains(
               "admin 127.0.0.1 (kafka) done SetPassword bob SCRAM-SHA-256",
               "admin 127.0.0.1 (kafka) done AddRule bob ALLOW ALL on TOPIC own-*",
               "admin 127.0.0.1 (http) done CreateTopics payroll partitions=1",
+              "admin 127.0.0.1 (http) done AlterSettings payroll edits=[SET retention.ms 3600000]",
               "admin 127.0.0.1 (http) refused PUT /v1/nodes/*/drain 3 Too few nodes",
               "bob 127.0.0.1 (http) denied DELETE /v1/streams/* payroll",
               "bob 127.0.0.1 (kafka) done CreateTopics own-1",
@@ -78,7 +85,8 @@ class AuditIT {
               "admin 127.0.0.1 (kafka) refused IncrementalAlterConfigs payroll INVALID_CONFIG",
               "admin 127.0.0.1 (kafka) started DeleteRecords payroll before=[0:1]",
               "admin 127.0.0.1 (kafka) done DeleteRule bob ALLOW DESCRIBE on CLUSTER")
-          .doesNotContain(SECRET, bob.password(), "salaries");
+          .doesNotContain(
+              SECRET, bob.password(), "salaries", "Partitions ", "done PUT /v1/streams");
       assertThat(log.lines().filter(line -> line.contains("xxxx"))).hasSize(600);
       assertThat(cluster.attempt("audit -n 1 --json").output()).hasLineCount(1).startsWith("{");
     }

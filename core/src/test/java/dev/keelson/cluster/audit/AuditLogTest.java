@@ -18,6 +18,7 @@ import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.Operator;
 import dev.keelson.cluster.Stories;
+import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.ByteBuffer;
@@ -196,6 +197,13 @@ class AuditLogTest {
     assertThat(log.get(recorded).actor()).isEqualTo(ANN);
     assertThat(log.getLast().actor()).isEqualTo(mallory);
     assertThat(log.getLast().items().getFirst().details()).startsWith(10_000 - recorded + " more");
+  }
+
+  @Test
+  void aCommandNeedsNoCodeOfItsOwnToBeDescribed() {
+    var describer = new CommandDescriber(new MetadataDelta(cluster.metadata(), 0));
+
+    assertThat(describer.describe(new Command.SetFeatureLevel(2), 0, 100).target()).isEqualTo("2");
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.keelson.cluster.AuditRecord.Result;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.loop.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -33,23 +34,27 @@ public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
   public void handle(Call call, R request) {
     Actor actor = call.client().actorAt(cluster.self());
     String named = MessageFields.namesIn(request);
-    call.audit(actor, (response, isRecorded) -> report(actor, named, response, isRecorded));
+    boolean isTrial = MessageFields.isTrial(request);
+    call.audit(
+        actor, (response, isRecorded) -> report(actor, named, response, isRecorded || isTrial));
     api.handle(call, request);
   }
 
-  private void report(Actor actor, String named, ApiMessage response, boolean isRecorded) {
+  private void report(Actor actor, String named, ApiMessage response, boolean onlyFailures) {
     List<Item> items = new ArrayList<>();
     for (MessageFields.Failure failure : MessageFields.failuresIn(response)) {
       String target = failure.names().isEmpty() ? named : failure.names();
       items.add(new Item(target, failure.error().name(), resultOf(failure.error())));
     }
     // Without a command, the parts that succeeded have no other record.
-    String succeeded = items.isEmpty() ? named : MessageFields.successesIn(response);
-    if (!isRecorded && !succeeded.isEmpty()) {
-      items.add(new Item(succeeded, "", Result.DONE));
+    if (!onlyFailures) {
+      String succeeded = items.isEmpty() ? named : MessageFields.successesIn(response);
+      if (items.isEmpty() || !succeeded.isEmpty()) {
+        items.add(new Item(succeeded, "", Result.DONE));
+      }
     }
     if (!items.isEmpty()) {
-      cluster.audit().report(actor, signature().key().name, items);
+      Lane.serially(() -> cluster.audit().report(actor, signature().key().name, items));
     }
   }
 

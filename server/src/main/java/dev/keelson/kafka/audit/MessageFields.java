@@ -47,10 +47,13 @@ final class MessageFields {
           List<Field> fields =
               Arrays.stream(type.getDeclaredFields())
                   .filter(field -> !Modifier.isStatic(field.getModifiers()))
+                  // A new topic's answer lists dozens of settings, none of which has an error.
+                  .filter(field -> !field.getName().equals("configs"))
                   .filter(
                       field ->
                           NAMES.contains(field.getName())
                               || field.getName().equals("errorCode")
+                              || field.getName().equals("validateOnly")
                               || Iterable.class.isAssignableFrom(field.getType()))
                   .toList();
           fields.forEach(field -> field.setAccessible(true));
@@ -59,6 +62,13 @@ final class MessageFields {
       };
 
   private MessageFields() {}
+
+  /** Whether a request asks only to be validated. */
+  static boolean isTrial(@Nullable Object request) {
+    return request != null
+        && FIELDS.get(request.getClass()).stream()
+            .anyMatch(field -> read(field, request) instanceof Boolean isSet && isSet);
+  }
 
   /** The first few names in a request. */
   static String namesIn(@Nullable Object request) {
