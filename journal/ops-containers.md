@@ -21,6 +21,6 @@ within that from a limit of 790 MiB up. It is not the default outside the image,
 the zone to the pod, so the manifest uses that, and has no racks before 1.35.
 
 **Names.** The JVM keeps a looked-up address for 30 s, and a restarted pod has a new one. The launcher now sets 2 s. In `bin/check-image` the cluster was
-well again 2.2 to 2.8 s after each of six restarts at a new address.
+well again 2.2 to 3.9 s after each of twelve restarts at a new address, on a busy machine. Its names are in a hosts file, not in DNS.
 
 No engine was at hand. [The guide](../docs/containers.md#what-was-tested) says what was run instead.
