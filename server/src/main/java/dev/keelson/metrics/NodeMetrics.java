@@ -1,5 +1,6 @@
 package dev.keelson.metrics;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.partition.NodeEvent.Kind;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.status.NodeMonitor;
@@ -30,6 +31,18 @@ public final class NodeMetrics {
     racks(metrics, monitor);
     certificate(metrics, monitor);
     events(metrics, monitor.timeline());
+  }
+
+  public static void registerRelease(Metrics metrics, String version, Cluster cluster) {
+    metrics.gauge(
+        "release",
+        "1 for the version of Keelson that this node runs.",
+        "version",
+        () -> Map.of(version, 1));
+    metrics.gauge(
+        "feature_level",
+        "The cluster's feature level, as this node knows it.",
+        () -> cluster.metadata().featureLevel().current());
   }
 
   private static void publishes(Metrics metrics, PublishStats publishes) {

@@ -114,6 +114,7 @@ final class Listeners {
     kafka.onPublish(monitor::published);
 
     NodeMetrics.register(metrics, monitor);
+    NodeMetrics.registerRelease(metrics, Version.current(), core.cluster());
     GroupMetrics.register(metrics, monitor, core.cluster(), groups);
     measure(loop, store, core, memory, heap);
     http.warmUp();

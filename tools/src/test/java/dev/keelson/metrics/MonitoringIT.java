@@ -48,6 +48,7 @@ class MonitoringIT {
       assertThat(metricsIn(all.toString()))
           .containsAll(metricsIn(Files.readString(RULES) + Files.readString(DASHBOARD)));
       assertThat(all)
+          .contains("keelson_release{version=", "keelson_feature_level ")
           .contains("keelson_partition_end_offset{partition=\"0\",stream=\"scans\"} 3.0")
           .contains("_committed_offset{group=\"dispatch\",partition=\"0\",stream=\"scans\"} 3.0");
     }
