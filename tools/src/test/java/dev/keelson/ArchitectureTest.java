@@ -54,7 +54,7 @@ class ArchitectureTest {
   private static final String CORE =
       """
       core
-      group group.state
+      group group.assignor group.state
       cluster.member cluster.recovery cluster.controller cluster.audit cluster.balance
         cluster.gossip cluster.placement
         cluster cluster.metadata

@@ -1,9 +1,11 @@
 package dev.keelson.group;
 
+import dev.keelson.group.state.ConsumerState;
 import dev.keelson.group.state.GroupLimits;
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Summary;
+import dev.keelson.group.state.GroupRecord.Type;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.loop.Loop;
@@ -11,6 +13,7 @@ import dev.keelson.loop.Nanos;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +22,7 @@ import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -33,44 +37,43 @@ import org.jspecify.annotations.Nullable;
  * the phase is JOINING before the members change, and STABLE only after every assignment is
  * written.
  */
-final class ClassicGroup {
+final class ClassicGroup implements Group {
   static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
   /** Lets consumers that start together share the first rebalance. */
   private static final long INITIAL_REBALANCE_DELAY_NANOS = Nanos.millis(300);
 
-  final String id;
-  final GroupMembers members;
+  private static final long MIN_PHASE_MILLIS = 50;
+
+  private final String id;
+  private final GroupMembers members;
   private final Loop loop;
   private final GroupStateLog state;
   private Summary summary;
   private long phaseBeganNanos;
   private long initialDelayEndNanos;
 
-  ClassicGroup(String id, Loop loop, GroupStateLog state) {
-    this.id = id;
+  ClassicGroup(Loop loop, GroupStateLog state, GroupMembers members) {
+    this.id = members.group();
     this.loop = loop;
     this.state = state;
-    this.members = new GroupMembers(id, loop, state);
-    this.summary =
-        state.table().summaries().getOrDefault(id, Summary.ofNewGroup(state.nowMillis()));
+    this.members = members;
+    this.summary = members.savedSummary();
     this.phaseBeganNanos = loop.nanos();
   }
 
-  Summary summary() {
+  @Override
+  public GroupMembers members() {
+    return members;
+  }
+
+  @Override
+  public Summary summary() {
     return summary;
   }
 
-  /**
-   * An empty group has no members and no timers, so all of its state is in the table and this
-   * object can be dropped.
-   */
-  boolean isEmpty() {
-    return summary.phase() == Phase.EMPTY;
-  }
-
-  /** Adds or updates a member that {@link JoinValidator} has accepted. */
-  void join(
+  @Override
+  public void join(
       Membership applicant, String protocolType, GroupReply<? super JoinGroupResponseData> reply) {
     GroupMember known = members.inSlot(applicant.slot());
     boolean restarted =
@@ -81,7 +84,7 @@ final class ClassicGroup {
           restarted ? Errors.FENCED_INSTANCE_ID : Errors.REBALANCE_IN_PROGRESS, loop.nanos());
     }
     if (isEmpty()) {
-      summary = summary.withProtocolType(protocolType);
+      summary = summary.asClassic(protocolType);
       initialDelayEndNanos = loop.nanos() + INITIAL_REBALANCE_DELAY_NANOS;
     }
     if (!undisturbed) {
@@ -94,6 +97,7 @@ final class ClassicGroup {
     } else {
       advance();
     }
+    setAlarm();
   }
 
   /**
@@ -105,18 +109,18 @@ final class ClassicGroup {
   private boolean fitsGeneration(Membership known, Membership applicant, boolean restarted) {
     boolean unchanged = !restarted && known.protocols().equals(applicant.protocols());
     return switch (summary.phase()) {
-      case EMPTY, JOINING -> false;
+      case EMPTY, JOINING, RECONCILING -> false;
       case SYNCING -> unchanged;
       case STABLE ->
           restarted
               ? applicant.metadataFor(summary.protocol()) != null
-                  && Set.copyOf(GroupMembers.topicsOf(known))
-                      .equals(Set.copyOf(GroupMembers.topicsOf(applicant)))
+                  && Set.copyOf(topicsOf(known)).equals(Set.copyOf(topicsOf(applicant)))
               : unchanged && !leads(known);
     };
   }
 
-  void sync(SyncGroupRequestData request, GroupReply<? super SyncGroupResponseData> reply) {
+  @Override
+  public void sync(SyncGroupRequestData request, GroupReply<? super SyncGroupResponseData> reply) {
     Errors error = heartbeat(request.memberId(), request.groupInstanceId(), request.generationId());
     GroupMember member = members.find(request.memberId(), request.groupInstanceId());
     if (member == null || error != Errors.NONE) {
@@ -131,6 +135,7 @@ final class ClassicGroup {
         member.answerSync(syncResponse(member), loop.nanos());
       } else if (leads(member.membership())) {
         assign(member, request);
+        setAlarm();
       }
     }
   }
@@ -156,7 +161,8 @@ final class ClassicGroup {
     members.all().forEach(member -> member.answerSync(syncResponse(member), loop.nanos()));
   }
 
-  Errors heartbeat(String memberId, @Nullable String instance, int generation) {
+  @Override
+  public Errors heartbeat(String memberId, @Nullable String instance, int generation) {
     Errors error = validateMember(memberId, instance, generation);
     return error == Errors.NONE && summary.phase() == Phase.JOINING
         ? Errors.REBALANCE_IN_PROGRESS
@@ -167,11 +173,11 @@ final class ClassicGroup {
    * A member may commit while it gives up its partitions (JOINING), but not while it waits for its
    * new assignment (SYNCING).
    */
-  Errors mayCommit(String memberId, @Nullable String instance, int generation) {
-    if (generation < 0 && isEmpty()) {
-      return Errors.NONE;
-    }
-    Errors error = validateMember(memberId, instance, generation);
+  @Override
+  public Errors mayCommit(OffsetCommitRequestData request, short version) {
+    Errors error =
+        validateMember(
+            request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
     return error == Errors.NONE && summary.phase() == Phase.SYNCING
         ? Errors.REBALANCE_IN_PROGRESS
         : error;
@@ -182,37 +188,50 @@ final class ClassicGroup {
     if (member == null) {
       return members.whyNotFound(instance);
     }
-    if (generation != summary.generation()) {
+    // Just after a change from the consumer protocol, each member still has its own epoch.
+    ConsumerState before = member.membership().consumer();
+    boolean changing =
+        summary.phase() == Phase.JOINING && before != null && generation == before.epoch();
+    if (generation != summary.generation() && !changing) {
       return Errors.ILLEGAL_GENERATION;
     }
     member.heard(loop.nanos());
     return Errors.NONE;
   }
 
-  /**
-   * Removes a member. An administrator names a static member by its instance ID alone, with an
-   * empty member ID.
-   */
-  Errors leave(String memberId, @Nullable String instance) {
-    GroupMember member =
-        memberId.isEmpty()
-            ? members.inSlot(Membership.slot(memberId, instance))
-            : members.find(memberId, instance);
-    if (member == null) {
-      return members.whyNotFound(instance);
-    }
+  @Override
+  public void remove(GroupMember member) {
     evict(other -> other == member);
     advance();
-    return Errors.NONE;
+    setAlarm();
   }
 
-  /** Acts on the sessions and phases that have run out of time. */
-  void tick() {
-    evict(member -> member.isExpired(loop.nanos()));
+  @Override
+  public void tick() {
+    evict(member -> member.sessionEndNanos(loop.nanos()) <= loop.nanos());
     if (summary.phase() == Phase.SYNCING && isOverdue()) {
       evict(member -> !member.isWaiting());
     }
     advance();
+    setAlarm();
+  }
+
+  private void setAlarm() {
+    long nowNanos = loop.nanos();
+    long nextNanos = Long.MAX_VALUE;
+    for (GroupMember member : members.all()) {
+      nextNanos = Math.min(nextNanos, member.sessionEndNanos(nowNanos));
+    }
+    // A late static member can keep a rebalance overdue. Its session then decides.
+    if (summary.phase() != Phase.STABLE && !isOverdue()) {
+      nextNanos = Math.min(nextNanos, phaseEndNanos());
+    }
+    if (initialDelayEndNanos > nowNanos) {
+      nextNanos = Math.min(nextNanos, initialDelayEndNanos);
+    }
+    if (!members.isEmpty()) {
+      members.wakeBy(nextNanos);
+    }
   }
 
   private void evict(Predicate<GroupMember> unwanted) {
@@ -251,18 +270,30 @@ final class ClassicGroup {
   }
 
   private boolean isOverdue() {
+    return loop.nanos() >= phaseEndNanos();
+  }
+
+  /** A rebalance timeout may be 0 or less, but the members need a moment in which to answer. */
+  private long phaseEndNanos() {
     long allowedMillis =
         members.all().stream()
             .mapToLong(member -> member.membership().rebalanceMillis())
             .max()
             .orElse(0);
-    return loop.nanos() - phaseBeganNanos > Nanos.millis(allowedMillis);
+    return phaseBeganNanos + Nanos.millis(Math.max(MIN_PHASE_MILLIS, allowedMillis));
   }
 
   private void enterNextGeneration(Phase phase, String protocol, String leaderSlot) {
     int next = summary.generation() + 1;
     enter(
-        new Summary(phase, next, summary.protocolType(), protocol, leaderSlot, state.nowMillis()));
+        new Summary(
+            Type.CLASSIC,
+            phase,
+            next,
+            summary.protocolType(),
+            protocol,
+            leaderSlot,
+            state.nowMillis()));
   }
 
   private void enter(Summary next) {
@@ -277,10 +308,9 @@ final class ClassicGroup {
 
   private JoinGroupResponseData joinResponse(GroupMember member) {
     GroupMember leader = members.inSlot(summary.leaderSlot());
-    // A static leader that returns to a stable group is not asked to assign again.
-    boolean assigns = member == leader && summary.phase() == Phase.SYNCING;
+    boolean leads = member == leader;
     List<JoinGroupResponseMember> subscriptions = new ArrayList<>();
-    for (GroupMember other : assigns ? members.all() : List.<GroupMember>of()) {
+    for (GroupMember other : leads ? members.all() : List.<GroupMember>of()) {
       subscriptions.add(
           new JoinGroupResponseMember()
               .setMemberId(other.membership().memberId())
@@ -291,8 +321,9 @@ final class ClassicGroup {
         .setGenerationId(summary.generation())
         .setProtocolType(summary.protocolType())
         .setProtocolName(summary.protocol())
-        .setLeader(
-            leader == null || (member == leader && !assigns) ? "" : leader.membership().memberId())
+        .setLeader(leader == null ? "" : leader.membership().memberId())
+        // A static leader that returns to a stable group is not asked to assign again.
+        .setSkipAssignment(leads && summary.phase() == Phase.STABLE)
         .setMemberId(member.membership().memberId())
         .setMembers(subscriptions);
   }
@@ -304,7 +335,20 @@ final class ClassicGroup {
         .setAssignment(Utils.toArray(member.membership().assignment()));
   }
 
-  DescribedGroup describe() {
+  @Override
+  public Set<String> subscribedTopics() {
+    Set<String> topics = new HashSet<>();
+    members.all().forEach(member -> topics.addAll(topicsOf(member.membership())));
+    return topics;
+  }
+
+  private static List<String> topicsOf(Membership consumer) {
+    var subscription = ConsumerBytes.subscription(consumer.protocols().getFirst().metadata());
+    return subscription == null ? List.of() : subscription.topics();
+  }
+
+  @Override
+  public DescribedGroup describe() {
     boolean stable = summary.phase() == Phase.STABLE;
     var described =
         new DescribedGroup()

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -46,14 +47,15 @@ final class CoordinatorRuntime {
       Cluster cluster,
       LeaderHandle leadership,
       long stateBytes,
-      GroupRequestBudget budget) {
+      GroupRequestBudget budget,
+      ConsumerSettings consumers) {
     this.budget = budget;
     this.id = loop.random().nextLong(Envelope.PROBE + 1, Long.MAX_VALUE);
     this.loop = loop;
     this.cluster = cluster;
     this.leadership = leadership;
     this.state = new GroupStateLog(loop, leadership, stateBytes);
-    this.coordinator = new GroupCoordinator(loop, cluster, leadership, state);
+    this.coordinator = new GroupCoordinator(loop, cluster, leadership, state, consumers);
     this.compaction = new Compaction(state, leadership);
   }
 
@@ -80,12 +82,13 @@ final class CoordinatorRuntime {
         .toList()
         .forEach(request -> request.send(Envelope.refusal(Errors.NOT_COORDINATOR)));
     unstarted.clear();
+    coordinator.close();
   }
 
   void take(Envelope envelope, int sizeBytes, Consumer<ByteBuffer> reply) {
     var request = new OpenRequest(REQUEST_OVERHEAD_BYTES + sizeBytes, envelope, reply);
     boolean busy = !budget.hasRoomFor(0) || state.isBacklogged();
-    if (busy && !(loaded && unstarted.isEmpty() && request.api() == ApiKeys.HEARTBEAT)) {
+    if (busy && !(loaded && unstarted.isEmpty() && envelope.isPlainHeartbeat())) {
       reply.accept(Envelope.refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
       return;
     }
@@ -131,28 +134,31 @@ final class CoordinatorRuntime {
     boolean mayHaveLongAnswer() {
       return switch (api()) {
         case DESCRIBE_GROUPS, LIST_GROUPS, OFFSET_FETCH, SYNC_GROUP, JOIN_GROUP -> true;
+        case CONSUMER_GROUP_HEARTBEAT, CONSUMER_GROUP_DESCRIBE -> true;
         default -> false;
       };
     }
 
     @Override
     public void answer(ApiMessage response) {
-      release(envelope.answer(response));
+      boolean assigns =
+          response instanceof ConsumerGroupHeartbeatResponseData beat && beat.assignment() != null;
+      release(envelope.answer(response), envelope.isPlainHeartbeat() && !assigns);
     }
 
     @Override
     public void refuse(Errors error) {
-      release(Envelope.refusal(error));
+      release(Envelope.refusal(error), api() == ApiKeys.HEARTBEAT);
     }
 
-    private void release(ByteBuffer answer) {
+    private void release(ByteBuffer answer, boolean promisesNothing) {
       if (!open.contains(this)) {
         return;
       }
       weightBytes += answer.remaining();
       budget.charge(answer.remaining());
-      if (api() == ApiKeys.HEARTBEAT) {
-        // A heartbeat's answer promises nothing durable, so it must not wait for a disk.
+      if (promisesNothing) {
+        // A heartbeat that only keeps a session alive must not wait for a disk.
         send(answer);
       } else {
         // A deposed leader could give a stale answer. Committing a batch that is appended after

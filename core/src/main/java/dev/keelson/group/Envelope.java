@@ -5,8 +5,11 @@ import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -93,7 +96,8 @@ record Envelope(
 
   ByteBuffer encode() {
     var fields = new Encoder().number(via).bits(nonce).number(metadataVersion);
-    fields.text(caller.clientId()).text(caller.host()).number(request.apiKey()).number(version);
+    fields.text(caller.clientId()).text(caller.host()).text(caller.user());
+    fields.number(request.apiKey()).number(version);
     ByteBuffer header = fields.end().written();
     var sizes = new ObjectSerializationCache();
     var out =
@@ -110,7 +114,7 @@ record Envelope(
     int via = in.integer();
     long nonce = in.bits();
     long metadataVersion = in.number();
-    var caller = new Caller(in.text(), in.text());
+    var caller = new Caller(in.text(), in.text(), in.text());
     ApiMessage request = ApiMessageType.fromApiKey((short) in.integer()).newRequest();
     short version = (short) in.integer();
     in.end();
@@ -119,10 +123,23 @@ record Envelope(
     }
     request.read(new ByteBufferAccessor(in.rest()), version);
     if ((request instanceof DescribeGroupsRequestData describe && describe.groups().isEmpty())
+        || (request instanceof ConsumerGroupDescribeRequestData asked && asked.groupIds().isEmpty())
         || (request instanceof DeleteGroupsRequestData delete && delete.groupsNames().isEmpty())) {
       throw new IllegalArgumentException("a request names no group");
     }
     return new Envelope(caller, via, held, nonce, metadataVersion, version, request);
+  }
+
+  /** Whether this is a heartbeat that asks the coordinator to remember nothing. */
+  boolean isPlainHeartbeat() {
+    return request instanceof HeartbeatRequestData
+        || (request instanceof ConsumerGroupHeartbeatRequestData beat
+            && beat.memberEpoch() > 0
+            && beat.rebalanceTimeoutMs() < 0
+            && beat.subscribedTopicNames() == null
+            && beat.subscribedTopicRegex() == null
+            && beat.serverAssignor() == null
+            && beat.topicPartitions() == null);
   }
 
   ByteBuffer answer(ApiMessage response) {

@@ -1,8 +1,13 @@
 package dev.keelson.group;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.cluster.Cluster;
 import dev.keelson.group.state.GroupLimits;
+import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Phase;
+import dev.keelson.group.state.GroupRecord.Summary;
+import dev.keelson.group.state.GroupRecord.Type;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
@@ -10,8 +15,12 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.LeaderHandle;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
@@ -32,6 +41,8 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out requests on the groups of one partition. It acts and answers as if every change were
@@ -39,8 +50,6 @@ import org.apache.kafka.common.protocol.Errors;
  * Each request names one group.
  */
 final class GroupCoordinator {
-  private static final long REBALANCE_TICK_NANOS = Nanos.millis(50);
-  private static final long STABLE_TICK_NANOS = Nanos.millis(500);
   private static final long METADATA_CHECK_TIMEOUT_NANOS = Nanos.seconds(2);
 
   private final Loop loop;
@@ -49,14 +58,21 @@ final class GroupCoordinator {
   private final GroupStateLog state;
   private final GroupRecordTable table;
   private final OffsetManager offsets;
+  private final ConsumerSettings consumers;
 
   /**
    * The groups that have members, and that have been used since this node became the leader. Only
    * these have a timer running.
    */
-  private final Map<String, ClassicGroup> activeGroups = new HashMap<>();
+  private final Map<String, Group> activeGroups = new HashMap<>();
 
-  GroupCoordinator(Loop loop, Cluster cluster, LeaderHandle leadership, GroupStateLog state) {
+  GroupCoordinator(
+      Loop loop,
+      Cluster cluster,
+      LeaderHandle leadership,
+      GroupStateLog state,
+      ConsumerSettings consumers) {
+    this.consumers = consumers;
     this.loop = loop;
     this.cluster = cluster;
     this.leadership = leadership;
@@ -69,11 +85,22 @@ final class GroupCoordinator {
     new GroupExpiry(loop, cluster, leadership, state, id -> withGroup(id, _ -> {})).start();
   }
 
+  /** Stops the timers and drops the targets, which would otherwise keep the table in memory. */
+  void close() {
+    activeGroups.values().forEach(GroupCoordinator::retire);
+    activeGroups.clear();
+  }
+
   void handle(Envelope envelope, GroupReply<ApiMessage> reply) {
     switch (envelope.request()) {
+      case ConsumerGroupHeartbeatRequestData beat -> consumerHeartbeat(envelope, beat, reply);
+      case ConsumerGroupDescribeRequestData describe ->
+          withGroup(describe.groupIds().getFirst(), group -> describeConsumers(group, reply));
       case JoinGroupRequestData join ->
           withGroup(
-              join.groupId(), group -> JoinValidator.join(group, table, envelope, join, reply));
+              join.groupId(),
+              Type.CLASSIC,
+              group -> JoinValidator.join(group, envelope, join, reply));
       case SyncGroupRequestData sync -> withGroup(sync.groupId(), group -> group.sync(sync, reply));
       case HeartbeatRequestData beat ->
           withGroup(beat.groupId(), group -> reply.answer(heartbeat(group, beat)));
@@ -94,40 +121,96 @@ final class GroupCoordinator {
     }
   }
 
-  private void withGroup(String id, Consumer<ClassicGroup> action) {
-    ClassicGroup group = activeGroups.get(id);
+  private void withGroup(String id, Consumer<Group> action) {
+    withGroup(id, null, action);
+  }
+
+  /**
+   * Runs {@code action} on a group, and then keeps the group active if it has members.
+   *
+   * @param typeIfEmpty set by a request to join, since the first member decides a group's type
+   */
+  private void withGroup(String id, @Nullable Type typeIfEmpty, Consumer<Group> action) {
+    Group group = activeGroups.get(id);
     if (group == null) {
-      group = new ClassicGroup(id, loop, state);
+      var members = new GroupMembers(id, loop, state, () -> withGroup(id, Group::tick));
+      Summary saved = members.savedSummary();
+      boolean chosen = typeIfEmpty != null && saved.phase() == Phase.EMPTY;
+      group = open(chosen ? requireNonNull(typeIfEmpty) : saved.type(), members);
     }
     action.accept(group);
+    if (group instanceof ConsumerGroup consumerGroup && consumerGroup.hasOnlyClassicMembers()) {
+      consumerGroup.close();
+      ProtocolChange.downgrade(group.members(), state);
+      group = open(Type.CLASSIC, group.members());
+    }
     if (group.isEmpty()) {
       activeGroups.remove(id);
-    } else if (activeGroups.put(id, group) == null) {
-      tickLater(group);
+      retire(group);
+    } else {
+      activeGroups.put(id, group);
     }
   }
 
-  private void tickLater(ClassicGroup group) {
-    loop.schedule(
-        group.summary().phase() == Phase.STABLE ? STABLE_TICK_NANOS : REBALANCE_TICK_NANOS,
-        () -> {
-          if (!leadership.isOver() && group.equals(activeGroups.get(group.id))) {
-            withGroup(group.id, ClassicGroup::tick);
-            tickLater(group);
-          }
-        });
+  private Group open(Type type, GroupMembers members) {
+    if (members.savedSummary().phase() != Phase.EMPTY) {
+      // The first tick finishes whatever was left half done, and sets the alarm.
+      members.wakeBy(loop.nanos());
+    }
+    return switch (type) {
+      case CLASSIC -> new ClassicGroup(loop, state, members);
+      case CONSUMER -> {
+        var reconciler = new Reconciler(loop, cluster, consumers.assignor(), state, members);
+        yield new ConsumerGroup(loop, cluster, consumers.sessionMillis(), members, reconciler);
+      }
+    };
   }
 
-  private static HeartbeatResponseData heartbeat(ClassicGroup group, HeartbeatRequestData beat) {
+  private static void retire(Group group) {
+    group.members().cancelAlarm();
+    if (group instanceof ConsumerGroup consumerGroup) {
+      consumerGroup.close();
+    }
+  }
+
+  private void consumerHeartbeat(
+      Envelope envelope, ConsumerGroupHeartbeatRequestData beat, GroupReply<ApiMessage> reply) {
+    String id = beat.groupId();
+    boolean joins = beat.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH;
+    withGroup(id, _ -> {});
+    if (activeGroups.get(id) instanceof ClassicGroup classic) {
+      Errors error =
+          joins
+              ? ProtocolChange.upgrade(classic.members(), state, cluster.metadata())
+              : classic.members().whyNotFound(beat.instanceId());
+      if (error != Errors.NONE) {
+        reply.refuse(error);
+        return;
+      }
+      activeGroups.put(id, open(Type.CONSUMER, classic.members()));
+    }
+    withGroup(id, Type.CONSUMER, group -> ((ConsumerGroup) group).heartbeat(envelope, beat, reply));
+  }
+
+  private static void describeConsumers(Group group, GroupReply<ApiMessage> reply) {
+    if (group instanceof ConsumerGroup consumerGroup) {
+      var described = List.of(consumerGroup.describeInFull());
+      reply.answer(new ConsumerGroupDescribeResponseData().setGroups(described));
+    } else {
+      reply.refuse(Errors.GROUP_ID_NOT_FOUND);
+    }
+  }
+
+  private static HeartbeatResponseData heartbeat(Group group, HeartbeatRequestData beat) {
     Errors error = group.heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId());
     return new HeartbeatResponseData().setErrorCode(error.code());
   }
 
-  private static LeaveGroupResponseData leave(ClassicGroup group, LeaveGroupRequestData request) {
+  private static LeaveGroupResponseData leave(Group group, LeaveGroupRequestData request) {
     var response = new LeaveGroupResponseData();
     if (request.members().isEmpty()) {
       // Before version 3 a request names one member, and not in a list.
-      return response.setErrorCode(group.leave(request.memberId(), null).code());
+      return response.setErrorCode(leave(group, request.memberId(), null).code());
     }
     if (request.members().size() > GroupLimits.MEMBERS_PER_GROUP) {
       return response.setErrorCode(Errors.INVALID_REQUEST.code());
@@ -139,22 +222,34 @@ final class GroupCoordinator {
               new MemberResponse()
                   .setMemberId(member.memberId())
                   .setGroupInstanceId(member.groupInstanceId())
-                  .setErrorCode(group.leave(member.memberId(), member.groupInstanceId()).code()));
+                  .setErrorCode(leave(group, member.memberId(), member.groupInstanceId()).code()));
     }
     return response;
   }
 
+  /** An administrator names a static member by its instance ID alone, with an empty member ID. */
+  private static Errors leave(Group group, String memberId, @Nullable String instance) {
+    GroupMember member =
+        memberId.isEmpty()
+            ? group.members().inSlot(Membership.slot(memberId, instance))
+            : group.members().find(memberId, instance);
+    if (member == null) {
+      return group.members().whyNotFound(instance);
+    }
+    group.remove(member);
+    return Errors.NONE;
+  }
+
   private void commit(
-      ClassicGroup group,
+      Group group,
       OffsetCommitRequestData request,
       Envelope envelope,
       GroupReply<ApiMessage> reply) {
     int via = envelope.via();
     boolean direct = via == cluster.self() && !envelope.held();
     boolean mayMoveBack = direct || via == Envelope.VIA_OPERATOR;
-    Errors error =
-        group.mayCommit(
-            request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
+    boolean fromNonMember = request.generationIdOrMemberEpoch() < 0 && group.isEmpty();
+    Errors error = fromNonMember ? Errors.NONE : group.mayCommit(request, envelope.version());
     if (error != Errors.NONE) {
       reply.refuse(error);
     } else if (!mayMoveBack && offsets.mayHaveBeenOvertaken(request, via)) {
@@ -182,34 +277,36 @@ final class GroupCoordinator {
   }
 
   private void deleteOffsets(
-      ClassicGroup group, OffsetDeleteRequestData request, GroupReply<ApiMessage> reply) {
+      Group group, OffsetDeleteRequestData request, GroupReply<ApiMessage> reply) {
     if (!exists(group)) {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
-    } else if (!group.isEmpty() && !group.summary().protocolType().equals("consumer")) {
+    } else if (!group.isEmpty()
+        && !group.summary().protocolType().equals(ConsumerBytes.PROTOCOL_TYPE)) {
       reply.refuse(Errors.NON_EMPTY_GROUP);
     } else {
-      reply.answer(offsets.delete(request, group.members.subscribedTopics()));
+      reply.answer(offsets.delete(request, group.subscribedTopics()));
     }
   }
 
-  private DescribeGroupsResponseData describe(ClassicGroup group) {
+  private DescribeGroupsResponseData describe(Group group) {
     var response = new DescribeGroupsResponseData();
     var described = group.describe();
     response.groups().add(exists(group) ? described : described.setGroupState("Dead"));
     return response;
   }
 
-  private void delete(ClassicGroup group, GroupReply<ApiMessage> reply) {
+  private void delete(Group group, GroupReply<ApiMessage> reply) {
     if (!exists(group)) {
       reply.refuse(Errors.GROUP_ID_NOT_FOUND);
     } else if (!group.isEmpty()) {
       reply.refuse(Errors.NON_EMPTY_GROUP);
     } else {
       // The summary goes last, so that a group that is half deleted can still be found.
-      table.offsetKeys(group.id).forEach(key -> state.put(key, null));
-      state.put(GroupRecordKey.summary(group.id), null);
+      String id = group.members().group();
+      table.offsetKeys(id).forEach(key -> state.put(key, null));
+      state.put(GroupRecordKey.summary(id), null);
       var response = new DeleteGroupsResponseData();
-      response.results().add(new DeletableGroupResult().setGroupId(group.id));
+      response.results().add(new DeletableGroupResult().setGroupId(id));
       reply.answer(response);
     }
   }
@@ -224,12 +321,12 @@ final class GroupCoordinator {
                   .setGroupId(group.getKey())
                   .setProtocolType(group.getValue().protocolType())
                   .setGroupState(group.getValue().phase().kafkaName)
-                  .setGroupType("classic"));
+                  .setGroupType(group.getValue().type().kafkaName));
     }
     return response;
   }
 
-  private boolean exists(ClassicGroup group) {
-    return table.summaries().containsKey(group.id);
+  private boolean exists(Group group) {
+    return table.summaries().containsKey(group.members().group());
   }
 }

@@ -1,7 +1,9 @@
 package dev.keelson.group;
 
+import dev.keelson.group.state.ConsumerState;
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.loop.Nanos;
+import java.util.Objects;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -24,6 +26,11 @@ final class GroupMember {
 
   Membership membership() {
     return membership;
+  }
+
+  /** For a member of a consumer-protocol group. */
+  ConsumerState consumer() {
+    return Objects.requireNonNull(membership.consumer());
   }
 
   void update(Membership next) {
@@ -53,8 +60,9 @@ final class GroupMember {
     return joining != null || syncing != null;
   }
 
-  boolean isExpired(long nowNanos) {
-    return !isWaiting() && nowNanos - heardNanos > Nanos.millis(membership.sessionMillis());
+  /** The soonest that its session can end. */
+  long sessionEndNanos(long nowNanos) {
+    return (isWaiting() ? nowNanos : heardNanos) + Nanos.millis(membership.sessionMillis());
   }
 
   void answerJoin(JoinGroupResponseData response, long nowNanos) {

@@ -2,42 +2,78 @@ package dev.keelson.group;
 
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Protocol;
+import dev.keelson.group.state.GroupRecord.Summary;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.loop.Loop;
-import java.nio.ByteBuffer;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import org.apache.kafka.common.message.ConsumerProtocolSubscription;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The members of one group, with the protocols that they offer and the topics that they subscribe
- * to. Changes are written to the {@link GroupStateLog}.
+ * The members of one group, with the protocols that they offer, and the alarm that enforces their
+ * deadlines. Changes are written to the {@link GroupStateLog}. A group keeps this object when it
+ * changes type.
  */
 final class GroupMembers {
   private final String group;
   private final Loop loop;
   private final GroupStateLog state;
   private final Map<String, GroupMember> bySlot = new TreeMap<>();
+  private final Runnable onAlarm;
+  private Loop.@Nullable Timer alarm;
+  private long alarmNanos;
 
   /**
    * Loads the members. Every session starts afresh, since this coordinator cannot know when the
    * previous one last heard from them.
    */
-  GroupMembers(String group, Loop loop, GroupStateLog state) {
+  GroupMembers(String group, Loop loop, GroupStateLog state, Runnable onAlarm) {
+    this.onAlarm = onAlarm;
     this.group = group;
     this.loop = loop;
     this.state = state;
     for (Membership saved : state.table().memberships(group)) {
       bySlot.put(saved.slot(), new GroupMember(saved, loop.nanos()));
+    }
+  }
+
+  String group() {
+    return group;
+  }
+
+  /** The group's summary, or that of a new group if there is none. */
+  Summary savedSummary() {
+    Summary saved = state.table().summaries().get(group);
+    return saved != null ? saved : Summary.ofNewGroup(state.nowMillis());
+  }
+
+  /**
+   * Has the alarm ring no later than {@code nanos}. A heartbeat does not move the alarm, so it
+   * usually rings early, and is then set again.
+   */
+  void wakeBy(long nanos) {
+    if (alarm == null || nanos < alarmNanos) {
+      cancelAlarm();
+      alarmNanos = nanos;
+      alarm =
+          loop.schedule(
+              Math.max(0, nanos - loop.nanos()),
+              () -> {
+                alarm = null;
+                onAlarm.run();
+              });
+    }
+  }
+
+  void cancelAlarm() {
+    if (alarm != null) {
+      alarm.cancel();
+      alarm = null;
     }
   }
 
@@ -79,6 +115,10 @@ final class GroupMembers {
         .growthBytes(GroupRecordKey.membership(group, membership.slot()), membership);
   }
 
+  boolean hasRoomFor(Membership membership) {
+    return state.table().hasRoom(group, growthBytes(membership));
+  }
+
   /** Adds a member, or updates the one in its slot. */
   GroupMember put(Membership membership) {
     GroupMember member = bySlot.get(membership.slot());
@@ -99,11 +139,16 @@ final class GroupMembers {
     member.interrupt(Errors.UNKNOWN_MEMBER_ID, loop.nanos());
   }
 
-  /** Whether some protocol would be common to all, with {@code applicant} in its slot. */
+  /**
+   * Whether some protocol would be common to all classic members, with {@code applicant} in its
+   * slot.
+   */
   boolean sharesProtocolWith(Membership applicant) {
     GroupMember replaced = bySlot.get(applicant.slot());
+    List<GroupMember> others =
+        all().stream().filter(m -> m != replaced && m.membership().isClassic()).toList();
     return applicant.protocols().stream()
-        .anyMatch(p -> all().stream().allMatch(m -> m == replaced || offers(m, p.name())));
+        .anyMatch(protocol -> others.stream().allMatch(m -> offers(m, protocol.name())));
   }
 
   /** Of the protocols common to all, the first choice of the most members. */
@@ -121,24 +166,6 @@ final class GroupMembers {
           .ifPresent(protocol -> votes.merge(protocol.name(), 1, Integer::sum));
     }
     return votes.entrySet().stream().max(Map.Entry.comparingByValue()).orElseThrow().getKey();
-  }
-
-  /** The topics that any member reads, if the members are consumers. */
-  Set<String> subscribedTopics() {
-    Set<String> topics = new HashSet<>();
-    all().forEach(member -> topics.addAll(topicsOf(member.membership())));
-    return topics;
-  }
-
-  /** Every version of a consumer's subscription starts as version 0 does. */
-  static List<String> topicsOf(Membership consumer) {
-    try {
-      ByteBuffer metadata = consumer.protocols().getFirst().metadata().duplicate();
-      metadata.position(Short.BYTES);
-      return new ConsumerProtocolSubscription(new ByteBufferAccessor(metadata), (short) 0).topics();
-    } catch (RuntimeException notASubscription) {
-      return List.of();
-    }
   }
 
   private static boolean offers(GroupMember member, String protocol) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
@@ -62,6 +63,7 @@ public final class Groups {
   private final Peers peers;
   private final Partitions partitions;
   private final Cluster cluster;
+  private final ConsumerSettings consumers;
   private final long partitionBytes;
   private final HeapAccount.Share forwarded;
   private final HeapAccount.Share coordinated;
@@ -81,7 +83,9 @@ public final class Groups {
       Partitions partitions,
       Cluster cluster,
       HeapAccount account,
-      long stateBytes) {
+      long stateBytes,
+      ConsumerSettings consumers) {
+    this.consumers = consumers;
     this.partitionBytes = Math.min(GroupLimits.MAX_PARTITION_BYTES, stateBytes / PARTITIONS);
     this.forwarded = GroupRequestBudget.ofNode(account, GroupLimits.groupBytes(partitionBytes));
     this.coordinated = GroupRequestBudget.ofNode(account, GroupLimits.groupBytes(partitionBytes));
@@ -202,7 +206,10 @@ public final class Groups {
       return;
     }
     boolean namesTopics =
-        request instanceof OffsetCommitRequestData || request instanceof OffsetFetchRequestData;
+        request instanceof OffsetCommitRequestData
+            || request instanceof OffsetFetchRequestData
+            || (request instanceof ConsumerGroupHeartbeatRequestData beat
+                && beat.subscribedTopicNames() != null);
     boolean awaitsMembers =
         request instanceof JoinGroupRequestData || request instanceof SyncGroupRequestData;
     long metadataVersion = namesTopics ? cluster.metadata().version() : 0;
@@ -279,7 +286,12 @@ public final class Groups {
     }
     var runtime =
         new CoordinatorRuntime(
-            loop, cluster, leadership, partitionBytes, new GroupRequestBudget(coordinated));
+            loop,
+            cluster,
+            leadership,
+            partitionBytes,
+            new GroupRequestBudget(coordinated),
+            consumers);
     runtimes.put(leadership.partitionId(), runtime);
     leadership.watch(
         () -> {

@@ -3,8 +3,8 @@
  *
  * <p>Each group belongs to one partition of an internal topic, and the leader of that partition is
  * the group's coordinator. Everything that a coordinator knows, except which members are waiting
- * and for how long, is a record in that partition (see {@code group.state}). The next coordinator
- * can therefore carry on from the middle of a rebalance.
+ * and for how long, and the target that it can compute again, is a record in that partition (see
+ * {@code group.state}). The next coordinator can therefore carry on from the middle of a rebalance.
  *
  * <p>A request takes this path:
  *
@@ -13,8 +13,8 @@
  *   <li>{@code CoordinatorForwarder} sends it to the coordinator, and follows the coordinator if it
  *       moves.
  *   <li>{@code CoordinatorRuntime} starts it, and holds the answer until the changes are committed.
- *   <li>{@code GroupCoordinator} carries it out, on a {@code ClassicGroup} or the {@code
- *       OffsetManager}.
+ *   <li>{@code GroupCoordinator} carries it out, on a {@code ClassicGroup}, a {@code ConsumerGroup}
+ *       or the {@code OffsetManager}.
  * </ol>
  */
 @NullMarked

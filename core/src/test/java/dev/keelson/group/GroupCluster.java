@@ -3,6 +3,7 @@ package dev.keelson.group;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.group.state.Caller;
+import dev.keelson.group.state.PartitionKey;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
@@ -45,17 +47,9 @@ final class GroupCluster {
     this.cluster = cluster;
     cluster.onEachProcess(
         node -> {
-          var core = node.core();
           var loop = new TimeSkippingLoop(node.loop(), () -> skippedNanos);
           groupsByNode.put(
-              node.id(),
-              new Groups(
-                  loop,
-                  core.peers(),
-                  core.partitions(),
-                  core.cluster(),
-                  HeapAccount.unlimited(),
-                  STATE_BYTES));
+              node.id(), SimGroups.on(node, loop, HeapAccount.unlimited(), STATE_BYTES));
         });
     createTopic();
     findCoordinator();
@@ -78,6 +72,10 @@ final class GroupCluster {
 
   void createTopic() {
     cluster.withTopics(List.of(new NewTopic(TOPIC, PARTITIONS, 3, TopicSettings.DEFAULT)));
+  }
+
+  Uuid topicId(String name) {
+    return PartitionKey.idOf(Objects.requireNonNull(cluster.metadata().topic(name)));
   }
 
   SimNode coordinator() {
@@ -108,9 +106,14 @@ final class GroupCluster {
   /** Never completes if the node's process ends first. */
   <R extends ApiMessage> CompletableFuture<R> call(
       SimNode via, ApiMessage request, int version, Function<Errors, R> failure) {
+    return call(via, "", request, version, failure);
+  }
+
+  <R extends ApiMessage> CompletableFuture<R> call(
+      SimNode via, String user, ApiMessage request, int version, Function<Errors, R> failure) {
     var answer = new CompletableFuture<R>();
     Groups groups = groupsOn(via);
-    var caller = new Caller("reader", "/10.0.0.1");
+    var caller = new Caller("reader", "/10.0.0.1", user);
     GroupReply<R> reply = GroupReply.to(answer::complete, failure);
     via.loop().execute(() -> groups.call(GROUP, caller, request, (short) version, reply));
     return answer;

@@ -1,5 +1,6 @@
 package dev.keelson.group;
 
+import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +47,18 @@ class RebalanceTest {
     assertThat(rig.await(north.heartbeat())).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
     assertThat(rig.await(south.join())).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
     assertThat(rig.await(south.commit(1))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void silentMemberExpiresWhenItsSessionEnds() {
+    rig.form(north);
+    rig.cluster.runFor(millis(1234));
+    rig.await(north.heartbeat());
+
+    rig.cluster.runFor(seconds(10) - millis(20));
+    assertThat(rig.describe().members()).hasSize(1);
+    rig.cluster.runFor(millis(20));
+    assertThat(rig.describe().members()).isEmpty();
   }
 
   @Test

@@ -40,6 +40,7 @@ final class ScriptedConsumer {
   @Nullable String instance;
   String protocol = "range";
   int joinVersion = 5;
+  int commitVersion = 7;
   String memberId = "";
   int generation = -1;
   String assignment = "";
@@ -131,7 +132,7 @@ final class ScriptedConsumer {
     request
         .topics()
         .add(new OffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(position)));
-    return rig.call(via, request, 7, ScriptedConsumer::failedCommit)
+    return rig.call(via, request, commitVersion, ScriptedConsumer::failedCommit)
         .thenApply(r -> Errors.forCode(r.topics().getFirst().partitions().getFirst().errorCode()));
   }
 

@@ -12,6 +12,7 @@ import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.core.Core;
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
+import dev.keelson.group.SimGroups;
 import dev.keelson.group.state.Caller;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.peer.Address;
@@ -100,7 +101,8 @@ final class PeerRig {
               core.partitions(),
               core.cluster(),
               HeapAccount.unlimited(),
-              64 << 20);
+              64 << 20,
+              SimGroups.settings(loop));
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.keelson.command;
 
 import dev.keelson.cluster.ClusterSettings;
+import dev.keelson.group.ConsumerSettings;
+import dev.keelson.group.state.GroupLimits;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.NodeSettings;
@@ -150,6 +152,13 @@ public final class ServerCommand implements Callable<Integer> {
   int defaultPartitions = BrokerSettings.DEFAULT.defaultPartitions();
 
   @Option(
+      names = "--consumer-session-timeout",
+      paramLabel = "SECONDS",
+      description =
+          "How long a consumer with group.protocol=consumer may be silent before its partitions go to others. Classic consumers choose their own. Default: ${DEFAULT-VALUE}.")
+  int consumerSessionSeconds = ConsumerSettings.DEFAULT_SESSION_MILLIS / 1000;
+
+  @Option(
       names = "--security",
       paramLabel = "DIR",
       description =
@@ -201,6 +210,10 @@ public final class ServerCommand implements Callable<Integer> {
     require(
         defaultPartitions >= 1 && defaultPartitions <= MAX_PARTITIONS,
         "--default-partitions must be from 1 to " + MAX_PARTITIONS + ".");
+    require(
+        consumerSessionSeconds >= GroupLimits.MIN_SESSION_MILLIS / 1000
+            && consumerSessionSeconds <= GroupLimits.MAX_SESSION_MILLIS / 1000,
+        "--consumer-session-timeout must be from 1 to 1800.");
     require(faults || fsyncDelayMillis == 0, "--fsync-delay-ms needs --faults.");
     require(
         Set.copyOf(seeds).size() == seeds.size(), "--seeds names a node twice. Name each once.");
@@ -225,6 +238,7 @@ public final class ServerCommand implements Callable<Integer> {
         new BrokerSettings(autoCreateTopics, defaultPartitions),
         memory(),
         Nanos.seconds(restartWaitSeconds),
+        consumerSessionSeconds * 1000,
         security,
         faults ? new NodeSettings.Faults(Math.round(fsyncDelayMillis * 1e6)) : null);
   }

@@ -2,7 +2,9 @@ package dev.keelson.node;
 
 import dev.keelson.core.Core;
 import dev.keelson.fault.FaultLayer;
+import dev.keelson.group.ConsumerSettings;
 import dev.keelson.group.Groups;
+import dev.keelson.group.assignor.TargetAssignor;
 import dev.keelson.http.HttpListener;
 import dev.keelson.http.PasswordAuthorizer;
 import dev.keelson.http.network.HttpAuthorizer;
@@ -49,6 +51,7 @@ final class Listeners {
       Core core,
       NodeSettings settings,
       HeapDivision heap,
+      int consumerSessionMillis,
       @Nullable Accounts accounts,
       @Nullable FaultLayer faults) {
     Memory memory = settings.memory();
@@ -73,6 +76,11 @@ final class Listeners {
             threads("keelson-compress-", 2),
             loop.poller(),
             loop);
+    var assignor =
+        new TargetAssignor(
+            threads("keelson-assign-", 1),
+            loop,
+            accounts == null ? _ -> _ -> true : accounts::topicsVisibleTo);
     var groups =
         new Groups(
             loop,
@@ -80,7 +88,8 @@ final class Listeners {
             core.partitions(),
             core.cluster(),
             heap.account(),
-            memory.groupBytes());
+            memory.groupBytes(),
+            new ConsumerSettings(consumerSessionMillis, assignor));
     loop.every(
         RECOUNT_NANOS,
         () ->
@@ -88,7 +97,7 @@ final class Listeners {
                 store.logs().size(),
                 core.lastCountedProducers(),
                 groups.stateBytes() + store.heapBytes()));
-    GroupApis.register(kafka, groups);
+    GroupApis.register(kafka, groups, core.cluster());
 
     if (accounts == null) {
       authorizer = HttpAuthorizer.OPEN;

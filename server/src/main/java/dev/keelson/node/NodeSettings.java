@@ -25,6 +25,7 @@ public record NodeSettings(
     BrokerSettings broker,
     Memory memory,
     long restartWaitNanos,
+    int consumerSessionMillis,
     @Nullable Path security,
     @Nullable Faults faults) {
 

@@ -98,7 +98,9 @@ public final class Server {
     core = new Core(loop, faults == null ? network : faults.network(), store, coreSettings);
     loop.every(Links.TICK_NANOS, this::tick);
     var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
-    var listeners = new Listeners(loop, store, core, settings, heap, accounts, faults);
+    var listeners =
+        new Listeners(
+            loop, store, core, settings, heap, settings.consumerSessionMillis(), accounts, faults);
     var ports = new ClientPorts(loop, wire, settings.memory(), heap.account());
     listeners.measureConnections(ports, callers);
     listeners.open(ports, settings.listen());

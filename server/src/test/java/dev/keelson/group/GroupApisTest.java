@@ -23,10 +23,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -53,8 +58,11 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteReque
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
@@ -65,6 +73,8 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -94,7 +104,7 @@ class GroupApisTest {
             Runnable::run,
             DirectSocket.Poller.NONE,
             node.loop());
-    GroupApis.register(listener, rig.groupsOn(node));
+    GroupApis.register(listener, rig.groupsOn(node), core.cluster());
     listener.authorizeWith(
         new KafkaAuthorizer() {
           @Override
@@ -115,7 +125,7 @@ class GroupApisTest {
 
   /** The other member is static, which old versions have no way to say. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void groupLivesAndDiesInEveryVersion(int nearestVersion) {
     version = nearestVersion;
     assertThat(findCoordinator()).isEqualTo(rig.coordinator().id());
@@ -156,10 +166,12 @@ class GroupApisTest {
     assertThat(fetch().committedOffset()).isEqualTo(-1);
     assertThat(deleteGroup()).isEqualTo(Errors.NONE);
     assertThat(list()).isEmpty();
+    assertThat(Errors.forCode(describe().errorCode()))
+        .isEqualTo(version < 6 ? Errors.NONE : Errors.GROUP_ID_NOT_FOUND);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 8})
+  @ValueSource(ints = {0, 7, 8, 10})
   void forbiddenTopicsAndGroupsAreNeitherShownNorChanged(int nearestVersion) {
     version = nearestVersion;
     commit("", -1);
@@ -181,6 +193,64 @@ class GroupApisTest {
 
     forbidden.clear();
     assertThat(fetch().committedOffset()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void consumerProtocolInEveryVersion(int nearestVersion) {
+    version = nearestVersion;
+    assertThat(describeConsumers().errorCode()).isEqualTo(Errors.GROUP_ID_NOT_FOUND.code());
+
+    ConsumerGroupHeartbeatResponseData joined = ask(joining());
+
+    assertThat(joined.assignment().topicPartitions().getFirst().partitions()).hasSize(4);
+    assertThat(commit(joined.memberId(), joined.memberEpoch()))
+        .isEqualTo(version == 0 ? Errors.UNSUPPORTED_VERSION : Errors.NONE);
+    var member = describeConsumers().members().getFirst();
+    assertThat(member.memberId()).isEqualTo(joined.memberId()).isNotEmpty();
+    assertThat(member.assignment().topicPartitions().getFirst().topicName()).isEqualTo(TOPIC);
+    assertThat(describeConsumers().authorizedOperations()).isPositive();
+    assertThat(describe().members()).as("as an older tool asks").hasSize(1);
+    assertThat(deleteOffset()).isEqualTo(Errors.GROUP_SUBSCRIBED_TO_TOPIC);
+    assertThat(deleteGroup()).isEqualTo(Errors.NON_EMPTY_GROUP);
+
+    forbidden.add(TOPIC);
+    assertThat(refusalOf(joining())).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+    assertThat(describeConsumers().toString()).doesNotContain(TOPIC);
+
+    leave(joined.memberId());
+    assertThat(describeConsumers().groupState()).isEqualTo("Empty");
+    assertThat(deleteGroup()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void heartbeatThatMakesNoSenseIsRefusedAndLeavesNoGroup() {
+    version = 1;
+
+    assertThat(refusalOf(joining().setMemberId(""))).isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(refusalOf(joining().setMemberEpoch(-3))).isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(refusalOf(joining().setTopicPartitions(null))).isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(refusalOf(joining().setMemberEpoch(5))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(refusalOf(joining().setServerAssignor("x"))).isEqualTo(Errors.UNSUPPORTED_ASSIGNOR);
+    assertThat(refusalOf(joining().setSubscribedTopicRegex("(")))
+        .isEqualTo(Errors.INVALID_REGULAR_EXPRESSION);
+    assertThat(list()).isEmpty();
+  }
+
+  @Test
+  void oneRequestFetchesTheOffsetsOfSeveralGroupsByTopicId() {
+    version = 10;
+    commit("", -1);
+    forbidden.add("payroll");
+
+    List<OffsetFetchResponseGroup> groups = fetchGroups(null, GROUP, "payroll", "idle");
+    var unknown = new OffsetFetchRequestTopics().setTopicId(new Uuid(7, 7));
+
+    assertThat(groups.get(0).topics().getFirst().topicId()).isEqualTo(rig.topicId(TOPIC));
+    assertThat(groups.get(1).errorCode()).isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED.code());
+    assertThat(groups.get(2).topics()).isEmpty();
+    assertThat(fetchGroups(List.of(unknown), GROUP).toString())
+        .contains("errorCode=" + Errors.UNKNOWN_TOPIC_ID.code());
   }
 
   private int findCoordinator() {
@@ -205,19 +275,64 @@ class GroupApisTest {
 
   private Errors commit(String member, int generation) {
     var partition = new OffsetCommitRequestPartition().setCommittedOffset(7);
-    var topic = new OffsetCommitRequestTopic().setName(TOPIC);
+    var topic = new OffsetCommitRequestTopic().setName(TOPIC).setTopicId(rig.topicId(TOPIC));
     topic.partitions().add(partition.setCommittedLeaderEpoch(1).setCommittedMetadata("halfway"));
     var request = new OffsetCommitRequestData().setGroupId(GROUP).setMemberId(member);
     OffsetCommitResponseData response =
         ask(request.setGenerationIdOrMemberEpoch(generation).setTopics(List.of(topic)));
+    if (version >= 10) {
+      assertThat(response.topics().getFirst().topicId()).isEqualTo(rig.topicId(TOPIC));
+    }
     return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
   }
 
   private OffsetFetchResponsePartition fetch() {
+    if (version >= 8) {
+      var topic = new OffsetFetchRequestTopics().setName(TOPIC).setTopicId(rig.topicId(TOPIC));
+      OffsetFetchResponseGroup group = fetchGroups(List.of(topic), GROUP).getFirst();
+      if (group.errorCode() != Errors.NONE.code()) {
+        assertThat(group.topics()).isEmpty();
+        return new OffsetFetchResponsePartition().setCommittedOffset(-1);
+      }
+      var found = group.topics().getFirst().partitions().getFirst();
+      return new OffsetFetchResponsePartition()
+          .setCommittedOffset(found.committedOffset())
+          .setMetadata(found.metadata());
+    }
     var topic = new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0));
     OffsetFetchResponseData response =
         ask(new OffsetFetchRequestData().setGroupId(GROUP).setTopics(List.of(topic)));
     return response.topics().getFirst().partitions().getFirst();
+  }
+
+  private List<OffsetFetchResponseGroup> fetchGroups(
+      @Nullable List<OffsetFetchRequestTopics> topics, String... groups) {
+    if (topics != null) {
+      topics.forEach(topic -> topic.setPartitionIndexes(List.of(0)));
+    }
+    var request = new OffsetFetchRequestData();
+    for (String group : groups) {
+      request.groups().add(new OffsetFetchRequestGroup().setGroupId(group).setTopics(topics));
+    }
+    OffsetFetchResponseData response = ask(request);
+    return response.groups();
+  }
+
+  private ConsumerGroupHeartbeatRequestData joining() {
+    var request = new ConsumerGroupHeartbeatRequestData().setGroupId(GROUP);
+    request.setMemberId(version == 0 ? "" : "ada").setRebalanceTimeoutMs(10_000);
+    return request.setSubscribedTopicNames(List.of(TOPIC)).setTopicPartitions(List.of());
+  }
+
+  private Errors refusalOf(ConsumerGroupHeartbeatRequestData request) {
+    ConsumerGroupHeartbeatResponseData response = ask(request);
+    return Errors.forCode(response.errorCode());
+  }
+
+  private ConsumerGroupDescribeResponseData.DescribedGroup describeConsumers() {
+    var request = new ConsumerGroupDescribeRequestData().setGroupIds(List.of(GROUP));
+    ConsumerGroupDescribeResponseData response = ask(request.setIncludeAuthorizedOperations(true));
+    return response.groups().getFirst();
   }
 
   private Errors deleteOffset() {

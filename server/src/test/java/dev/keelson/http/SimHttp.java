@@ -2,6 +2,7 @@ package dev.keelson.http;
 
 import dev.keelson.core.Core;
 import dev.keelson.group.Groups;
+import dev.keelson.group.SimGroups;
 import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.metrics.GroupMetrics;
@@ -67,8 +68,7 @@ public final class SimHttp {
             node.loop(), node.store(), core.partitions(), core.replicaManager(), core.cluster());
     var metrics = new Metrics();
     NodeMetrics.register(metrics, monitor);
-    var groups =
-        new Groups(node.loop(), core.peers(), core.partitions(), core.cluster(), heap, 64 << 20);
+    var groups = SimGroups.on(node, heap);
     groupsByNode.put(node.id(), groups);
     GroupMetrics.register(metrics, monitor, core.cluster(), groups);
     var parts =

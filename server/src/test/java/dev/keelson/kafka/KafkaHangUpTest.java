@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.core.Core;
-import dev.keelson.group.Groups;
+import dev.keelson.group.SimGroups;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.replicas.DataFolder;
@@ -114,9 +114,7 @@ class KafkaHangUpTest {
             loop,
             DirectSocket.Poller.NONE,
             loop);
-    GroupApis.register(
-        listener,
-        new Groups(loop, core.peers(), core.partitions(), core.cluster(), heap, 64 << 20));
+    GroupApis.register(listener, SimGroups.on(node, heap), core.cluster());
     listeners.put(node, listener);
   }
 

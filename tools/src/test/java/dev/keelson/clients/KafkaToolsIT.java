@@ -47,6 +47,22 @@ class KafkaToolsIT {
   }
 
   @Test
+  void groupToolManagesAGroupOfTheConsumerProtocol() throws Exception {
+    topics("--create --topic parcels");
+    run("ConsoleProducer", "--topic parcels", "loaded", "departed");
+    String consume = "--topic parcels --group sorters --command-property group.protocol=consumer";
+
+    assertThat(run("consumer.ConsoleConsumer", consume + " --from-beginning --max-messages 2"))
+        .contains("loaded\ndeparted");
+    assertThat(groups("--list --type consumer --state"))
+        .containsPattern("sorters +Consumer +Empty");
+    assertThat(groups("--reset-offsets --group sorters --all-topics --shift-by -1 --execute"))
+        .containsPattern("sorters +parcels +0 +1");
+    assertThat(groups("--describe --group sorters")).containsPattern("parcels +0 +1 +2 +1");
+    assertThat(groups("--delete --group sorters")).contains("was successful");
+  }
+
+  @Test
   void producerPerformanceTestRunsToItsEnd() throws Exception {
     topics("--create --topic perf --partitions 3");
 
@@ -70,12 +86,17 @@ class KafkaToolsIT {
   }
 
   private String run(String tool, String options, String... input) throws Exception {
+    return runOn(cluster.bootstrapServers(), tool, options, input);
+  }
+
+  static String runOn(String servers, String tool, String options, String... input)
+      throws Exception {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"));
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.add("org.apache.kafka.tools." + tool);
-    command.addAll(List.of("--bootstrap-server", cluster.bootstrapServers()));
+    command.addAll(List.of("--bootstrap-server", servers));
     command.addAll(List.of(options.split(" ")));
     String output = Program.run(command, List.of(input));
     // Some tools report a failure, and exit with 0 all the same.

@@ -11,6 +11,8 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -59,7 +61,7 @@ final class GuardedRequests {
   /** Fails for an API that nobody has added here, so that none can go unguarded unnoticed. */
   static ApiMessage about(String name, Uuid topicId, ApiKeys api, int version) {
     ApiMessage request = aboutTopic(name, topicId, api, version);
-    request = request != null ? request : aboutGroup(name, api, version);
+    request = request != null ? request : aboutGroup(name, topicId, api, version);
     return request != null ? request : aboutAccess(name, api);
   }
 
@@ -167,7 +169,8 @@ final class GuardedRequests {
     };
   }
 
-  private static @Nullable ApiMessage aboutGroup(String name, ApiKeys api, int version) {
+  private static @Nullable ApiMessage aboutGroup(
+      String name, Uuid topicId, ApiKeys api, int version) {
     return switch (api) {
       case FIND_COORDINATOR ->
           version < 4
@@ -180,11 +183,21 @@ final class GuardedRequests {
       case DESCRIBE_GROUPS -> new DescribeGroupsRequestData().setGroups(List.of(name));
       case DELETE_GROUPS -> new DeleteGroupsRequestData().setGroupsNames(List.of(name));
       case OFFSET_COMMIT -> {
-        var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(name);
+        var topic =
+            new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                .setName(name)
+                .setTopicId(topicId);
         topic.partitions().add(new OffsetCommitRequestData.OffsetCommitRequestPartition());
         yield new OffsetCommitRequestData().setGroupId(name).setTopics(List.of(topic));
       }
+      case CONSUMER_GROUP_HEARTBEAT -> new ConsumerGroupHeartbeatRequestData().setGroupId(name);
+      case CONSUMER_GROUP_DESCRIBE ->
+          new ConsumerGroupDescribeRequestData().setGroupIds(List.of(name));
       case OFFSET_FETCH -> {
+        if (version >= 8) {
+          var group = new OffsetFetchRequestData.OffsetFetchRequestGroup().setGroupId(name);
+          yield new OffsetFetchRequestData().setGroups(List.of(group.setTopics(null)));
+        }
         var topic = new OffsetFetchRequestData.OffsetFetchRequestTopic().setName(name);
         topic.partitionIndexes().add(0);
         yield new OffsetFetchRequestData().setGroupId(name).setTopics(List.of(topic));

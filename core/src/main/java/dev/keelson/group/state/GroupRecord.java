@@ -22,6 +22,19 @@ public sealed interface GroupRecord {
     OFFSET
   }
 
+  /** The protocol by which a group rebalances. The ordinal is stored. */
+  enum Type {
+    CLASSIC("classic"),
+    /** KIP-848, in which the coordinator assigns the partitions. */
+    CONSUMER("consumer");
+
+    public final String kafkaName;
+
+    Type(String kafkaName) {
+      this.kafkaName = kafkaName;
+    }
+  }
+
   /** Where a group is in the cycle of a rebalance. The ordinal is stored. */
   enum Phase {
     EMPTY("Empty"),
@@ -29,7 +42,9 @@ public sealed interface GroupRecord {
     JOINING("PreparingRebalance"),
     /** Waiting for the leader's assignment. */
     SYNCING("CompletingRebalance"),
-    STABLE("Stable");
+    STABLE("Stable"),
+    /** In the consumer protocol: some member does not yet hold what it should. */
+    RECONCILING("Reconciling");
 
     public final String kafkaName;
 
@@ -41,10 +56,13 @@ public sealed interface GroupRecord {
   /**
    * The group as a whole.
    *
+   * @param generation in the consumer protocol, the latest epoch that any member has been given
+   * @param protocol the name of the assignor
    * @param leaderSlot the {@link Membership#slot} of the member that assigns the partitions
    * @param sinceMillis when the phase began, by {@link GroupStateLog#nowMillis}
    */
   record Summary(
+      Type type,
       Phase phase,
       int generation,
       String protocolType,
@@ -54,15 +72,20 @@ public sealed interface GroupRecord {
       implements GroupRecord {
 
     public static Summary ofNewGroup(long nowMillis) {
-      return new Summary(Phase.EMPTY, 0, "", "", "", nowMillis);
+      return new Summary(Type.CLASSIC, Phase.EMPTY, 0, "", "", "", nowMillis);
+    }
+
+    public static Summary ofConsumers(Phase phase, int epoch, String assignor, long nowMillis) {
+      return new Summary(Type.CONSUMER, phase, epoch, "consumer", assignor, "", nowMillis);
     }
 
     public Summary entering(Phase next, long nowMillis) {
-      return new Summary(next, generation, protocolType, protocol, leaderSlot, nowMillis);
+      return new Summary(type, next, generation, protocolType, protocol, leaderSlot, nowMillis);
     }
 
-    public Summary withProtocolType(String type) {
-      return new Summary(phase, generation, type, protocol, leaderSlot, sinceMillis);
+    /** For an empty group of either type, which its first member joins by the classic protocol. */
+    public Summary asClassic(String newProtocolType) {
+      return new Summary(Type.CLASSIC, phase, generation, newProtocolType, "", "", sinceMillis);
     }
 
     @Override
@@ -78,7 +101,10 @@ public sealed interface GroupRecord {
    * One member. Its buffers wrap whole arrays, which never change.
    *
    * @param instance the name under which a static member outlives its process
-   * @param protocols in order of preference
+   * @param protocols in order of preference. Empty unless the member speaks the classic protocol.
+   * @param assignment what the leader of a classic group gave it
+   * @param consumer present in a consumer-protocol group. A classic group's members may have it
+   *     too, just before and just after a change of protocol.
    */
   record Membership(
       String memberId,
@@ -87,7 +113,8 @@ public sealed interface GroupRecord {
       int sessionMillis,
       int rebalanceMillis,
       List<Protocol> protocols,
-      ByteBuffer assignment)
+      ByteBuffer assignment,
+      @Nullable ConsumerState consumer)
       implements GroupRecord {
 
     /**
@@ -105,7 +132,21 @@ public sealed interface GroupRecord {
 
     public Membership withAssignment(ByteBuffer given) {
       return new Membership(
-          memberId, instance, caller, sessionMillis, rebalanceMillis, protocols, given);
+          memberId, instance, caller, sessionMillis, rebalanceMillis, protocols, given, null);
+    }
+
+    public Membership withRebalanceMillis(int millis) {
+      return new Membership(
+          memberId, instance, caller, sessionMillis, millis, protocols, assignment, consumer);
+    }
+
+    public Membership with(ConsumerState next) {
+      return new Membership(
+          memberId, instance, caller, sessionMillis, rebalanceMillis, protocols, assignment, next);
+    }
+
+    public boolean isClassic() {
+      return !protocols.isEmpty();
     }
 
     public @Nullable ByteBuffer metadataFor(String protocol) {
@@ -120,7 +161,8 @@ public sealed interface GroupRecord {
     @Override
     public int weightBytes() {
       int bytes = 4 * OVERHEAD_BYTES + 2 * memberId.length() + assignment.remaining();
-      bytes += 2 * caller.clientId().length();
+      bytes += 2 * (caller.clientId().length() + caller.user().length());
+      bytes += consumer == null ? 0 : consumer.weightBytes();
       for (Protocol protocol : protocols) {
         bytes += OVERHEAD_BYTES + 2 * protocol.name().length() + protocol.metadata().remaining();
       }

@@ -1,15 +1,21 @@
 package dev.keelson.group.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keelson.group.state.GroupRecord.Kind;
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Protocol;
 import dev.keelson.group.state.GroupRecord.Summary;
+import dev.keelson.group.state.GroupRecord.Type;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupRecordFormat {
   private static final int FORMAT = 2;
   private static final Kind[] KINDS = Kind.values();
+  private static final Type[] TYPES = Type.values();
   private static final Phase[] PHASES = Phase.values();
 
   private GroupRecordFormat() {}
@@ -53,14 +60,20 @@ final class GroupRecordFormat {
   }
 
   private static void write(Encoder out, Summary summary) {
-    out.constant(summary.phase()).number(summary.generation());
+    out.constant(summary.type()).constant(summary.phase()).number(summary.generation());
     out.text(summary.protocolType()).text(summary.protocol()).text(summary.leaderSlot());
     out.number(summary.sinceMillis());
   }
 
   private static Summary readSummary(Decoder in) {
     return new Summary(
-        in.constant(PHASES), in.integer(), in.text(), in.text(), in.text(), in.number());
+        in.constant(TYPES),
+        in.constant(PHASES),
+        in.integer(),
+        in.text(),
+        in.text(),
+        in.text(),
+        in.number());
   }
 
   private static void write(Encoder out, Membership member) {
@@ -68,22 +81,64 @@ final class GroupRecordFormat {
     if (member.instance() != null) {
       out.text(member.instance());
     }
-    out.text(member.caller().clientId()).text(member.caller().host());
+    out.text(member.caller().clientId()).text(member.caller().host()).text(member.caller().user());
     out.number(member.sessionMillis()).number(member.rebalanceMillis());
     out.list(
         member.protocols(), offered -> out.text(offered.name()).bytes(offered.metadata()).end());
     out.bytes(member.assignment());
+    out.tagged(1, member.consumer(), null, consumer -> write(out, consumer));
   }
 
   private static Membership readMembership(Decoder in) {
     return new Membership(
         in.text(),
         in.flag() ? in.text() : null,
-        new Caller(in.text(), in.text()),
+        new Caller(in.text(), in.text(), in.text()),
         in.integer(),
         in.integer(),
         in.list(() -> in.end(new Protocol(in.text(), in.bytes()))),
-        in.bytes());
+        in.bytes(),
+        in.tagged(1, () -> readConsumer(in)));
+  }
+
+  private static void write(Encoder out, ConsumerState consumer) {
+    Subscription wanted = consumer.subscription();
+    out.list(wanted.topics(), out::text);
+    out.text(wanted.regex()).text(wanted.assignor()).text(wanted.rack());
+    out.number(consumer.epoch()).number(consumer.knownEpoch()).flag(consumer.away());
+    write(out, consumer.assigned());
+    write(out, consumer.revoking());
+    out.end();
+  }
+
+  private static ConsumerState readConsumer(Decoder in) {
+    var wanted = new Subscription(in.list(in::text), in.text(), in.text(), in.text());
+    return in.end(
+        new ConsumerState(
+            wanted, in.integer(), in.integer(), in.flag(), readHeld(in), readHeld(in)));
+  }
+
+  private static void write(Encoder out, SortedMap<PartitionKey, Integer> held) {
+    out.list(
+        PartitionKey.byTopic(held.keySet()).entrySet(),
+        topic -> {
+          Uuid id = topic.getKey();
+          out.bits(id.getMostSignificantBits()).bits(id.getLeastSignificantBits());
+          out.list(
+              topic.getValue(),
+              n -> out.number(n).number(requireNonNull(held.get(new PartitionKey(id, n)))));
+        });
+  }
+
+  private static SortedMap<PartitionKey, Integer> readHeld(Decoder in) {
+    SortedMap<PartitionKey, Integer> held = new TreeMap<>();
+    for (int topics = in.integer(); topics > 0; topics--) {
+      var id = new Uuid(in.bits(), in.bits());
+      for (int partitions = in.integer(); partitions > 0; partitions--) {
+        held.put(new PartitionKey(id, in.integer()), in.integer());
+      }
+    }
+    return held;
   }
 
   private static void write(Encoder out, Offset offset) {

@@ -28,11 +28,7 @@ public final class GroupRecordTable {
 
   /** Sets a record, or with null removes it. */
   public void apply(GroupRecordKey key, @Nullable GroupRecord record) {
-    int growthBytes = growthBytes(key, record);
-    weightBytes += growthBytes;
-    if (bytesByGroup.merge(key.group(), growthBytes, Integer::sum) == 0) {
-      bytesByGroup.remove(key.group());
-    }
+    charge(key.group(), growthBytes(key, record));
     if (record == null) {
       records.remove(key);
     } else {
@@ -46,6 +42,18 @@ public final class GroupRecordTable {
       summaries.put(key.group(), summary);
     } else if (key.kind() == Kind.SUMMARY) {
       summaries.remove(key.group());
+    }
+  }
+
+  /** Counts memory that a group holds outside its records, or with a negative number frees it. */
+  public void chargeUnsaved(String group, long bytes) {
+    charge(group, Math.toIntExact(bytes));
+  }
+
+  private void charge(String group, int bytes) {
+    weightBytes += bytes;
+    if (bytesByGroup.merge(group, bytes, Integer::sum) == 0) {
+      bytesByGroup.remove(group);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.keelson.http.groups;
 
 import dev.keelson.cluster.Cluster;
+import dev.keelson.group.ConsumerBytes;
 import dev.keelson.group.GroupReply;
 import dev.keelson.group.Groups;
 import dev.keelson.group.state.Caller;
@@ -9,6 +10,8 @@ import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Problem;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -41,6 +44,24 @@ record GroupClient(Groups groups, Cluster cluster, Exchange exchange) {
       done.accept(new Answers(GroupView.Type.CLASSIC, none, new OffsetFetchResponseData()));
       return;
     }
+    var request = new ConsumerGroupDescribeRequestData().setGroupIds(List.of(group));
+    Consumer<ConsumerGroupDescribeResponseData> described =
+        response ->
+            exchange.offLoop(
+                () -> ConsumerBytes.asClassic(response.groups().getFirst()),
+                classic -> addOffsets(GroupView.Type.CONSUMER, classic, done, refused));
+    Consumer<Errors> otherwise =
+        error -> {
+          if (error == Errors.GROUP_ID_NOT_FOUND) {
+            readClassic(group, done, refused);
+          } else {
+            refused.accept(error);
+          }
+        };
+    groups.call(group, CALLER, request, (short) 1, reply(described, otherwise));
+  }
+
+  private void readClassic(String group, Consumer<Answers> done, Consumer<Errors> refused) {
     var request = new DescribeGroupsRequestData().setGroups(List.of(group));
     Consumer<DescribeGroupsResponseData> described =
         response -> addOffsets(GroupView.Type.CLASSIC, response.groups().getFirst(), done, refused);

@@ -5,6 +5,7 @@ import dev.keelson.group.ConsumerBytes;
 import dev.keelson.http.groups.GroupView.Member;
 import dev.keelson.http.groups.GroupView.Partition;
 import dev.keelson.status.StreamView;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,7 +57,8 @@ final class GroupReport {
     }
     if (answers.group().protocolType().equals(ConsumerBytes.PROTOCOL_TYPE)) {
       for (var member : answers.group().members()) {
-        for (TopicPartition assigned : ConsumerBytes.assignment(member.memberAssignment())) {
+        var assignment = ConsumerBytes.assignment(ByteBuffer.wrap(member.memberAssignment()));
+        for (TopicPartition assigned : assignment.assignedPartitions()) {
           Topic topic = topics.get(assigned.topic());
           assigned.partitions().forEach(p -> positionIn(topic, p).member = member.memberId());
         }

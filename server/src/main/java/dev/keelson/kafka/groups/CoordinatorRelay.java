@@ -41,8 +41,12 @@ record CoordinatorRelay(Groups groups) {
 
   /** Charges for one part of an answer, which is kept until the other parts have come. */
   static boolean mayKeep(Call call, ApiMessage part) {
+    return mayKeep(call, part, call.version());
+  }
+
+  static boolean mayKeep(Call call, ApiMessage part, short version) {
     // Short names and numbers take a few times their encoded size on the heap.
-    return call.reserve(3L * part.size(new ObjectSerializationCache(), call.version()));
+    return call.reserve(3L * part.size(new ObjectSerializationCache(), version));
   }
 
   /**
@@ -57,10 +61,22 @@ record CoordinatorRelay(Groups groups) {
       ApiMessage request,
       Function<Errors, R> failure,
       Consumer<R> done) {
+    send(call, operation, group, request, call.version(), failure, done);
+  }
+
+  /** For a request that has been translated from the client's version into {@code version}. */
+  <R extends ApiMessage> void send(
+      Call call,
+      AclOperation operation,
+      String group,
+      ApiMessage request,
+      short version,
+      Function<Errors, R> failure,
+      Consumer<R> done) {
     GroupReply<R> reply = GroupReply.to(done, failure);
     if (call.may(operation, ResourceType.GROUP, group)) {
-      var caller = new Caller(call.clientId(), "/" + call.client().host());
-      groups.call(group, caller, request, call.version(), reply);
+      var caller = new Caller(call.clientId(), "/" + call.client().host(), call.client().user());
+      groups.call(group, caller, request, version, reply);
     } else {
       reply.refuse(Errors.GROUP_AUTHORIZATION_FAILED);
     }

@@ -16,7 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
 record DeleteGroupsApi(CoordinatorRelay relay) implements Api<DeleteGroupsRequestData> {
   @Override
   public Signature<DeleteGroupsRequestData> signature() {
-    return new Signature<>(ApiKeys.DELETE_GROUPS, 0, 2, DeleteGroupsRequestData::new);
+    return new Signature<>(ApiKeys.DELETE_GROUPS, 0, 3, DeleteGroupsRequestData::new);
   }
 
   @Override

@@ -18,7 +18,7 @@ import org.apache.kafka.common.resource.ResourceType;
 record FindCoordinatorApi(Groups groups) implements Api<FindCoordinatorRequestData> {
   @Override
   public Signature<FindCoordinatorRequestData> signature() {
-    return new Signature<>(ApiKeys.FIND_COORDINATOR, 0, 4, FindCoordinatorRequestData::new);
+    return new Signature<>(ApiKeys.FIND_COORDINATOR, 0, 6, FindCoordinatorRequestData::new);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.keelson.kafka.groups;
 
+import dev.keelson.cluster.Cluster;
 import dev.keelson.group.Groups;
 import dev.keelson.kafka.network.ApiRegistry;
 
@@ -7,15 +8,17 @@ import dev.keelson.kafka.network.ApiRegistry;
 public final class GroupApis {
   private GroupApis() {}
 
-  public static void register(ApiRegistry registry, Groups groups) {
+  public static void register(ApiRegistry registry, Groups groups, Cluster cluster) {
     var relay = new CoordinatorRelay(groups);
     registry.register(new FindCoordinatorApi(groups));
     registry.register(new JoinGroupApi(relay));
     registry.register(new SyncGroupApi(relay));
     registry.register(new HeartbeatApi(relay));
     registry.register(new LeaveGroupApi(relay));
-    registry.register(new OffsetCommitApi(relay));
-    registry.register(new OffsetFetchApi(relay));
+    registry.register(new ConsumerGroupHeartbeatApi(relay));
+    registry.register(new ConsumerGroupDescribeApi(relay));
+    registry.register(new OffsetCommitApi(relay, cluster));
+    registry.register(new OffsetFetchApi(relay, cluster));
     registry.register(new OffsetDeleteApi(relay));
     registry.register(new ListGroupsApi(groups));
     registry.register(new DescribeGroupsApi(relay));

@@ -11,7 +11,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 record JoinGroupApi(CoordinatorRelay relay) implements Api<JoinGroupRequestData> {
   @Override
   public Signature<JoinGroupRequestData> signature() {
-    return new Signature<>(ApiKeys.JOIN_GROUP, 0, 7, JoinGroupRequestData::new);
+    return new Signature<>(ApiKeys.JOIN_GROUP, 0, 9, JoinGroupRequestData::new);
   }
 
   @Override

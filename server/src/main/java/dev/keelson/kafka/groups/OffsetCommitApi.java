@@ -1,9 +1,15 @@
 package dev.keelson.kafka.groups;
 
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.group.state.PartitionKey;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -15,20 +21,27 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
 /** Saves how far a group has read. It is answered once the offsets are on a majority of disks. */
-record OffsetCommitApi(CoordinatorRelay relay) implements Api<OffsetCommitRequestData> {
+record OffsetCommitApi(CoordinatorRelay relay, Cluster cluster)
+    implements Api<OffsetCommitRequestData> {
+  /** Later versions give topics' IDs, which are turned into names for the coordinator. */
+  private static final short LAST_VERSION_WITH_NAMES = 9;
+
   @Override
   public Signature<OffsetCommitRequestData> signature() {
-    return new Signature<>(ApiKeys.OFFSET_COMMIT, 2, 8, OffsetCommitRequestData::new);
+    return new Signature<>(ApiKeys.OFFSET_COMMIT, 2, 10, OffsetCommitRequestData::new);
   }
 
   @Override
   public void handle(Call call, OffsetCommitRequestData request) {
-
     List<OffsetCommitRequestTopic> allowed = new ArrayList<>();
     List<OffsetCommitResponseTopic> denied = new ArrayList<>();
+    Map<String, Uuid> idsByName = new HashMap<>();
     for (var topic : request.topics()) {
-      if (call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
+      if (call.version() > LAST_VERSION_WITH_NAMES && !addName(topic)) {
+        denied.add(failed(topic, Errors.UNKNOWN_TOPIC_ID));
+      } else if (call.may(AclOperation.READ, ResourceType.TOPIC, topic.name())) {
         allowed.add(topic);
+        idsByName.put(topic.name(), topic.topicId());
       } else {
         denied.add(failed(topic, Errors.TOPIC_AUTHORIZATION_FAILED));
       }
@@ -38,19 +51,29 @@ record OffsetCommitApi(CoordinatorRelay relay) implements Api<OffsetCommitReques
         AclOperation.READ,
         request.groupId(),
         request.setTopics(allowed),
+        (short) Math.min(call.version(), LAST_VERSION_WITH_NAMES),
         error -> {
           var response = new OffsetCommitResponseData();
           allowed.forEach(topic -> response.topics().add(failed(topic, error)));
           return response;
         },
         response -> {
+          response.topics().forEach(topic -> topic.setTopicId(idsByName.get(topic.name())));
           response.topics().addAll(denied);
           call.reply(response);
         });
   }
 
+  private boolean addName(OffsetCommitRequestTopic asked) {
+    Topic topic = cluster.metadata().topic(PartitionKey.inMetadata(asked.topicId()));
+    if (topic != null) {
+      asked.setName(topic.name());
+    }
+    return topic != null;
+  }
+
   private static OffsetCommitResponseTopic failed(OffsetCommitRequestTopic topic, Errors error) {
-    var result = new OffsetCommitResponseTopic().setName(topic.name());
+    var result = new OffsetCommitResponseTopic().setName(topic.name()).setTopicId(topic.topicId());
     for (var partition : topic.partitions()) {
       var failure = new OffsetCommitResponsePartition().setErrorCode(error.code());
       result.partitions().add(failure.setPartitionIndex(partition.partitionIndex()));

@@ -1,31 +1,155 @@
 package dev.keelson.kafka.groups;
 
+import dev.keelson.cluster.Cluster;
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.group.state.PartitionKey;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
+import dev.keelson.kafka.network.Countdown;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
-/** Tells a group's committed offsets: the latest that are saved, and no others. */
-record OffsetFetchApi(CoordinatorRelay relay) implements Api<OffsetFetchRequestData> {
+/**
+ * Tells a group's committed offsets: the latest that are saved, and no others. From version 8 a
+ * request can name several groups, and each group's coordinator is asked in version 7. The member
+ * epoch of version 9 is not checked, since anyone who may describe a group may read its offsets.
+ */
+record OffsetFetchApi(CoordinatorRelay relay, Cluster cluster)
+    implements Api<OffsetFetchRequestData> {
+  private static final short LAST_VERSION_FOR_ONE_GROUP = 7;
+  private static final short FIRST_VERSION_WITH_IDS = 10;
+
   @Override
   public Signature<OffsetFetchRequestData> signature() {
-    return new Signature<>(ApiKeys.OFFSET_FETCH, 1, 7, OffsetFetchRequestData::new);
+    return new Signature<>(ApiKeys.OFFSET_FETCH, 1, 10, OffsetFetchRequestData::new);
   }
 
   @Override
   public void handle(Call call, OffsetFetchRequestData request) {
+    if (call.version() <= LAST_VERSION_FOR_ONE_GROUP) {
+      fetch(call, request, call::reply);
+      return;
+    }
+    var response = new OffsetFetchResponseData();
+    var parts = new Countdown(() -> call.reply(response));
+    Set<String> seen = new HashSet<>();
+    for (OffsetFetchRequestGroup group : request.groups()) {
+      if (seen.add(group.groupId())) {
+        var result = new OffsetFetchResponseGroup().setGroupId(group.groupId());
+        response.groups().add(result);
+        parts.begin();
+        fetchInto(result, call, group, parts::end);
+      }
+    }
+    parts.seal();
+  }
 
+  private void fetchInto(
+      OffsetFetchResponseGroup result, Call call, OffsetFetchRequestGroup group, Runnable done) {
+    var request = new OffsetFetchRequestData().setGroupId(group.groupId());
+    request.setTopics(group.topics() == null ? null : new ArrayList<>());
+    Map<String, Uuid> idsAsked = new HashMap<>();
+    for (var asked :
+        group.topics() == null ? List.<OffsetFetchRequestTopics>of() : group.topics()) {
+      String name = asked.name();
+      if (call.version() >= FIRST_VERSION_WITH_IDS) {
+        Topic topic = cluster.metadata().topic(PartitionKey.inMetadata(asked.topicId()));
+        if (topic == null) {
+          result.topics().add(unknown(asked));
+          continue;
+        }
+        name = topic.name();
+        idsAsked.put(name, asked.topicId());
+      }
+      var topic = new OffsetFetchRequestTopic().setPartitionIndexes(asked.partitionIndexes());
+      request.topics().add(topic.setName(name));
+    }
+    fetch(
+        call,
+        request,
+        one -> {
+          Errors error = Errors.forCode(one.errorCode());
+          if (error == Errors.NONE
+              && !CoordinatorRelay.mayKeep(call, one, LAST_VERSION_FOR_ONE_GROUP)) {
+            error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+          }
+          if (error == Errors.NONE) {
+            one.topics().forEach(topic -> add(result, topic, idsAsked, call.version()));
+          } else {
+            result.setErrorCode(error.code()).topics().clear();
+          }
+          done.run();
+        });
+  }
+
+  private void add(
+      OffsetFetchResponseGroup result,
+      OffsetFetchResponseTopic fetched,
+      Map<String, Uuid> idsAsked,
+      short version) {
+    var topic = new OffsetFetchResponseTopics().setName(fetched.name());
+    if (version >= FIRST_VERSION_WITH_IDS) {
+      Topic known = cluster.metadata().topic(fetched.name());
+      Uuid id =
+          idsAsked.getOrDefault(fetched.name(), known == null ? null : PartitionKey.idOf(known));
+      if (id == null) {
+        return;
+      }
+      topic.setTopicId(id);
+    }
+    for (OffsetFetchResponsePartition partition : fetched.partitions()) {
+      topic
+          .partitions()
+          .add(
+              new OffsetFetchResponsePartitions()
+                  .setPartitionIndex(partition.partitionIndex())
+                  .setCommittedOffset(partition.committedOffset())
+                  .setCommittedLeaderEpoch(partition.committedLeaderEpoch())
+                  .setMetadata(partition.metadata())
+                  .setErrorCode(partition.errorCode()));
+    }
+    result.topics().add(topic);
+  }
+
+  private static OffsetFetchResponseTopics unknown(OffsetFetchRequestTopics asked) {
+    var topic = new OffsetFetchResponseTopics().setTopicId(asked.topicId());
+    for (int index : asked.partitionIndexes()) {
+      var partition = new OffsetFetchResponsePartitions().setPartitionIndex(index);
+      topic
+          .partitions()
+          .add(partition.setCommittedOffset(-1).setErrorCode(Errors.UNKNOWN_TOPIC_ID.code()));
+    }
+    return topic;
+  }
+
+  private void fetch(
+      Call call, OffsetFetchRequestData request, Consumer<OffsetFetchResponseData> done) {
     relay.send(
         call,
         AclOperation.DESCRIBE,
         request.groupId(),
         request,
+        (short) Math.min(call.version(), LAST_VERSION_FOR_ONE_GROUP),
         error -> failed(request, error),
         response -> {
           if (request.topics() == null) {
@@ -35,7 +159,7 @@ record OffsetFetchApi(CoordinatorRelay relay) implements Api<OffsetFetchRequestD
                 .filter(topic -> !maySee(call, topic))
                 .forEach(OffsetFetchApi::conceal);
           }
-          call.reply(response);
+          done.accept(response);
         });
   }
 

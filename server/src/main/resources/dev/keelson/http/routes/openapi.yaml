@@ -262,9 +262,9 @@ paths:
                   complete: {type: boolean, description: "False if a coordinator did not answer, so that groups may be missing."}
         default: {$ref: "#/components/responses/Problem"}
 
-  /v1/groups/{group}:
+  /v1/groups/{name}:
     parameters:
-      - &group {name: group, in: path, required: true, schema: {type: string, maxLength: 255}}
+      - &group {name: name, in: path, required: true, schema: {type: string, maxLength: 255}}
     get:
       operationId: describeGroup
       summary: A group's members, and its lag in each partition
@@ -317,7 +317,7 @@ paths:
         "409": &hasMembers {description: The group has members., content: *problem}
         default: {$ref: "#/components/responses/Problem"}
 
-  /v1/groups/{group}/reset:
+  /v1/groups/{name}/reset:
     parameters:
       - *group
     post:

@@ -1,0 +1,508 @@
+package dev.keelson.group;
+
+import static dev.keelson.group.state.ConsumerState.NO_PARTITIONS;
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.Cluster;
+import dev.keelson.group.assignor.Target;
+import dev.keelson.group.assignor.TargetAssignor;
+import dev.keelson.group.state.ConsumerState;
+import dev.keelson.group.state.GroupRecord.Membership;
+import dev.keelson.group.state.GroupRecord.Phase;
+import dev.keelson.group.state.GroupRecord.Summary;
+import dev.keelson.group.state.GroupRecord.Type;
+import dev.keelson.group.state.GroupRecordKey;
+import dev.keelson.group.state.GroupStateLog;
+import dev.keelson.group.state.PartitionKey;
+import dev.keelson.group.state.Subscription;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the members of a {@link ConsumerGroup} towards a target assignment, each at its own pace.
+ *
+ * <p>One rule keeps a partition from having two readers: a member is given a partition only while
+ * no other member's record holds it. The record that releases it is therefore written before the
+ * one that gives it out, and the next coordinator may load any prefix of the records.
+ *
+ * <p>The target is not saved. Nothing depends on it for safety, and a new coordinator computes it
+ * again from what the members hold. Every member epoch is drawn from one counter, the group's
+ * generation, which is written first. So no epoch that a client has seen is given out again.
+ */
+final class Reconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** What only this coordinator knows of a member. */
+  private static final class Progress {
+    /** Its share of the latest target, or until there is one, what it held at first. */
+    Set<PartitionKey> share;
+
+    /** Whether that share was computed from its present subscription. */
+    boolean hasTarget;
+
+    /** When it is removed, unless it has given up its partitions or has joined again. */
+    long deadlineNanos = NEVER;
+
+    /** Answers the request that waits for its target. */
+    @Nullable Runnable waiting;
+
+    Progress(Set<PartitionKey> share) {
+      this.share = share;
+    }
+  }
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final TargetAssignor assignor;
+  private final GroupStateLog state;
+  private final GroupMembers members;
+  private final Map<String, Progress> progressBySlot = new HashMap<>();
+
+  /** The slots of the members that do not yet hold exactly their share. */
+  private final Set<String> unsettled = new HashSet<>();
+
+  /** How many members hold each partition. Only a classic leader can have made that more than 1. */
+  private final Map<PartitionKey, Integer> holders = new HashMap<>();
+
+  private Summary summary;
+  private long targetInputs;
+  private long targetBytes;
+  private long targetMetadataVersion = -1;
+  private boolean membersChanged = true;
+  private boolean assigning;
+  private boolean assignmentFailed;
+  private boolean closed;
+
+  Reconciler(
+      Loop loop,
+      Cluster cluster,
+      TargetAssignor assignor,
+      GroupStateLog state,
+      GroupMembers members) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.assignor = assignor;
+    this.state = state;
+    this.members = members;
+    this.summary = members.savedSummary();
+    for (GroupMember member : members.all()) {
+      progressBySlot.put(slotOf(member), new Progress(member.consumer().assigned().keySet()));
+      count(member.consumer(), 1);
+      review(member);
+    }
+  }
+
+  Summary summary() {
+    return summary;
+  }
+
+  boolean isSettled(GroupMember member) {
+    return !unsettled.contains(slotOf(member));
+  }
+
+  Set<PartitionKey> targetOf(GroupMember member) {
+    return progressOf(member).share;
+  }
+
+  /** Drops the target. A request that still waits for it is a classic join, and keeps waiting. */
+  void close() {
+    closed = true;
+    state.table().chargeUnsaved(members.group(), -targetBytes);
+    targetBytes = 0;
+  }
+
+  // Membership
+
+  /**
+   * Adds a member. A static member takes over the partitions of the process that it replaces.
+   * Returns null if the group has no room.
+   */
+  @Nullable GroupMember admit(Membership applicant, Subscription subscription) {
+    GroupMember replaced = members.inSlot(applicant.slot());
+    var assigned = replaced == null ? NO_PARTITIONS : replaced.consumer().assigned();
+    int epoch = summary.generation() + 1;
+    Membership admitted =
+        applicant.with(
+            new ConsumerState(subscription, epoch, epoch, false, assigned, NO_PARTITIONS));
+    if (!members.hasRoomFor(admitted)) {
+      return null;
+    }
+    Progress progress =
+        progressBySlot.computeIfAbsent(applicant.slot(), _ -> new Progress(Set.of()));
+    progress.deadlineNanos = NEVER;
+    if (replaced == null || wantsOtherTopics(replaced.membership(), admitted)) {
+      invalidate(progress);
+    }
+    write(replaced == null ? Phase.RECONCILING : summary.phase(), epoch);
+    GroupMember member = save(admitted);
+    member.heard(loop.nanos());
+    members.wakeBy(member.sessionEndNanos(loop.nanos()));
+    return member;
+  }
+
+  /** Changes a member's settings, but not its partitions. False if the group has no room. */
+  boolean update(GroupMember member, Membership settings, Subscription subscription) {
+    Membership next = settings.with(member.consumer().with(subscription));
+    if (next.equals(member.membership())) {
+      return true;
+    }
+    if (!members.hasRoomFor(next)) {
+      return false;
+    }
+    if (wantsOtherTopics(member.membership(), next)) {
+      invalidate(progressOf(member));
+    }
+    save(next);
+    members.wakeBy(member.sessionEndNanos(loop.nanos()));
+    return true;
+  }
+
+  /** A static member that has stopped keeps its partitions for as long as its session. */
+  void markAway(GroupMember member) {
+    ConsumerState now = member.consumer();
+    int epoch = summary.generation() + 1;
+    write(summary.phase(), epoch);
+    progressOf(member).deadlineNanos = NEVER;
+    save(
+        member
+            .membership()
+            .with(
+                new ConsumerState(
+                    now.subscription(), epoch, epoch, true, now.assigned(), NO_PARTITIONS)));
+  }
+
+  void remove(GroupMember member) {
+    Runnable waiting = progressOf(member).waiting;
+    progressBySlot.remove(slotOf(member));
+    unsettled.remove(slotOf(member));
+    count(member.consumer(), -1);
+    members.remove(member);
+    membersChanged = true;
+    updatePhase();
+    if (waiting != null) {
+      waiting.run();
+    }
+    assignIfDue();
+  }
+
+  void tick() {
+    for (GroupMember member : List.copyOf(members.all())) {
+      long deadlineNanos =
+          Math.min(member.sessionEndNanos(loop.nanos()), progressOf(member).deadlineNanos);
+      if (deadlineNanos <= loop.nanos()) {
+        remove(member);
+      } else {
+        members.wakeBy(deadlineNanos);
+      }
+    }
+    if (members.isEmpty()) {
+      updatePhase();
+    }
+    assignIfDue();
+  }
+
+  private static boolean wantsOtherTopics(Membership before, Membership after) {
+    return !before.caller().user().equals(after.caller().user())
+        || !requireNonNull(before.consumer())
+            .subscription()
+            .equals(requireNonNull(after.consumer()).subscription());
+  }
+
+  private void invalidate(Progress progress) {
+    progress.hasTarget = false;
+    membersChanged = true;
+  }
+
+  // Moving partitions
+
+  /**
+   * Takes one step for a member that goes on reading meanwhile. It must first hear what to give up,
+   * and only a later request can report that it has.
+   *
+   * @param owned the partitions that it says that it holds, or null if it has not said
+   */
+  Errors reconcile(GroupMember member, @Nullable Set<PartitionKey> owned) {
+    return step(member, owned, false);
+  }
+
+  /**
+   * Takes one step for a member that takes no new partition before it is answered: a classic member
+   * that is joining, or a process that has just started. What it does not own is released at once.
+   */
+  Errors reconcileStopped(GroupMember member, Set<PartitionKey> owned) {
+    if (member.consumer().revoking().isEmpty()) {
+      progressOf(member).deadlineNanos = NEVER;
+    }
+    return step(member, owned, true);
+  }
+
+  private Errors step(GroupMember member, @Nullable Set<PartitionKey> owned, boolean stopped) {
+    ConsumerState now = member.consumer();
+    Progress progress = progressOf(member);
+    if (!progress.hasTarget && assignmentFailed && !assigning) {
+      return Errors.GROUP_MAX_SIZE_REACHED;
+    }
+    boolean mayStillRead =
+        !now.revoking().isEmpty()
+            && (owned == null || now.revoking().keySet().stream().anyMatch(owned::contains));
+    if (isSettled(member) || mayStillRead) {
+      return Errors.NONE;
+    }
+    int epoch = summary.generation() + 1;
+    SortedMap<PartitionKey, Integer> assigned = new TreeMap<>(now.assigned());
+    SortedMap<PartitionKey, Integer> revoking = new TreeMap<>();
+    if (progress.hasTarget) {
+      assigned.keySet().retainAll(progress.share);
+      now.assigned()
+          .forEach(
+              (partition, since) -> {
+                boolean released = stopped && owned != null && !owned.contains(partition);
+                if (!assigned.containsKey(partition) && !released) {
+                  revoking.put(partition, since);
+                }
+              });
+      if (revoking.isEmpty()) {
+        progress.share.stream()
+            .filter(partition -> isFreeFor(now, partition))
+            .forEach(partition -> assigned.putIfAbsent(partition, epoch));
+      }
+    }
+    if (now.revoking().isEmpty() && assigned.equals(now.assigned())) {
+      return Errors.NONE;
+    }
+    Membership next =
+        member
+            .membership()
+            .with(
+                new ConsumerState(
+                    now.subscription(), epoch, now.epoch(), false, assigned, revoking));
+    if (!members.hasRoomFor(next)) {
+      return Errors.GROUP_MAX_SIZE_REACHED;
+    }
+    progress.deadlineNanos = NEVER;
+    write(summary.phase(), epoch);
+    save(next);
+    return Errors.NONE;
+  }
+
+  /**
+   * Whether a classic member should join again, because that would change its partitions. If so, it
+   * has its rebalance timeout in which to come.
+   */
+  boolean callsBack(GroupMember member) {
+    assignIfDue();
+    if (isSettled(member)) {
+      return false;
+    }
+    ConsumerState now = member.consumer();
+    Progress progress = progressOf(member);
+    boolean canMove =
+        !now.revoking().isEmpty()
+            || (progress.hasTarget
+                && (!progress.share.containsAll(now.assigned().keySet())
+                    || !holders.keySet().containsAll(progress.share)));
+    if (canMove) {
+      startDeadline(member);
+    }
+    return canMove;
+  }
+
+  private boolean isFreeFor(ConsumerState member, PartitionKey partition) {
+    return holders.getOrDefault(partition, 0) == (member.heldSince(partition) == null ? 0 : 1);
+  }
+
+  private GroupMember save(Membership next) {
+    GroupMember before = members.inSlot(next.slot());
+    if (before != null) {
+      count(before.consumer(), -1);
+    }
+    GroupMember member = members.put(next);
+    count(member.consumer(), 1);
+    review(member);
+    updatePhase();
+    return member;
+  }
+
+  private void count(ConsumerState member, int change) {
+    for (var held : List.of(member.assigned(), member.revoking())) {
+      for (PartitionKey partition : held.keySet()) {
+        holders.merge(partition, change, (count, more) -> count + more == 0 ? null : count + more);
+      }
+    }
+  }
+
+  private void review(GroupMember member) {
+    ConsumerState now = member.consumer();
+    Progress progress = progressOf(member);
+    if (!now.revoking().isEmpty()) {
+      startDeadline(member);
+    }
+    if (progress.hasTarget
+        && now.revoking().isEmpty()
+        && progress.share.equals(now.assigned().keySet())) {
+      unsettled.remove(slotOf(member));
+    } else {
+      unsettled.add(slotOf(member));
+    }
+  }
+
+  private void startDeadline(GroupMember member) {
+    Progress progress = progressOf(member);
+    if (progress.deadlineNanos == NEVER) {
+      progress.deadlineNanos = loop.nanos() + Nanos.millis(member.membership().rebalanceMillis());
+      members.wakeBy(progress.deadlineNanos);
+    }
+  }
+
+  private void updatePhase() {
+    boolean stable = unsettled.isEmpty() && !membersChanged;
+    Phase phase = members.isEmpty() ? Phase.EMPTY : stable ? Phase.STABLE : Phase.RECONCILING;
+    if (phase != summary.phase()) {
+      write(phase, summary.generation());
+    }
+  }
+
+  private void write(Phase phase, int generation) {
+    write(phase, generation, summary.type() == Type.CONSUMER ? summary.protocol() : "");
+  }
+
+  private void write(Phase phase, int generation, String assignorName) {
+    summary = Summary.ofConsumers(phase, generation, assignorName, state.nowMillis());
+    state.put(GroupRecordKey.summary(members.group()), summary);
+  }
+
+  // The target
+
+  /**
+   * Runs {@code answer} at once, unless the member's share is about to be computed. A member has at
+   * most one request waiting, and {@code answer} also runs if it is removed meanwhile.
+   */
+  void whenTargetIsKnown(GroupMember member, Runnable answer) {
+    endWait(member);
+    Progress progress = progressOf(member);
+    if (assignIfDue() || (assigning && !progress.hasTarget)) {
+      progress.waiting = answer;
+    } else {
+      answer.run();
+    }
+  }
+
+  void endWait(GroupMember member) {
+    Progress progress = progressOf(member);
+    Runnable waiting = progress.waiting;
+    progress.waiting = null;
+    if (waiting != null) {
+      waiting.run();
+    }
+  }
+
+  /**
+   * Starts to compute a target if the members or the metadata have changed, and returns whether it
+   * did. Heartbeats make this check, so a change to the metadata causes no walk over all groups.
+   */
+  private boolean assignIfDue() {
+    long version = cluster.metadata().version();
+    // Stale metadata would take partitions from their readers, only to give them back.
+    boolean knowsTopics = cluster.isSyncedWithController() || cluster.isReady();
+    if (assigning
+        || members.isEmpty()
+        || !knowsTopics
+        || !(membersChanged || version != targetMetadataVersion)) {
+      return false;
+    }
+    assigning = true;
+    membersChanged = false;
+    targetMetadataVersion = version;
+    List<Target.Member> inputs = new ArrayList<>();
+    for (GroupMember member : members.all()) {
+      Membership membership = member.membership();
+      inputs.add(
+          new Target.Member(
+              membership.slot(),
+              membership.instance(),
+              membership.caller().user(),
+              member.consumer().subscription(),
+              progressOf(member).share));
+    }
+    boolean complete = progressBySlot.values().stream().allMatch(progress -> progress.hasTarget);
+    assignor.assign(
+        members.group(),
+        cluster.metadata(),
+        inputs,
+        complete ? targetInputs : 0,
+        target -> assigned(inputs, target));
+    return true;
+  }
+
+  private void assigned(List<Target.Member> inputs, @Nullable Target target) {
+    if (closed) {
+      return;
+    }
+    assigning = false;
+    assignmentFailed =
+        target == null
+            || !state.table().hasRoom(members.group(), target.weightBytes() - targetBytes);
+    if (target != null && !assignmentFailed) {
+      install(inputs, target);
+    } else if (target != null) {
+      LOG.warn("The group {} has more partitions than fit in its memory", members.group());
+    }
+    updatePhase();
+    assignIfDue();
+    for (GroupMember member : members.all()) {
+      if (progressOf(member).hasTarget || !assigning) {
+        endWait(member);
+      }
+    }
+  }
+
+  private void install(List<Target.Member> inputs, Target target) {
+    state.table().chargeUnsaved(members.group(), target.weightBytes() - targetBytes);
+    targetBytes = target.weightBytes();
+    targetInputs = target.inputs();
+    if (!target.assignor().equals(summary.protocol())) {
+      write(summary.phase(), summary.generation(), target.assignor());
+    }
+    for (int i = 0; i < inputs.size(); i++) {
+      Target.Member input = inputs.get(i);
+      GroupMember member = members.inSlot(input.slot());
+      if (member != null) {
+        boolean current =
+            member.consumer().subscription().equals(input.subscription())
+                && member.membership().caller().user().equals(input.user());
+        setShare(member, target.shares().get(i), current);
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An unchanged share is the same set, and may be large.
+  private void setShare(GroupMember member, Set<PartitionKey> share, boolean current) {
+    Progress progress = progressOf(member);
+    if (progress.share != share || progress.hasTarget != current) {
+      progress.share = share;
+      progress.hasTarget = current;
+      review(member);
+    }
+  }
+
+  private Progress progressOf(GroupMember member) {
+    return requireNonNull(progressBySlot.get(slotOf(member)));
+  }
+
+  private static String slotOf(GroupMember member) {
+    return member.membership().slot();
+  }
+}

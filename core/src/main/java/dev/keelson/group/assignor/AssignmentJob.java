@@ -1,0 +1,207 @@
+package dev.keelson.group.assignor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.group.state.PartitionKey;
+import dev.keelson.group.state.Subscription;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.coordinator.group.api.assignor.GroupSpec;
+import org.apache.kafka.coordinator.group.api.assignor.MemberAssignment;
+import org.apache.kafka.coordinator.group.api.assignor.MemberSubscription;
+import org.apache.kafka.coordinator.group.api.assignor.PartitionAssignor;
+import org.apache.kafka.coordinator.group.api.assignor.SubscribedTopicDescriber;
+import org.apache.kafka.coordinator.group.api.assignor.SubscriptionType;
+import org.apache.kafka.coordinator.group.assignor.RangeAssignor;
+import org.apache.kafka.coordinator.group.assignor.UniformAssignor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One computation of a {@link Target}. It turns the members' subscriptions into topics, and
+ * presents the group to one of Kafka's assignors.
+ */
+final class AssignmentJob implements GroupSpec, SubscribedTopicDescriber {
+  /** Bounds the job's memory when members subscribe to different topics. */
+  private static final int MAX_SUBSCRIBED_TOPICS = 200_000;
+
+  /** What decides the topics that a member reads. */
+  private record Interest(List<String> topics, String regex, String user) {}
+
+  private record Subscriber(
+      Optional<String> instanceId,
+      Optional<String> rackId,
+      Set<Uuid> subscribedTopicIds,
+      Map<Uuid, Set<Integer>> partitions)
+      implements MemberSubscription, MemberAssignment {}
+
+  private final TopicCatalog catalog;
+  private final List<Target.Member> members;
+  private final Map<String, Predicate<String>> visibleByUser;
+  private final Map<Interest, Set<Uuid>> resolved = new HashMap<>();
+  private final Map<Uuid, Integer> partitionCounts = new HashMap<>();
+  private final Map<String, Subscriber> subscribers = new LinkedHashMap<>();
+  private final Set<PartitionKey> kept = new HashSet<>();
+  private int subscribedTopics;
+
+  AssignmentJob(
+      TopicCatalog catalog,
+      List<Target.Member> members,
+      Map<String, Predicate<String>> visibleByUser) {
+    this.catalog = catalog;
+    this.members = members;
+    this.visibleByUser = visibleByUser;
+  }
+
+  Target run(long previousInputs) {
+    String name = preferredAssignor();
+    long inputs = name.hashCode();
+    for (Target.Member member : members) {
+      inputs = member.slot().chars().asLongStream().reduce(inputs, AssignmentJob::mix);
+      for (Uuid topic : topicsOf(member)) {
+        inputs = mix(mix(inputs, topic.getLeastSignificantBits()), numPartitions(topic));
+      }
+    }
+    if (inputs == previousInputs) {
+      return new Target(name, members.stream().map(Target.Member::previous).toList(), inputs);
+    }
+    members.forEach(this::addSubscriber);
+    PartitionAssignor assignor =
+        name.equals(RangeAssignor.NAME) ? new RangeAssignor() : new UniformAssignor();
+    Map<String, MemberAssignment> assigned = assignor.assign(this, this).members();
+    return new Target(
+        name, members.stream().map(m -> shareOf(m, assigned.get(m.slot()))).toList(), inputs);
+  }
+
+  /** As in Kafka, the one that most members ask for. */
+  private String preferredAssignor() {
+    return TargetAssignor.NAMES.stream()
+        .max(Comparator.comparingLong(this::votesFor))
+        .orElseThrow();
+  }
+
+  private long votesFor(String assignor) {
+    return members.stream().filter(m -> m.subscription().assignor().equals(assignor)).count();
+  }
+
+  private Set<Uuid> topicsOf(Target.Member member) {
+    Subscription wanted = member.subscription();
+    String user = wanted.regex().isEmpty() ? "" : member.user();
+    return resolved.computeIfAbsent(
+        new Interest(wanted.topics(), wanted.regex(), user), this::resolve);
+  }
+
+  private Set<Uuid> resolve(Interest interest) {
+    Set<Uuid> ids = new TreeSet<>();
+    interest.topics().forEach(name -> add(ids, catalog.named(name)));
+    if (!interest.regex().isEmpty()) {
+      var pattern = TopicPattern.compile(interest.regex());
+      Predicate<String> visible = requireNonNull(visibleByUser.get(interest.user()));
+      for (Topic topic : catalog.all()) {
+        String name = topic.name();
+        if (!topic.settings().internal() && pattern.matches(name) && visible.test(name)) {
+          add(ids, topic);
+        }
+      }
+    }
+    subscribedTopics += ids.size();
+    if (subscribedTopics > MAX_SUBSCRIBED_TOPICS) {
+      throw new IllegalArgumentException("its members subscribe to too many different topics");
+    }
+    return ids;
+  }
+
+  private void add(Set<Uuid> ids, @Nullable Topic topic) {
+    if (topic != null) {
+      ids.add(PartitionKey.idOf(topic));
+      partitionCounts.put(PartitionKey.idOf(topic), topic.partitions());
+    }
+  }
+
+  /** The assignors expect each previous partition to exist, and to have had one owner. */
+  private void addSubscriber(Target.Member member) {
+    Set<Uuid> topics = topicsOf(member);
+    Map<Uuid, Set<Integer>> previous = new HashMap<>();
+    for (PartitionKey key : member.previous()) {
+      if (topics.contains(key.topicId())
+          && key.partition() < numPartitions(key.topicId())
+          && kept.add(key)) {
+        previous.computeIfAbsent(key.topicId(), _ -> new HashSet<>()).add(key.partition());
+      }
+    }
+    var rack = Optional.of(member.subscription().rack()).filter(name -> !name.isEmpty());
+    // The uniform assignor insists on this very class of map.
+    var unmodifiable = Collections.unmodifiableMap(previous);
+    subscribers.put(
+        member.slot(),
+        new Subscriber(Optional.ofNullable(member.instance()), rack, topics, unmodifiable));
+  }
+
+  private static Set<PartitionKey> shareOf(Target.Member member, @Nullable MemberAssignment given) {
+    Set<PartitionKey> share = new TreeSet<>();
+    if (given != null) {
+      given
+          .partitions()
+          .forEach((topic, numbers) -> numbers.forEach(n -> share.add(new PartitionKey(topic, n))));
+    }
+    return share.equals(member.previous()) ? member.previous() : share;
+  }
+
+  private static long mix(long hash, long value) {
+    return Long.rotateLeft((hash ^ value) * 0x9E3779B97F4A7C15L, 29);
+  }
+
+  @Override
+  public Collection<String> memberIds() {
+    return subscribers.keySet();
+  }
+
+  @Override
+  public SubscriptionType subscriptionType() {
+    return new HashSet<>(resolved.values()).size() > 1
+        ? SubscriptionType.HETEROGENEOUS
+        : SubscriptionType.HOMOGENEOUS;
+  }
+
+  @Override
+  public boolean isPartitionAssigned(Uuid topic, int partition) {
+    return kept.contains(new PartitionKey(topic, partition));
+  }
+
+  @Override
+  public boolean isPartitionAssignable(Uuid topic, int partition) {
+    return true;
+  }
+
+  @Override
+  public MemberSubscription memberSubscription(String slot) {
+    return requireNonNull(subscribers.get(slot));
+  }
+
+  @Override
+  public MemberAssignment memberAssignment(String slot) {
+    return requireNonNull(subscribers.get(slot));
+  }
+
+  @Override
+  public int numPartitions(Uuid topic) {
+    return partitionCounts.getOrDefault(topic, -1);
+  }
+
+  /** Consumers read only from leaders, which move, so no partition is near any rack. */
+  @Override
+  public Set<String> racksForPartition(Uuid topic, int partition) {
+    return Set.of();
+  }
+}

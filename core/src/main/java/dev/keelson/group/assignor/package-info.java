@@ -1,0 +1,9 @@
+/**
+ * Computes a consumer-protocol group's target assignment, with the assignors from Kafka's own
+ * coordinator library. {@code TargetAssignor} is called on the loop, and does the work on a
+ * background thread, from immutable inputs.
+ */
+@NullMarked
+package dev.keelson.group.assignor;
+
+import org.jspecify.annotations.NullMarked;

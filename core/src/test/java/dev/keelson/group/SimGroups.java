@@ -1,0 +1,39 @@
+package dev.keelson.group;
+
+import dev.keelson.group.assignor.TargetAssignor;
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.sim.SimNode;
+import java.util.concurrent.Executor;
+
+/** Consumer groups for a simulated node. */
+public final class SimGroups {
+  /** The one user who may not describe every topic: none whose name ends with this. */
+  static final String GUEST = "guest";
+
+  static final String SECRET = "-secret";
+
+  private SimGroups() {}
+
+  public static Groups on(SimNode node, HeapAccount heap) {
+    return on(node, node.loop(), heap, 64 << 20);
+  }
+
+  static Groups on(SimNode node, Loop loop, HeapAccount heap, long stateBytes) {
+    var core = node.core();
+    return new Groups(
+        loop, core.peers(), core.partitions(), core.cluster(), heap, stateBytes, settings(loop));
+  }
+
+  /** An assignment takes up to 20 ms, so that members come and go while it is computed. */
+  public static ConsumerSettings settings(Loop loop) {
+    Executor background = task -> loop.schedule(loop.random().nextLong(Nanos.millis(20)), task);
+    var assignor =
+        new TargetAssignor(
+            background,
+            loop::atCycleEnd,
+            user -> topic -> !(user.equals(GUEST) && topic.endsWith(SECRET)));
+    return new ConsumerSettings(ConsumerSettings.DEFAULT_SESSION_MILLIS, assignor);
+  }
+}
