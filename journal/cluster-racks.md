@@ -61,6 +61,7 @@ a correction spreads through the sets to the whole cluster.
 
 - With five replicas or more a node is in only two sets, which leaves the weights little to work with. Racks of 5, 4, 3, 2 and 2
   gave the nodes of the first rack 140 to 298 replicas.
-- A design is drawn on the controller's loop. For 1,000 nodes and three replicas that took roughly 40 to 160 ms. With five replicas
-  and racks of 500, 499 and 1 it took 450 to 700 ms, which is long enough for the node to be taken for dead.
+- A design was drawn in one cycle of the controller's loop. For 1,000 nodes and three replicas that took roughly 40 to 160 ms. With five replicas
+  and racks of 500, 499 and 1 it took 450 to 700 ms, which is long enough for the node to be taken for dead. It is now
+  [drawn in slices](cluster-storms.md#drawing-copysets).
 - A repair whose new node has a slow disk waits for that node, though another in its rack might do. The alert covers this.

@@ -97,11 +97,14 @@ These seeds fail at d6bac0a. The first two causes are fixed, and the third is no
   A full leader now hands off to a slow follower whose disk is well at present (`FullDiskTest`).
 - **A leader's own clients starved** (68691). The leader was short of memory for seconds, and committed all the while. Whenever there was room
   it took forwarded publishes first, and there were always more. Now the queue with the older publish goes first (`OverloadedLeaderTest`).
-- **A new partition that waits for a node that is down** (97889, not fixed). Node 3 was remounted, and the controller then had no leader for
+- **A new partition that waits for a node that is down** (97889). Node 3 was remounted, and the controller then had no leader for
   12 s. Node 3 shared no partition with node 6, and had not heard it when it crashed. The new controller at once placed a partition on nodes
   6, 3 and 7. A replica skips the restart wait only if it is newer than the controller's first reply to its process, and this one was not
   known to be. So it waited for node 6, which is safe and lasts 30 s at most. The check expects a remounted node to have heard every node
-  that it could have reached for 3 s. Linking to every node during the wait should meet that, at the cost of those links; it has not been tried.
+  that it could have reached for 3 s. Now, until the controller answers it, a remounted node links to the nodes with which it may be given a
+  partition: all of them in a cluster of up to 12, and otherwise those of its copysets (`RestartWaitTest`). Linking to every node of a thousand would make
+  a million links after a power cut. The crashed node's refusal of a connection is [no evidence](peer-restart-rule.md) about this node's disk, so that could
+  not be used. A larger cluster can still meet the wait, if it has no copysets yet or revises them just then.
 
 ## Wrong guesses
 

@@ -416,6 +416,23 @@ class RestartWaitTest extends OnePartition {
     assertThat(cluster.node(4).core().isWaitingAfterRestart(cluster.partitionOf("new"))).isFalse();
   }
 
+  /** The controller's first reply comes too late to show that the new replica has no past. */
+  @Test
+  void newReplicaDoesNotWaitForACrashedNodeThatCouldHaveBeenHeard() {
+    form(Simulation.setup(12).restartWaitNanos(FOR_EVER_NANOS));
+    SimNode rebooted = cluster.node(12);
+    List<SimNode> controllers = cluster.nodes().subList(0, 3);
+    controllers.forEach(rebooted::cutFrom);
+    rebooted.cutPower();
+    rebooted.start();
+    cluster.runFor(seconds(3));
+
+    cluster.nodes().subList(3, 11).forEach(SimNode::crash);
+
+    assertThat(cluster.nodes().subList(3, 11))
+        .allMatch(node -> rebooted.core().peers().restartWait().isOverFor(node.id()));
+  }
+
   /** The node's log may not name the other voters, so it cannot know which nodes it has to hear. */
   @Test
   void replicaThatHasNoAssignmentWaits() {

@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.network.SimNetwork;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +12,13 @@ import org.jspecify.annotations.Nullable;
  * time. Once it does, a cycle's work delays the next cycle, so queues build under load.
  */
 public final class SimCpu {
-  /** With these two, a publish of 1 KB costs its three replicas about 100 µs in all. */
+  /** With these, a small publish costs its three replicas about 100 µs in all. */
   private static final long TASK_NANOS = Nanos.micros(3);
 
-  private static final long SENT_BYTE_NANOS = 10;
+  /** A byte from a peer is decoded and acted on. A byte for the disk is only copied. */
+  private static final long READ_BYTE_NANOS = 20;
+
+  private static final long STORED_BYTE_NANOS = 1;
 
   /** The running between two stalls lasts a random time, up to this many times the stall. */
   private static final int MAX_GAP_IN_STALLS = 8;
@@ -26,8 +30,8 @@ public final class SimCpu {
   private Loop.@Nullable Timer nextStall;
   private double slowness;
   private long stallNanos;
-  private long chargedTasks;
-  private long chargedBytes;
+  private long chargedNanos;
+  private long longestCycleNanos;
   private long lastCycleNanos;
 
   SimCpu(Scheduler scheduler, SimNetwork.Host host, double usualSlowness) {
@@ -64,18 +68,26 @@ public final class SimCpu {
     return stallNanos + lastCycleNanos;
   }
 
-  void run(SimLoop process) {
-    loop = process;
-    chargedTasks = 0;
-    process.setCycleCost(() -> charge(process));
+  /** The longest that one cycle's work has taken. */
+  public long longestCycleNanos() {
+    return longestCycleNanos;
   }
 
-  private long charge(SimLoop process) {
-    long tasks = process.tasksRun() - chargedTasks;
-    long bytes = host.sentBytes() - chargedBytes;
-    chargedTasks += tasks;
-    chargedBytes += bytes;
-    lastCycleNanos = (long) (slowness * (double) (tasks * TASK_NANOS + bytes * SENT_BYTE_NANOS));
+  void run(SimLoop process, LongSupplier storedBytes) {
+    loop = process;
+    LongSupplier workNanos =
+        () ->
+            process.tasksRun() * TASK_NANOS
+                + host.readBytes() * READ_BYTE_NANOS
+                + storedBytes.getAsLong() * STORED_BYTE_NANOS;
+    chargedNanos = workNanos.getAsLong();
+    process.setCycleCost(() -> charge(workNanos.getAsLong()));
+  }
+
+  private long charge(long workNanos) {
+    lastCycleNanos = (long) (slowness * (double) (workNanos - chargedNanos));
+    longestCycleNanos = Math.max(longestCycleNanos, lastCycleNanos);
+    chargedNanos = workNanos;
     return lastCycleNanos;
   }
 

@@ -288,7 +288,6 @@ public final class SimNode {
     var loop = new SimLoop(simulation.scheduler, toString());
     lastLoop = loop;
     loop.setMaxCycleNanos(setup.maxCycleNanos);
-    cpu.run(loop);
     simulation.scheduler.nowRunning(toString());
     exitReason = null;
     DiskStore opened;
@@ -309,6 +308,7 @@ public final class SimNode {
       return;
     }
 
+    cpu.run(loop, opened::appendedPosition);
     previousProcessId = processId;
     processId = simulation.nextProcessId();
     WatchedStore store = promises.passTo(opened);

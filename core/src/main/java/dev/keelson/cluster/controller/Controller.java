@@ -21,7 +21,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -52,6 +55,7 @@ public final class Controller {
   private final Placer placer;
   private final ReplicaMover mover;
   private final TrafficBalancer balancer;
+  private final CreationThrottle creations;
   private final CoalescedTask step;
   private final AuditArchiver archiver;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
@@ -65,6 +69,7 @@ public final class Controller {
       NodeHealth health,
       IdClaims idClaims,
       LoadSurvey survey,
+      LongPredicate hasLeader,
       long rebuildAfterNanos) {
     this.loop = loop;
     this.leadership = leadership;
@@ -76,6 +81,7 @@ public final class Controller {
     mover = new ReplicaMover(loop, health, placer, rebuildAfterNanos);
     balancer =
         new TrafficBalancer(loop, cache::metadata, survey::ask, health::canBePreferred, mover);
+    creations = new CreationThrottle(loop, hasLeader);
     step = new CoalescedTask(loop, DELTA_GAP_NANOS, this::step);
     archiver = new AuditArchiver(loop, partitions, step::ask);
     leadership.watch(step::ask);
@@ -116,10 +122,29 @@ public final class Controller {
         log.read(this::finished);
       } else if (log.wantsCompaction()) {
         log.compact(this::finished);
-      } else {
+      } else if (!placer.beginDrawing(
+          loop, cache.metadata(), replicaCountsToPlace(), this::resume)) {
         decide();
       }
     }
+  }
+
+  /** The numbers of replicas whose copysets the next delta may need. */
+  private Set<Integer> replicaCountsToPlace() {
+    var counts = new TreeSet<Integer>();
+    boolean placesExistingTopics = mover.isPlanDue();
+    for (Waiting next : waiting) {
+      if (next.request() instanceof ControllerRequest.Submit submit) {
+        placesExistingTopics |= submit.command() instanceof Command.AddPartitions;
+        if (submit.command() instanceof Command.CreateTopics create) {
+          create.topics().forEach(topic -> counts.add(ControllerLogic.likelyReplicas(topic)));
+        }
+      }
+    }
+    if (placesExistingTopics) {
+      cache.metadata().copysets().forEach(design -> counts.add(design.replicas()));
+    }
+    return counts;
   }
 
   private void decide() {
@@ -129,13 +154,15 @@ public final class Controller {
     logic.begin();
     archiver.contribute(delta, audit, topic -> logic.create(topic, false));
     var answers = new ArrayList<Answer>();
+    boolean throttled = creations.isClosed();
     while (!waiting.isEmpty() && !delta.isLarge()) {
       Waiting next = waiting.remove();
       if (!next.checked()
           && next.request() instanceof ControllerRequest.Register(var nodes)
           && nodes.stream().anyMatch(node -> IdClaims.isTakeover(node, delta))) {
         idClaims.check(nodes, delta, verdicts -> registerChecked(nodes, verdicts, next.reply()));
-      } else if (archiver.isBehind() && addsAuditRecords(next.request())) {
+      } else if ((archiver.isBehind() && addsAuditRecords(next.request()))
+          || (throttled && addsPartitions(next.request()))) {
         next.reply().accept(new ControllerReply.NotNow());
       } else {
         answers.add(new Answer(logic.decide(next.request()), next.reply()));
@@ -143,6 +170,7 @@ public final class Controller {
     }
     mover.contribute(delta);
     balancer.contribute(delta);
+    creations.creating(delta.committed().nextPartitionId(), delta.nextPartitionId());
     if (!delta.changes().isEmpty()) {
       log.append(delta.changes(), saved -> answer(answers, saved, delta));
     } else if (!answers.isEmpty()) {
@@ -152,6 +180,12 @@ public final class Controller {
     } else {
       busy = false;
     }
+  }
+
+  private static boolean addsPartitions(ControllerRequest request) {
+    return request instanceof ControllerRequest.Submit submit
+        && (submit.command() instanceof Command.CreateTopics
+            || submit.command() instanceof Command.AddPartitions);
   }
 
   private static boolean addsAuditRecords(ControllerRequest request) {

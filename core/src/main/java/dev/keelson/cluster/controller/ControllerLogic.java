@@ -208,6 +208,13 @@ final class ControllerLogic {
         topic.placedOn());
   }
 
+  /** How many replicas the topic gets, if it is valid and the cluster is not tiny. */
+  static int likelyReplicas(NewTopic topic) {
+    return topic.replicas() < 1 || topic.replicas() > MAX_REPLICAS
+        ? Placer.USUAL_REPLICAS
+        : topic.replicas();
+  }
+
   private Verdict addPartitions(Command.AddPartitions add) {
     Topic topic = delta.topic(add.topic());
     if (topic == null) {

@@ -63,6 +63,10 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     planAtNanos = loop.nanos() + QUIET_NANOS;
   }
 
+  boolean isPlanDue() {
+    return loop.nanos() >= planAtNanos && !isBetweenSteps();
+  }
+
   /** Makes a new plan within {@link #QUIET_NANOS}. */
   void replanSoon() {
     planAtNanos = Math.min(planAtNanos, loop.nanos() + QUIET_NANOS);
@@ -84,7 +88,7 @@ final class ReplicaMover implements TrafficBalancer.Mover {
     } else if (delta.deletesTopics() || delta.placesByHand()) {
       replanSoon();
     }
-    if (checkIsDue && loop.nanos() >= planAtNanos && !isBetweenSteps()) {
+    if (checkIsDue && isPlanDue()) {
       plan(delta);
     }
     if (placer.placedOffCopysetsIn(delta)) {

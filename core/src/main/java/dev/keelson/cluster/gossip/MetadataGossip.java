@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MetadataGossip {
   private static final int MAX_PUSHED_BYTES = 8 << 10;
+  private static final int MAX_FETCHED_BYTES = 32 << 10;
   private static final long FETCH_TIMEOUT_NANOS = Nanos.seconds(5);
   private static final long FETCH_RETRY_NANOS = Nanos.millis(100);
 
@@ -100,7 +101,24 @@ final class MetadataGossip {
 
   ByteBuffer answerFetch(long version) {
     var out = new Encoder();
-    return out.list(cache.updatesAfter(version), out::bytes).end().written();
+    return out.list(firstFew(cache.updatesAfter(version)), out::bytes).end().written();
+  }
+
+  /**
+   * The caller applies a whole answer in one cycle, and sends no heartbeat meanwhile. So it gets a
+   * little at a time, and asks for more at its own pace.
+   */
+  private static List<ByteBuffer> firstFew(List<ByteBuffer> updates) {
+    int count = 0;
+    long bytes = 0;
+    for (ByteBuffer update : updates) {
+      bytes += update.remaining();
+      if (count > 0 && bytes > MAX_FETCHED_BYTES) {
+        break;
+      }
+      count++;
+    }
+    return updates.subList(0, count);
   }
 
   private ByteBuffer announcement() {

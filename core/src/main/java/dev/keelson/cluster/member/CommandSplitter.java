@@ -3,14 +3,17 @@ package dev.keelson.cluster.member;
 import dev.keelson.cluster.Command;
 import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.metadata.Verdict;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
-/** Sends a long list of topics to create as several commands, so that none holds up a loop. */
+/**
+ * Sends a long list of topics to create as several commands, so that none holds up a loop. They go
+ * one after another, because the controller takes them only as fast as the cluster can follow.
+ */
 final class CommandSplitter {
   private static final int TOPICS_EACH = 500;
 
@@ -25,21 +28,26 @@ final class CommandSplitter {
       return;
     }
     var parts = create.topics().stream().gather(Gatherers.windowFixed(TOPICS_EACH)).toList();
-    var results =
-        new ArrayList<CommandResult>(
-            Collections.nCopies(parts.size(), new CommandResult.Unknown()));
-    int[] outstanding = {parts.size()};
-    for (int i = 0; i < parts.size(); i++) {
-      int part = i;
-      submitOne.accept(
-          new Command.CreateTopics(parts.get(part), create.validateOnly()),
-          result -> {
-            results.set(part, result);
-            if (--outstanding[0] == 0) {
-              done.accept(join(results));
-            }
-          });
-    }
+    var commands = new ArrayDeque<Command>();
+    parts.forEach(part -> commands.add(new Command.CreateTopics(part, create.validateOnly())));
+    submitRest(commands, new ArrayList<>(), submitOne, done);
+  }
+
+  private static void submitRest(
+      ArrayDeque<Command> rest,
+      List<CommandResult> results,
+      BiConsumer<Command, Consumer<CommandResult>> submitOne,
+      Consumer<CommandResult> done) {
+    submitOne.accept(
+        rest.remove(),
+        result -> {
+          results.add(result);
+          if (rest.isEmpty() || !(result instanceof CommandResult.Decided)) {
+            done.accept(join(results));
+          } else {
+            submitRest(rest, results, submitOne, done);
+          }
+        });
   }
 
   private static CommandResult join(List<CommandResult> results) {

@@ -70,22 +70,27 @@ final class MetadataCheckpoint {
       return;
     }
     savedVersion = cache.version();
+    Runnable onDurable = whenDurable.get();
     List<ByteBuffer> deltas = cache.deltasAfter(snapshotVersion);
     if (!deltas.isEmpty()
         && deltas.stream().mapToInt(ByteBuffer::remaining).sum() < snapshotBytes / 8) {
-      put(DELTAS, deltas);
+      put(DELTAS, deltas, onDurable);
     } else {
       snapshotVersion = savedVersion;
-      snapshotBytes = cache.snapshot().remaining();
-      put(SNAPSHOT, List.of(cache.snapshot()));
+      MetadataUpdate.Snapshot.of(cache.metadata())
+          .encodeInSlices(
+              loop,
+              snapshot -> {
+                snapshotBytes = snapshot.remaining();
+                put(SNAPSHOT, List.of(snapshot), onDurable);
+              });
     }
   }
 
-  private void put(String key, List<ByteBuffer> updates) {
+  private void put(String key, List<ByteBuffer> updates, Runnable onDurable) {
     var out = new Encoder();
     byte[] note = out.list(updates, out::bytes).end().toArray();
     long gapNanos = MIN_GAP_NANOS + Nanos.seconds(note.length) / BYTES_PER_SECOND;
-    Runnable onDurable = whenDurable.get();
     store.putNote(
         key,
         note,

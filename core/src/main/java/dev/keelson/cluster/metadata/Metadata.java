@@ -192,7 +192,12 @@ public final class Metadata {
     return removedNodes.get(id);
   }
 
-  @Nullable Copysets copysets(int replicas) {
+  /** The stored designs, one for each number of replicas that has been used. */
+  public List<Copysets> copysets() {
+    return List.copyOf(copysets.values());
+  }
+
+  public @Nullable Copysets copysets(int replicas) {
     return copysets.get(replicas);
   }
 

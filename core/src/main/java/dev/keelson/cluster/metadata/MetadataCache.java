@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of the metadata. Only updates that the controller has committed reach it. */
 public final class MetadataCache {
-  private static final int MAX_RECENT_BYTES = 1 << 20;
+  private static final int MIN_RECENT_BYTES = 1 << 20;
 
   /**
    * What an update may have changed.
@@ -116,7 +116,10 @@ public final class MetadataCache {
     metadata.apply(delta.version(), delta.changes());
     recent.add(new Recent(delta.previous(), bytes));
     recentBytes += bytes.remaining();
-    while (recentBytes > MAX_RECENT_BYTES) {
+    // A node that is further behind gets a snapshot, which it must apply in one cycle. That is
+    // worth
+    // avoiding for as long as the deltas are no more to send.
+    while (recentBytes > Math.max(MIN_RECENT_BYTES, metadata.sizeBytes())) {
       recentBytes -= recent.remove().bytes().remaining();
     }
     notifyListeners(new Changed(nodes, partitionIds, bytes));

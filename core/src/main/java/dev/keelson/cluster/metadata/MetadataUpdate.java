@@ -1,9 +1,12 @@
 package dev.keelson.cluster.metadata;
 
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Slices;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -53,6 +56,20 @@ public sealed interface MetadataUpdate {
   }
 
   default ByteBuffer encode() {
+    Encoder out = encodeHead();
+    changes().forEach(change -> ChangeFormat.write(out, change));
+    return seal(out);
+  }
+
+  /** As {@link #encode}, but a large update takes several cycles. */
+  default void encodeInSlices(Loop loop, Consumer<ByteBuffer> done) {
+    Encoder out = encodeHead();
+    Slices.forEach(
+        loop, changes(), change -> ChangeFormat.write(out, change), () -> done.accept(seal(out)));
+  }
+
+  /** All that comes before the first change. */
+  private Encoder encodeHead() {
     var out = new Encoder().number(FORMAT).number(version());
     switch (this) {
       case Delta delta -> out.flag(false).number(delta.previous());
@@ -61,7 +78,11 @@ public sealed interface MetadataUpdate {
         out.number(snapshot.nextPartitionId()).number(snapshot.receiptsForgottenUpTo());
       }
     }
-    out.list(changes(), change -> ChangeFormat.write(out, change)).end();
+    return out.number(changes().size());
+  }
+
+  private static ByteBuffer seal(Encoder out) {
+    out.end();
     return out.bits(checksum(out.written())).written();
   }
 

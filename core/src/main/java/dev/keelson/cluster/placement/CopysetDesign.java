@@ -2,6 +2,7 @@ package dev.keelson.cluster.placement;
 
 import dev.keelson.cluster.metadata.Hash;
 import dev.keelson.cluster.metadata.Node;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -9,6 +10,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
@@ -30,6 +33,9 @@ final class CopysetDesign {
   private static final long COST_OF_REPEATED_PAIR = 1;
 
   private static final int SWAPS_TRIED = 32;
+
+  /** A step compares a set with every node. This many comparisons take a few milliseconds. */
+  private static final int STEPS_TIMES_NODES_PER_SLICE = 10_000;
 
   private static final class Member {
     final int id;
@@ -76,6 +82,11 @@ final class CopysetDesign {
   private final List<Copyset> sets = new ArrayList<>();
   private long draws;
 
+  /** The work that is left, in order. Each step is about one set, and may add further steps. */
+  private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
+
+  private boolean improved;
+
   private CopysetDesign(List<Node> nodes, int replicas) {
     this.replicas = replicas;
     racks = new Racks(nodes);
@@ -92,15 +103,40 @@ final class CopysetDesign {
    * nodes than replicas.
    */
   static List<List<Integer>> revise(List<List<Integer>> previous, List<Node> nodes, int replicas) {
-    if (nodes.size() <= replicas) {
-      return nodes.size() < replicas ? List.of() : List.of(nodes.stream().map(Node::id).toList());
+    CopysetDesign design = begin(previous, nodes, replicas);
+    while (!design.isFinished()) {
+      design.advance();
     }
+    return design.result();
+  }
+
+  /** As {@link #revise}, but the work is done a slice at a time, by {@link #advance}. */
+  static CopysetDesign begin(List<List<Integer>> previous, List<Node> nodes, int replicas) {
     var design = new CopysetDesign(nodes, replicas);
-    design.inherit(previous);
-    design.fill();
-    design.improve();
-    design.arrangeInColumns();
-    return design.sets.stream().map(set -> set.members.stream().map(m -> m.id).toList()).toList();
+    if (nodes.size() == replicas) {
+      design.members.forEach(design.newSet()::add);
+    } else if (nodes.size() > replicas) {
+      design.inherit(previous);
+      design.sets.forEach(set -> design.steps.add(() -> design.fill(set)));
+      design.improve();
+    }
+    return design;
+  }
+
+  void advance() {
+    for (int work = 0;
+        work < STEPS_TIMES_NODES_PER_SLICE && !isFinished();
+        work += members.size()) {
+      steps.remove().run();
+    }
+  }
+
+  boolean isFinished() {
+    return steps.isEmpty();
+  }
+
+  List<List<Integer>> result() {
+    return sets.stream().map(set -> set.members.stream().map(m -> m.id).toList()).toList();
   }
 
   private void inherit(List<List<Integer>> previous) {
@@ -137,29 +173,35 @@ final class CopysetDesign {
     return sets.getLast();
   }
 
-  private void fill() {
-    for (Copyset set : sets) {
-      while (set.members.size() < replicas) {
-        set.add(cheapestFor(set, firstOutside(set)));
-      }
+  private void fill(Copyset set) {
+    while (set.members.size() < replicas) {
+      set.add(cheapestFor(set, firstOutside(set)));
     }
   }
 
   /**
-   * Each step lowers the total cost, so this ends. A set that could be spread better has a member
+   * Each change lowers the total cost, so this ends. A set that could be spread better has a member
    * whose rack holds at least two more than some rack with a node to spare, and {@link #replace}
    * finds that node. So no such set is left.
    */
   private void improve() {
-    boolean improved = true;
-    while (improved) {
-      improved = false;
-      for (Copyset set : sets) {
-        for (Member member : List.copyOf(set.members)) {
-          improved |= replace(set, member) || swap(set, member);
-        }
-      }
+    improved = false;
+    for (Copyset set : sets) {
+      steps.add(
+          () -> {
+            for (Member member : List.copyOf(set.members)) {
+              improved |= replace(set, member) || swap(set, member);
+            }
+          });
     }
+    steps.add(
+        () -> {
+          if (improved) {
+            improve();
+          } else {
+            arrangeInColumns();
+          }
+        });
   }
 
   private boolean replace(Copyset set, Member member) {
@@ -277,16 +319,20 @@ final class CopysetDesign {
    * (König).
    */
   private void arrangeInColumns() {
-    for (int column = 0; column < replicas - 1; column++) {
-      Map<Integer, Integer> setByNode = new HashMap<>();
-      boolean[] visited = new boolean[sets.size()];
-      for (int set = 0; set < sets.size(); set++) {
-        // Sets from which no path led stay visited, until a new match may have opened one.
-        if (match(set, column, setByNode, visited)) {
-          Arrays.fill(visited, false);
-        }
-      }
-    }
+    IntStream.range(0, replicas - 1).forEach(this::arrange);
+  }
+
+  private void arrange(int column) {
+    Map<Integer, Integer> setByNode = new HashMap<>();
+    boolean[] visited = new boolean[sets.size()];
+    IntConsumer matchOne =
+        set -> {
+          // Sets from which no path led stay visited, until a new match may have opened one.
+          if (match(set, column, setByNode, visited)) {
+            Arrays.fill(visited, false);
+          }
+        };
+    IntStream.range(0, sets.size()).forEach(set -> steps.add(() -> matchOne.accept(set)));
   }
 
   private boolean match(int set, int column, Map<Integer, Integer> setByNode, boolean[] visited) {

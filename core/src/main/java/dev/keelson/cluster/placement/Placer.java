@@ -7,11 +7,15 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.MetadataDelta;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The controller's entry point to placement. It builds a {@link Layout} for each replication factor
@@ -20,6 +24,9 @@ import java.util.function.IntPredicate;
 public final class Placer {
   public static final int USUAL_REPLICAS = 3;
 
+  /** Leaves the loop to other work for a good part of the time. */
+  private static final long BETWEEN_SLICES_NANOS = Nanos.millis(1);
+
   private final IntPredicate canTakeReplicas;
 
   /**
@@ -27,6 +34,9 @@ public final class Placer {
    * partition.
    */
   private final Map<Integer, Layout> layouts = new HashMap<>();
+
+  /** By number of replicas, designs that were drawn ahead of the delta that will store them. */
+  private final Map<Integer, Copysets> drawn = new HashMap<>();
 
   private long availabilityVersion = -1;
   private long offCopysetsVersion = -1;
@@ -90,17 +100,72 @@ public final class Placer {
     return layout;
   }
 
-  private static List<List<Integer>> copysets(int replicas, MetadataDelta delta) {
-    List<Node> nodes = active(delta.committed());
+  /**
+   * Revises the copysets for these numbers of replicas, if the nodes have changed, so that the next
+   * delta need not. For a thousand nodes that takes up to 700 ms, so it is spread over many cycles.
+   *
+   * @return false if all is ready now. Otherwise {@code done} runs later, and the caller asks
+   *     again.
+   */
+  public boolean beginDrawing(
+      Loop loop, Metadata metadata, Set<Integer> replicaCounts, Runnable done) {
+    for (int replicas : replicaCounts) {
+      List<Node> nodes = active(metadata);
+      long fingerprint = fingerprintOf(nodes);
+      Copysets known = metadata.copysets(replicas);
+      if (!isFor(fingerprint, known) && !isFor(fingerprint, drawn.get(replicas))) {
+        var design = CopysetDesign.begin(known == null ? List.of() : known.sets(), nodes, replicas);
+        Runnable keep =
+            () -> drawn.put(replicas, new Copysets(replicas, fingerprint, design.result()));
+        design.advance();
+        if (!design.isFinished()) {
+          drawLater(loop, design, keep, done);
+          return true;
+        }
+        keep.run();
+      }
+    }
+    return false;
+  }
+
+  private static void drawLater(Loop loop, CopysetDesign design, Runnable keep, Runnable done) {
+    loop.schedule(
+        BETWEEN_SLICES_NANOS,
+        () -> {
+          design.advance();
+          if (design.isFinished()) {
+            keep.run();
+            done.run();
+          } else {
+            drawLater(loop, design, keep, done);
+          }
+        });
+  }
+
+  private static boolean isFor(long fingerprint, @Nullable Copysets design) {
+    return design != null && design.fingerprint() == fingerprint;
+  }
+
+  private static long fingerprintOf(List<Node> nodes) {
     long fingerprint = 0;
     for (Node node : nodes) {
       fingerprint ^= Hash.of(node.id(), Hash.of(node.rack()));
     }
+    return fingerprint;
+  }
+
+  private List<List<Integer>> copysets(int replicas, MetadataDelta delta) {
+    List<Node> nodes = active(delta.committed());
+    long fingerprint = fingerprintOf(nodes);
     Copysets known = delta.copysets(replicas);
-    if (known != null && known.fingerprint() == fingerprint) {
+    if (known != null && isFor(fingerprint, known)) {
       return known.sets();
     }
-    var sets = CopysetDesign.revise(known == null ? List.of() : known.sets(), nodes, replicas);
+    Copysets ready = drawn.remove(replicas);
+    var sets =
+        ready != null && isFor(fingerprint, ready)
+            ? ready.sets()
+            : CopysetDesign.revise(known == null ? List.of() : known.sets(), nodes, replicas);
     delta.add(new Copysets(replicas, fingerprint, sets));
     return sets;
   }

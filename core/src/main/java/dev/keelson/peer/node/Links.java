@@ -108,6 +108,7 @@ public final class Links implements Peers {
     return identity.ceiling();
   }
 
+  @Override
   public RestartWait restartWait() {
     return identity.restartWait();
   }

@@ -7,6 +7,7 @@ import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.RecoveryFence;
+import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.transport.BootstrapRpc;
 import dev.keelson.peer.transport.LinkManager;
 import dev.keelson.peer.transport.PeerRpc;
@@ -67,6 +68,8 @@ public interface Peers {
   void addListener(Listener listener);
 
   RecoveryFence recoveryFence();
+
+  RestartWait restartWait();
 
   Compatibility compatibility();
 

@@ -2,10 +2,29 @@ package dev.keelson.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
+  @Test
+  void aLargeDesignIsDrawnInManySlices() {
+    var nodes =
+        IntStream.rangeClosed(1, 1_000)
+            .mapToObj(id -> PlacementModel.node(id, id == 1 ? "c" : "rack" + id % 2))
+            .toList();
+    var design = CopysetDesign.begin(List.of(), nodes, 5);
+
+    int slices = 0;
+    for (; !design.isFinished(); slices++) {
+      design.advance();
+    }
+
+    assertThat(slices).isGreaterThan(200);
+    assertThat(design.result()).isNotEmpty().allMatch(set -> set.size() == 5);
+  }
+
   @Test
   void sixNodesEachLeadFiftyOfThreeHundredAndFollowAHundred() {
     var model = PlacementModel.of(6).create(300);

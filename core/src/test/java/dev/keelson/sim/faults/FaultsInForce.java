@@ -55,12 +55,6 @@ public final class FaultsInForce {
      */
     final BitSet heard = new BitSet();
 
-    /**
-     * The nodes in {@link #heard} with which the process then shared a partition. It has no link to
-     * most others.
-     */
-    final BitSet heardAsCoReplica = new BitSet();
-
     boolean healthy;
     boolean remounted;
     long process;
@@ -167,7 +161,7 @@ public final class FaultsInForce {
 
   /** Whether the node's present process has heard the other node, or can do so now. */
   public boolean canHaveHeard(SimNode node, SimNode other) {
-    return of(node).heardAsCoReplica.get(other.id()) || steadyForNanos(node, other) >= 0;
+    return of(node).heard.get(other.id()) || steadyForNanos(node, other) >= 0;
   }
 
   /** Brings all up to date. Called at each fault, and often enough to see processes come and go. */
@@ -183,22 +177,12 @@ public final class FaultsInForce {
             steady ? Math.min(sinceNanos[other.id()], simulation.nanos()) : NEVER;
         if (steadyForNanos(node, other) >= ACQUAINTED_AFTER_NANOS) {
           machine.heard.set(other.id());
-          if (machine.remounted
-              && !machine.heardAsCoReplica.get(other.id())
-              && shareAPartition(node, other)) {
-            machine.heardAsCoReplica.set(other.id());
-          }
         }
       }
       if (machine.remounted) {
         endRestartWait(node, machine);
       }
     }
-  }
-
-  private boolean shareAPartition(SimNode one, SimNode other) {
-    return simulation.metadata().placements().stream()
-        .anyMatch(placement -> placement.replicas().containsAll(List.of(one.id(), other.id())));
   }
 
   private void observeNode(SimNode node) {
@@ -229,13 +213,11 @@ public final class FaultsInForce {
     }
     if (restarted) {
       machine.heard.clear();
-      machine.heardAsCoReplica.clear();
       interrupted(node);
     }
     if (machine.tamperings != node.tamperings()) {
       machine.suspect = machine.incarnation;
       machine.heard.clear();
-      machine.heardAsCoReplica.clear();
       interrupted(node);
     }
     machine.remounted |=

@@ -92,6 +92,7 @@ public final class SimNetwork {
   public final class Host {
     final Set<SimSocket> sockets = new LinkedHashSet<>();
     long nanosPerByte = 1;
+    long readBytes;
     final Set<Host> dataBlockedTo = new HashSet<>();
     final Set<Host> losesLargePacketsTo = new HashSet<>();
     private final Address address;
@@ -264,6 +265,11 @@ public final class SimNetwork {
 
     public long sentBytes() {
       return sentBytes;
+    }
+
+    /** The bytes that this machine's processes have taken from their sockets. */
+    public long readBytes() {
+      return readBytes;
     }
 
     /** True if a packet sent now would arrive. */

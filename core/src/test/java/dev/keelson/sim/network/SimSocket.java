@@ -283,6 +283,7 @@ final class SimSocket implements Network.Connection {
         () -> {
           sender.unreadBytes -= frame.length;
           readBytes += frame.length;
+          process.host.readBytes += frame.length;
           if (lane == null) {
             receive(frame);
           } else {
