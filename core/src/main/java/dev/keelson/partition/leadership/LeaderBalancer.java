@@ -297,6 +297,7 @@ public final class LeaderBalancer {
         .min(
             Comparator.comparingInt(Progress::failedTransfers)
                 .thenComparing(this::fitnessOf)
+                .thenComparing(this::isTurningSlow)
                 .thenComparing(f -> !assigned.contains(nodeOf(f.member())))
                 .thenComparing(f -> assigned.indexOf(nodeOf(f.member())) != 0)
                 .thenComparing(f -> handedTo.getOrDefault(nodeOf(f.member()), 0)))
@@ -317,6 +318,12 @@ public final class LeaderBalancer {
             && disk != null
             && links.health().isMemoryShort()
             && links.health().report().isFarBehind(disk.latencyNanos()));
+  }
+
+  /** Disks that turn slow together are not declared slow in the same instant. */
+  private boolean isTurningSlow(Progress follower) {
+    DiskReport disk = links.diskOf(nodeOf(follower.member()));
+    return disk != null && links.health().isFarBehindPeers(disk.latencyNanos());
   }
 
   private Fitness fitnessOf(Progress follower) {
