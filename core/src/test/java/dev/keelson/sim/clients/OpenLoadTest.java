@@ -71,10 +71,12 @@ class OpenLoadTest {
     SimNode slow = nodes.get(1);
     List<Long> led = load.partitionsLedBy(slow);
     load.redirectWhen(
-        (core, id) ->
-            core.partitions().leadership(id) == null
-                && core.cluster().leaderOf(id) instanceof LeaderAndEpoch known
-                && known.node() != core.cluster().self());
+        (core, id) -> {
+          LeaderAndEpoch known = core.cluster().leaderOf(id);
+          return core.partitions().leadership(id) == null
+              && known != null
+              && known.node() != core.cluster().self();
+        });
     slow.disk().freeze();
 
     OpenLoad.Span span = load.runFor(seconds(4));

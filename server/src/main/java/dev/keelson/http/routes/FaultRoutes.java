@@ -77,16 +77,12 @@ public final class FaultRoutes {
   /** The body of a PUT of a CPU fault. */
   record CpuRequest(@Nullable Long stutterMillis, @Nullable Integer starveFactor) {
     Consumer<FaultLayer> action() {
-      if (stutterMillis instanceof Long millis
-          && starveFactor == null
-          && millis >= 1
-          && millis <= MAX_PAUSE_MILLIS) {
+      long millis = Objects.requireNonNullElse(stutterMillis, 0L);
+      int factor = Objects.requireNonNullElse(starveFactor, 0);
+      if (starveFactor == null && millis >= 1 && millis <= MAX_PAUSE_MILLIS) {
         return layer -> layer.cpu().stutter(Nanos.millis(millis));
       }
-      if (starveFactor instanceof Integer factor
-          && stutterMillis == null
-          && factor >= 1
-          && factor <= MAX_STARVE_FACTOR) {
+      if (stutterMillis == null && factor >= 1 && factor <= MAX_STARVE_FACTOR) {
         return layer -> layer.cpu().starve(factor);
       }
       throw Problem.badRequest(
