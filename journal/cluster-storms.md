@@ -33,7 +33,9 @@ than the last, until one outlasted the 350 ms that a link may be silent. A lost 
 | **Take no more while over 25 new partitions lack a leader** | Chosen (`CreationThrottle`). The cluster sets its own pace. A partition that cannot elect counts for 2 s. |
 
 A node also encoded its whole checkpoint in one cycle, and now does that in slices. The simulator does not charge for encoding, so
-it cannot show that gain.
+it cannot show that gain. Nor did two runs of real processes settle it: a starved node that held no replica stood still for about
+220 ms twice before, and once after. Creating the 16,000 streams there took 5.1 s before and 12.8 s after, but the machine was
+far busier the second time. So what pacing costs on large machines is not known.
 
 **Limits.** One topic's partitions are still created in one step, however many they are. A node that is too far behind for deltas
 still applies a snapshot in one cycle.

@@ -26,7 +26,8 @@ The p99 of the partitions with a replica on the sick node, before any detector f
 | stands still for 80 ms at a time | 84 ms | 75 ms |
 | 15 ms further away | 37 ms, where it leads | 33 ms |
 
-The model of loss is the kinder one, probably because it leaves out the congestion window. Ten simulated minutes of 6 nodes at
+The simulated loss is the kinder one. The same model in three real processes, with 30 partitions and 2,000 messages a second, gave
+176 ms, and stuttering 84 ms: one run of 4 s each, on a busy machine. Ten simulated minutes of 6 nodes at
 100 messages a second take 2.5 s.
 
 ## The load generator was not quite a stock client
