@@ -46,6 +46,7 @@ class ArchitectureTest {
       fault
       metrics
       status
+      quota
       security
       socket
       boot

@@ -1,10 +1,12 @@
 package dev.keelson.cluster;
 
+import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.TopicSettings;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +126,10 @@ public sealed interface Command {
   record PutValue(String key, ByteBuffer value, boolean onlyIfAbsent) implements Command {}
 
   record DeleteValue(String key) implements Command {}
+
+  /** Sets some of a user's quotas and removes others. The user need not exist. */
+  record AlterQuotas(String user, Map<Quota, Double> limits, List<Quota> removed)
+      implements Command {}
 
   /** Adds to the audit log what a node has seen. Submitted only by {@link AuditLog}. */
   record Report(List<AuditRecord> records) implements Command {}

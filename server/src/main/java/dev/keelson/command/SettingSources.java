@@ -29,11 +29,12 @@ public final class SettingSources implements IDefaultValueProvider {
           """
           admin bootstrap brief burst by-rate ca confirm connections consumers create delay dir
           dry-run follow from fsync group json last local logs manage max-message-size monitor
-          new-password-file no-wait nodes out partition partitions password-file patience
-          percent plot prefix producer-id producers racks rate read replay-at replicas request-timeout
-          reread reset restored retention retention-size seconds seed serve server set sha-512
-          shard since size size-max size-sigma skew source stall-at start-at stream streams
-          threads title to topic-setting total under user version warmup watch window write yes
+          new-password-file no-wait nodes out partition partitions password-file patience percent
+          plot prefix producer-id producers publish-rate racks rate read read-rate replay-at
+          replicas request-percent request-timeout reread reset restored retention retention-size
+          seconds seed serve server set sha-512 shard since size size-max size-sigma skew source
+          stall-at start-at stream streams threads title to topic-setting total under user version
+          warmup watch window write yes
           """
               .strip()
               .split("\\s+"));

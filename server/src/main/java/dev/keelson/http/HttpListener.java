@@ -20,6 +20,7 @@ import dev.keelson.http.routes.FeatureRoutes;
 import dev.keelson.http.routes.FileRoutes;
 import dev.keelson.http.routes.NodeRoutes;
 import dev.keelson.http.routes.PublishRoutes;
+import dev.keelson.http.routes.QuotaRoutes;
 import dev.keelson.http.routes.ReadRoutes;
 import dev.keelson.http.routes.RecoveryRoutes;
 import dev.keelson.http.routes.StatusRoutes;
@@ -30,6 +31,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.status.NodeMonitor;
 import dev.keelson.status.StatusCollector;
@@ -56,6 +58,7 @@ public final class HttpListener {
       Partitions partitions,
       Cluster cluster,
       Groups groups,
+      Quotas quotas,
       NodeMonitor monitor,
       Metrics metrics) {}
 
@@ -118,6 +121,7 @@ public final class HttpListener {
     routes.addAll(new NodeRoutes(new CommandSubmitter(cluster), collector).routes());
     routes.addAll(new AuditRoutes(cluster.audit()).routes());
     routes.addAll(new FeatureRoutes(cluster).routes());
+    routes.addAll(new QuotaRoutes(cluster).routes());
     routes.addAll(new RecoveryRoutes(cluster).routes());
     routes.addAll(new StatusRoutes(monitor, metrics, collector).routes());
     routes.addAll(new FaultRoutes(node.peers(), cluster, faults).routes());
@@ -126,6 +130,7 @@ public final class HttpListener {
         new HttpConnection.Shared(
             loop,
             cluster,
+            node.quotas(),
             new Router(routes),
             new HttpWorkers(background, onLoop),
             new AdmissionQueue(loop, node.partitions()::isCongested),

@@ -43,10 +43,13 @@ import dev.keelson.kafka.replicas.ElectLeadersApi;
 import dev.keelson.kafka.replicas.ListReassignmentsApi;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
+import dev.keelson.kafka.security.AlterClientQuotasApi;
+import dev.keelson.kafka.security.DescribeClientQuotasApi;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Partitions;
+import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.DirectSocket;
 import io.netty.channel.Channel;
@@ -71,6 +74,7 @@ public final class KafkaListener implements ApiRegistry {
   private final ConnectionLanes lanes;
   private final RequestHeap heap;
   private final RequestThrottle throttle;
+  private final Quotas quotas;
   private final Set<KafkaConnection> connections = new LinkedHashSet<>();
   private final Consumer<KafkaConnection> onClosed = connections::remove;
   private final ProduceApi produce;
@@ -111,6 +115,7 @@ public final class KafkaListener implements ApiRegistry {
 
     this.heap = new RequestHeap(loop, account.share(limitBytes));
     this.throttle = new RequestThrottle(loop);
+    this.quotas = new Quotas(loop, cluster);
     var metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
     this.dispatcher = new Dispatcher(routing::isThisNode);
@@ -160,6 +165,8 @@ public final class KafkaListener implements ApiRegistry {
     var features = new UpdateFeaturesApi(loop, cluster);
     register(features);
     dispatcher.describeFeaturesWith(features::describe);
+    register(new DescribeClientQuotasApi(cluster));
+    register(new AlterClientQuotasApi(cluster));
     loop.every(EVICTION_INTERVAL_NANOS, this::evictConnections);
   }
 
@@ -195,6 +202,7 @@ public final class KafkaListener implements ApiRegistry {
             lanes,
             heap,
             throttle,
+            quotas,
             onClosed);
     connections.add(connection);
     channel.config().setRecvByteBufAllocator(new ReadSizes(connection, requestBudget));
@@ -217,6 +225,11 @@ public final class KafkaListener implements ApiRegistry {
   /** Answers what is pending and closes every connection, so that clients look elsewhere. */
   public void dismissClients() {
     List.copyOf(connections).forEach(KafkaConnection::dismiss);
+  }
+
+  /** For the HTTP listener to charge too. */
+  public Quotas quotas() {
+    return quotas;
   }
 
   public KafkaStats stats() {

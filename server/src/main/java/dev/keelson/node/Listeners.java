@@ -11,12 +11,14 @@ import dev.keelson.http.network.HttpAuthorizer;
 import dev.keelson.kafka.KafkaListener;
 import dev.keelson.kafka.groups.GroupApis;
 import dev.keelson.kafka.replicas.DataFolder;
+import dev.keelson.kafka.security.DescribeNoUsersApi;
 import dev.keelson.kafka.security.SaslAuthorizer;
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
 import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
+import dev.keelson.metrics.QuotaMetrics;
 import dev.keelson.node.memory.HeapDivision;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.node.net.ClientPorts;
@@ -100,6 +102,7 @@ final class Listeners {
     GroupApis.register(kafka, groups, core.cluster());
 
     if (accounts == null) {
+      kafka.register(new DescribeNoUsersApi());
       authorizer = HttpAuthorizer.OPEN;
     } else {
       SaslAuthorizer.install(kafka, core.cluster(), accounts);
@@ -111,7 +114,14 @@ final class Listeners {
         new NodeMonitor(loop, store, core.partitions(), core.replicaManager(), core.cluster());
     var parts =
         new HttpListener.Parts(
-            loop, core.peers(), core.partitions(), core.cluster(), groups, monitor, metrics);
+            loop,
+            core.peers(),
+            core.partitions(),
+            core.cluster(),
+            groups,
+            kafka.quotas(),
+            monitor,
+            metrics);
     http =
         new HttpListener(
             parts,
@@ -124,6 +134,7 @@ final class Listeners {
 
     NodeMetrics.register(metrics, monitor);
     NodeMetrics.registerRelease(metrics, Version.current(), core.cluster());
+    QuotaMetrics.register(metrics, kafka.quotas());
     GroupMetrics.register(metrics, monitor, core.cluster(), groups);
     measure(loop, store, core, memory, heap);
     http.warmUp();

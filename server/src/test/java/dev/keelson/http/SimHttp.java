@@ -8,6 +8,8 @@ import dev.keelson.loop.HeapAccount;
 import dev.keelson.metrics.GroupMetrics;
 import dev.keelson.metrics.Metrics;
 import dev.keelson.metrics.NodeMetrics;
+import dev.keelson.metrics.QuotaMetrics;
+import dev.keelson.quota.Quotas;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.status.NodeMonitor;
@@ -71,9 +73,18 @@ public final class SimHttp {
     var groups = SimGroups.on(node, heap);
     groupsByNode.put(node.id(), groups);
     GroupMetrics.register(metrics, monitor, core.cluster(), groups);
+    var quotas = new Quotas(node.loop(), core.cluster());
+    QuotaMetrics.register(metrics, quotas);
     var parts =
         new HttpListener.Parts(
-            node.loop(), core.peers(), core.partitions(), core.cluster(), groups, monitor, metrics);
+            node.loop(),
+            core.peers(),
+            core.partitions(),
+            core.cluster(),
+            groups,
+            quotas,
+            monitor,
+            metrics);
     listeners.put(
         node.id(), new HttpListener(parts, BUFFER_BYTES, heap, null, node.loop(), node.loop()));
   }

@@ -28,7 +28,9 @@ class EveryVersionTest {
 
   private static final Set<ApiKeys> ABOUT_THE_CLUSTER =
       Set.of(
+          ApiKeys.ALTER_CLIENT_QUOTAS,
           ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
+          ApiKeys.DESCRIBE_CLIENT_QUOTAS,
           ApiKeys.DESCRIBE_LOG_DIRS,
           ApiKeys.ELECT_LEADERS,
           ApiKeys.LIST_CONFIG_RESOURCES,

@@ -7,6 +7,7 @@ import dev.keelson.kafka.routing.Routing;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -18,6 +19,7 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPar
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -72,6 +74,8 @@ final class SampleRequests {
       case LIST_CONFIG_RESOURCES -> List.of(new ListConfigResourcesRequestData());
       case ALTER_PARTITION_REASSIGNMENTS -> List.of(KafkaRequests.reassign(name, List.of(3, 2, 1)));
       case LIST_PARTITION_REASSIGNMENTS -> List.of(new ListPartitionReassignmentsRequestData());
+      case DESCRIBE_CLIENT_QUOTAS -> List.of(new DescribeClientQuotasRequestData());
+      case ALTER_CLIENT_QUOTAS -> List.of(setQuota(name));
       case UPDATE_FEATURES -> List.of(keepFeatureLevel());
       default -> throw new IllegalArgumentException("write a sample of " + api);
     };
@@ -154,6 +158,20 @@ final class SampleRequests {
     var request = new AlterConfigsRequestData();
     request.resources().add(resource);
     return request;
+  }
+
+  private static ApiMessage setQuota(String user) {
+    var entry = new AlterClientQuotasRequestData.EntryData();
+    entry
+        .entity()
+        .add(
+            new AlterClientQuotasRequestData.EntityData()
+                .setEntityType("user")
+                .setEntityName(user));
+    entry
+        .ops()
+        .add(new AlterClientQuotasRequestData.OpData().setKey("producer_byte_rate").setValue(9));
+    return new AlterClientQuotasRequestData().setEntries(List.of(entry));
   }
 
   private static UpdateFeaturesRequestData keepFeatureLevel() {

@@ -33,6 +33,7 @@ import picocli.CommandLine.Command;
       FaultCommand.class,
       SecureCommand.class,
       UserCommand.class,
+      QuotaCommand.class,
       AuditCommand.class,
       VersionCommand.class,
       CommandLine.HelpCommand.class,

@@ -63,6 +63,20 @@ class KafkaToolsIT {
   }
 
   @Test
+  void theConfigToolManagesQuotas() throws Exception {
+    run(
+        "ConfigCommand",
+        "--alter --user ann --add-config producer_byte_rate=1024,request_percentage=5");
+    run("ConfigCommand", "--alter --user-defaults --add-config consumer_byte_rate=1000000000");
+    run("ConfigCommand", "--alter --user ann --delete-config request_percentage");
+
+    assertThat(run("ConfigCommand", "--describe --entity-type users"))
+        .contains(
+            "'ann' are producer_byte_rate=1024.0\n",
+            "default user-principal are consumer_byte_rate=1.0E9");
+  }
+
+  @Test
   void producerPerformanceTestRunsToItsEnd() throws Exception {
     topics("--create --topic perf --partitions 3");
 

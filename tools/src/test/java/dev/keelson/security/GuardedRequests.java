@@ -8,6 +8,7 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeAclsRequestData;
+import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
@@ -210,6 +212,10 @@ final class GuardedRequests {
   private static ApiMessage aboutAccess(String name, ApiKeys api) {
     return switch (api) {
       case UPDATE_FEATURES -> new UpdateFeaturesRequestData();
+      case DESCRIBE_CLIENT_QUOTAS -> new DescribeClientQuotasRequestData();
+      case ALTER_CLIENT_QUOTAS ->
+          new AlterClientQuotasRequestData()
+              .setEntries(List.of(new AlterClientQuotasRequestData.EntryData()));
       case CREATE_ACLS -> createAcls(name);
       case DESCRIBE_ACLS -> new DescribeAclsRequestData();
       case DELETE_ACLS -> {

@@ -171,6 +171,7 @@ final class ControllerLogic {
         records.forEach(audit::add);
         yield List.of(Verdict.DONE);
       }
+      case Command.AlterQuotas alter -> List.of(alterQuotas(alter));
       case Command.DeleteValue(String key) ->
           List.of(delta.hasValue(key) ? done(new Change.ValueDeleted(key)) : Verdict.NOT_FOUND);
     };
@@ -446,6 +447,20 @@ final class ControllerLogic {
     return old != null && isValid
         ? done(new Change.Placed(order.placementAt(delta.version(), old.recovery().version())))
         : Verdict.NOT_FOUND;
+  }
+
+  private Verdict alterQuotas(Command.AlterQuotas alter) {
+    if (!alter.limits().entrySet().stream().allMatch(l -> l.getKey().accepts(l.getValue()))) {
+      return Verdict.INVALID_SETTINGS;
+    } else if (!fits(alter.limits().size() * (32L + alter.user().length()))) {
+      return Verdict.TOO_LARGE;
+    }
+    alter.removed().stream()
+        .map(quota -> quota.key(alter.user()))
+        .filter(delta::hasValue)
+        .forEach(key -> delta.add(new Change.ValueDeleted(key)));
+    alter.limits().forEach((quota, limit) -> delta.add(quota.set(alter.user(), limit)));
+    return Verdict.DONE;
   }
 
   private Verdict putValue(String key, ByteBuffer value, boolean onlyIfAbsent) {

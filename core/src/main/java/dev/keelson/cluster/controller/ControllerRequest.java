@@ -6,11 +6,14 @@ import dev.keelson.cluster.Command;
 import dev.keelson.cluster.Command.NewTopic;
 import dev.keelson.cluster.metadata.ChangeFormat;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
 /** What a node asks of the controller. */
 public sealed interface ControllerRequest {
@@ -64,7 +67,8 @@ public sealed interface ControllerRequest {
     SET_FEATURE_LEVEL,
     REPORT,
     REASSIGN,
-    UNPIN
+    UNPIN,
+    ALTER_QUOTAS
   }
 
   default ByteBuffer encode() {
@@ -135,6 +139,11 @@ public sealed interface ControllerRequest {
           out.constant(CommandKind.SET_FEATURE_LEVEL).number(level);
       case Command.Report(var records) ->
           out.constant(CommandKind.REPORT).list(records, record -> record.write(out));
+      case Command.AlterQuotas(var user, var limits, var removed) ->
+          out.constant(CommandKind.ALTER_QUOTAS)
+              .text(user)
+              .list(limits.entrySet(), limit -> out.constant(limit.getKey()).real(limit.getValue()))
+              .list(removed, out::constant);
       case Command.DeleteValue(var key) -> out.constant(CommandKind.DELETE_VALUE).text(key);
     }
     out.end();
@@ -176,9 +185,19 @@ public sealed interface ControllerRequest {
           case RECOVER -> new Command.Recover(in.list(() -> RecoveryOrder.read(in)));
           case SET_FEATURE_LEVEL -> new Command.SetFeatureLevel(in.integer());
           case REPORT -> new Command.Report(in.list(() -> AuditRecord.read(in)));
+          case ALTER_QUOTAS ->
+              new Command.AlterQuotas(
+                  in.text(), readLimits(in), in.list(() -> in.constant(Quota.values())));
           case DELETE_VALUE -> new Command.DeleteValue(in.text());
         };
     return in.end(command);
+  }
+
+  private static Map<Quota, Double> readLimits(Decoder in) {
+    var limits = new EnumMap<Quota, Double>(Quota.class);
+    in.list(() -> Map.entry(in.constant(Quota.values()), in.real()))
+        .forEach(limit -> limits.put(limit.getKey(), limit.getValue()));
+    return limits;
   }
 
   private static NewTopic readNewTopic(Decoder in) {

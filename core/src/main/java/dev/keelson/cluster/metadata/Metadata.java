@@ -188,6 +188,12 @@ public final class Metadata {
     return Collections.unmodifiableNavigableMap(values.subMap(low, false, high, false));
   }
 
+  /** Whether any key starts with {@code prefix}. */
+  public boolean hasValues(String prefix) {
+    String first = values.ceilingKey(prefix);
+    return first != null && first.startsWith(prefix);
+  }
+
   public @Nullable Node removedNode(int id) {
     return removedNodes.get(id);
   }

@@ -222,7 +222,7 @@ final class Peer {
     private final Runnable endRound = this::endRound;
     private FrameBuilder builder = new FrameBuilder();
     private int uncountedBytes;
- private int recentBytes;
+    private int recentBytes;
     private boolean addedInThisRound;
 
     LaneMessages(Lane from) {
@@ -252,7 +252,7 @@ final class Peer {
       addedInThisRound = false;
       count();
       recentBytes = Math.max(builder.sizeBytes(), recentBytes - recentBytes / 256);
- builder = takeFrom(builder);
+      builder = takeFrom(builder);
       // There is a builder for each lane and peer, so only a busy lane may keep a large one.
       builder.shrinkTo(Math.max(UNCOUNTED_BYTES, 8 * recentBytes));
       flushSoon();

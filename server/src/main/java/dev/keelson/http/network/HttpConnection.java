@@ -3,6 +3,7 @@ package dev.keelson.http.network;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.quota.Quotas;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -44,6 +45,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   public record Shared(
       Loop loop,
       Cluster cluster,
+      Quotas quotas,
       Router router,
       HttpWorkers workers,
       AdmissionQueue congestion,
@@ -58,7 +60,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private record AwaitingAuthorization(Request request) implements State {}
 
-  /** Waiting for the node's congestion to end, and then for memory for the body. */
+  /**
+   * Waiting for the user's quota, for the node's congestion to end, and then for memory for the
+   * body.
+   */
   private record AwaitingRoom(Loop.Timer queuedWait) implements State {}
 
   private record AwaitingBody(Request request, HttpAuthorizer.Admitted user, Body body)
@@ -87,6 +92,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final HttpAuthorizer authorizer;
   private final LongConsumer onHeldBytes;
+  private final HttpQuota quota;
   private final RequestParser parser = new RequestParser();
   private final Runnable evict = this::abort;
   private State state = new AwaitingHead();
@@ -111,6 +117,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.shared = shared;
     this.channel = channel;
     this.onHeldBytes = onHeldBytes;
+    quota = new HttpQuota(shared.loop(), shared.quotas().newMeter());
     deadlineNanos = shared.loop().nanos() + FIRST_REQUEST_NANOS;
     deadlineCheck = shared.loop().schedule(DEADLINE_CHECK_NANOS, this::checkDeadline);
   }
@@ -124,6 +131,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     deadlineCheck.cancel();
+    quota.stopCharging();
     releaseUnstarted();
     enter(new Closing(), NO_DEADLINE);
     advance();
@@ -193,6 +201,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest head) {
+    quota.stopCharging();
     declaredBytes = HttpUtil.getContentLength(head, 0L);
     keepAlive = HttpUtil.isKeepAlive(head) && head.protocolVersion().equals(HttpVersion.HTTP_1_1);
     headOnly = head.method().equals(HttpMethod.HEAD);
@@ -211,6 +220,16 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!(state instanceof AwaitingAuthorization(Request request))) {
       return;
     }
+    Runnable start = () -> start(request, user);
+    Loop.Timer throttled = quota.admit(request, user.user(), declaredBytes, start, this::refuse);
+    if (throttled == null) {
+      start.run();
+    } else {
+      awaitRoom(throttled);
+    }
+  }
+
+  private void start(Request request, HttpAuthorizer.Admitted user) {
     if (!request.route().carriesMessages()) {
       awaitBody(request, user, null);
     } else if (shared.congestion().isOpen()) {
@@ -281,6 +300,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     body.append(content.content());
     if (content instanceof LastHttpContent) {
       bodyUnread = false;
+      quota.received(body.length() - declaredBytes);
       body.end();
       enter(new Busy(), NO_DEADLINE);
       var audit = RequestAudit.of(shared.cluster(), awaited.request(), channel);
@@ -367,7 +387,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   void sendEvents(ByteBuf events, HttpBudget.Reservation room, Runnable whenSent) {
-    send(new DefaultHttpContent(events), room, whenSent);
+    send(new DefaultHttpContent(events), room, () -> quota.whenPaid(whenSent));
   }
 
   void endEvents(byte[] events) {
@@ -381,6 +401,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** {@code next} runs when the message has been written, or the write has failed. */
   private void send(HttpContent message, HttpBudget.@Nullable Reservation room, Runnable next) {
     int bytes = message.content().readableBytes();
+    quota.sent(bytes);
     enter(new Busy(), TRANSFER_NANOS);
     ChannelFuture written = isClosing() ? null : channel.writeAndFlush(message);
     if (written == null || written.isDone()) {

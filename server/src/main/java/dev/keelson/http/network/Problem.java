@@ -23,6 +23,7 @@ public final class Problem extends RuntimeException {
     TOO_LARGE(413, "The body is too large"),
     OUT_OF_RANGE(416, "The offset is not in the partition"),
     UNREADABLE_BATCH(422, "A stored batch cannot be unpacked"),
+    OVER_QUOTA(429, "Not done: the user is over a quota"),
     INTERNAL(500, "The node failed to answer"),
     UNAVAILABLE(503, "Not done: try again"),
     OUTCOME_UNKNOWN(504, "It may or may not have been done"),

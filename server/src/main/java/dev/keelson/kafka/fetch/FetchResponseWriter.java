@@ -74,7 +74,7 @@ final class FetchResponseWriter {
       ByteBuffer out = written.nioBuffer(0, writtenBytes).slice();
       out.putInt(frameBytes - Integer.BYTES).putInt(call.correlationId());
       putNoTags(out);
-      out.putInt(0); // The time for which the client was throttled.
+      out.putInt(call.chargeFetched(frameBytes));
       if (version >= FetchVersions.SESSIONS) {
         out.putShort(Errors.NONE.code()).putInt(sessionId);
       }

@@ -263,6 +263,11 @@ public final class Call {
     connection.publishedTo(partitionId);
   }
 
+  /** Charges a fetch's response to the user's quota, and returns its throttle time in ms. */
+  public int chargeFetched(int frameBytes) {
+    return connection.quota().fetched(frameBytes);
+  }
+
   public boolean isAnswered() {
     return answered;
   }

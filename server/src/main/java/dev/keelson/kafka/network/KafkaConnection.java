@@ -8,6 +8,7 @@ import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.network.Dispatcher.BadRequestException;
 import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
+import dev.keelson.quota.Quotas;
 import dev.keelson.socket.DirectSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -84,6 +85,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   private final IntFunction<ByteBuf> answerAllocator = this::allocateAnswer;
   private final Consumer<KafkaConnection> onClosed;
   private final ClientContext client;
+  private final ConnectionQuota quota;
   private final RequestBuffer requestBuffer;
 
   private final Call.Pipeline calls = new Call.Pipeline();
@@ -129,6 +131,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
       ConnectionLanes lanes,
       RequestHeap heap,
       RequestThrottle throttle,
+      Quotas quotas,
       Consumer<KafkaConnection> onClosed) {
     this.loop = loop;
     this.channel = channel;
@@ -140,6 +143,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     this.throttle = throttle;
     this.onClosed = onClosed;
     this.client = new ClientContext(channel);
+    this.quota = new ConnectionQuota(quotas.newMeter(), client);
     this.requestBuffer = new RequestBuffer(requestBudget);
     Lane first = lanes.forNewConnection();
     this.socket = lanes.open(channel, first, this::read);
@@ -249,6 +253,10 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
 
   long maxRequestWeightBytes() {
     return heap.maxRequestBytes();
+  }
+
+  ConnectionQuota quota() {
+    return quota;
   }
 
   ClientContext client() {
@@ -370,6 +378,11 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
       }
       int length = requestBuffer.length();
       ApiKeys api = dispatcher.admit(client, length, requestBuffer.apiKey());
+      if (quota.isMuted(api)) {
+        quota.wakeLater(this::schedule, this::resume);
+        endLargeRequest();
+        return false;
+      }
       if (!requestBuffer.hasWholeRequest()) {
         readingLargeRequest = length > RequestBudget.SMALL_REQUEST_BYTES;
         return !readingLargeRequest || requestBudget.mayKeepReading(this, length);
@@ -445,6 +458,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     var call = new Call(this, header, frameBytes, weightBytes);
     chargeDecoded(weightBytes);
     calls.add(call);
+    quota.started(api, frameBytes, weightBytes);
     return call;
   }
 
@@ -502,6 +516,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   void answer(Call call, ApiMessage response, short version) {
     if (canRespond()) {
       try {
+        quota.tell(response, version);
         answer(call, Frames.encode(answerAllocator, call.correlationId(), response, version));
         return;
       } catch (NoRoomException _) {
@@ -523,6 +538,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   void answer(Call call, ByteBuf frame) {
     if (canRespond()) {
       call.keepAnswer(frame);
+      quota.answered(frame.readableBytes());
       chargeUnsent(frame.readableBytes() + ANSWER_OVERHEAD_BYTES);
       if (unsentBytes > MAX_PARKED_BYTES) {
         flushAtCycleEnd();

@@ -506,6 +506,45 @@ paths:
       x-needs: ALTER on the cluster
       responses: *done
 
+  /v1/quotas:
+    get:
+      operationId: listQuotas
+      summary: The users who have quotas
+      x-needs: DESCRIBE_CONFIGS on the cluster
+      responses:
+        "200":
+          description: In order of name. The user `*` has the defaults.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  quotas:
+                    type: array
+                    items:
+                      allOf:
+                        - {type: object, properties: {user: {type: string}}}
+                        - $ref: "#/components/schemas/Quotas"
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/quotas/{name}:
+    parameters:
+      - {name: name, in: path, required: true, description: "The user, or `*` for the defaults.", schema: {type: string}}
+    patch:
+      operationId: setQuotas
+      summary: Set some of a user's quotas; null removes one
+      x-needs: ALTER_CONFIGS on the cluster
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Quotas"}
+      responses: *done
+    delete:
+      operationId: removeQuotas
+      summary: Remove all of a user's quotas
+      x-needs: ALTER_CONFIGS on the cluster
+      responses: *done
+
   /v1/audit:
     get:
       operationId: readAuditLog
@@ -775,6 +814,7 @@ components:
             - urn:keelson:too-large
             - urn:keelson:out-of-range
             - urn:keelson:unreadable-batch
+            - urn:keelson:over-quota
             - urn:keelson:internal
             - urn:keelson:unavailable
             - urn:keelson:outcome-unknown
@@ -906,6 +946,13 @@ components:
             version: {type: string}
             wireVersions: &range {type: object, properties: {min: {type: integer}, max: {type: integer}}}
             featureLevels: *range
+    Quotas:
+      type: object
+      description: Each limits one user on each node.
+      properties:
+        producer_byte_rate: {type: [integer, "null"], minimum: 1}
+        consumer_byte_rate: {type: [integer, "null"], minimum: 1}
+        request_percentage: {type: [number, "null"], exclusiveMinimum: 0}
     Features:
       type: object
       properties:

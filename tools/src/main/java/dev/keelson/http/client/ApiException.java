@@ -29,6 +29,6 @@ public final class ApiException extends IOException {
 
   /** Whether the same request may succeed later, or on another node. */
   boolean isTransient() {
-    return status == 503 || status == 504;
+    return status == 429 || status == 503 || status == 504;
   }
 }

@@ -1,0 +1,85 @@
+package dev.keelson.cluster.metadata;
+
+import dev.keelson.schema.Decoder;
+import dev.keelson.schema.Encoder;
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Kafka's quotas, which limit what one user may do on each node. A user's limit is kept among the
+ * cluster's values, as {@code q/USER/ORDINAL}. The ordinal is also sent.
+ */
+public enum Quota {
+  /** Bytes of publishes a second. */
+  PRODUCER_BYTE_RATE,
+  /** Bytes of fetches a second. */
+  CONSUMER_BYTE_RATE,
+  /** The share of one thread's time that the user's requests may take. */
+  REQUEST_PERCENTAGE;
+
+  /** This name's limits hold for each user who lacks that limit. */
+  public static final String DEFAULT_USER = "*";
+
+  private static final String PREFIX = "q/";
+
+  /** Kafka's name for it. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public static @Nullable Quota named(String name) {
+    for (Quota quota : values()) {
+      if (quota.toString().equals(name)) {
+        return quota;
+      }
+    }
+    return null;
+  }
+
+  /** As in Kafka, a rate of bytes is a whole number. */
+  public boolean accepts(double limit) {
+    return limit > 0 && limit <= Long.MAX_VALUE && (this == REQUEST_PERCENTAGE || limit % 1 == 0);
+  }
+
+  public Change set(String user, double limit) {
+    return new Change.ValuePut(key(user), new Encoder().real(limit).end().written());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The constants grow only at their end.
+  public String key(String user) {
+    return PREFIX + user + "/" + ordinal();
+  }
+
+  public static boolean areAnySet(Metadata metadata) {
+    return metadata.hasValues(PREFIX);
+  }
+
+  /** The limits that are set under this very name. */
+  public static Map<Quota, Double> limitsOf(Metadata metadata, String user) {
+    var limits = new EnumMap<Quota, Double>(Quota.class);
+    for (Quota quota : values()) {
+      ByteBuffer value = metadata.value(quota.key(user));
+      if (value != null) {
+        var in = new Decoder(value);
+        limits.put(quota, in.end(in.real()));
+      }
+    }
+    return limits;
+  }
+
+  /** By user. */
+  public static SortedMap<String, Map<Quota, Double>> allLimits(Metadata metadata) {
+    var all = new TreeMap<String, Map<Quota, Double>>();
+    for (String key : metadata.values(PREFIX).keySet()) {
+      all.computeIfAbsent(
+          key.substring(PREFIX.length(), key.lastIndexOf('/')), user -> limitsOf(metadata, user));
+    }
+    return all;
+  }
+}

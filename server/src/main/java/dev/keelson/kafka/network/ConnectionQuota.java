@@ -1,0 +1,127 @@
+package dev.keelson.kafka.network;
+
+import dev.keelson.cluster.metadata.Quota;
+import dev.keelson.loop.Nanos;
+import dev.keelson.quota.QuotaMeter;
+import dev.keelson.quota.Quotas;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/**
+ * Holds a connection to its user's quotas as Kafka does (KIP-219). A request that exceeds a quota
+ * is served, its response says how long to wait, and the connection is muted for that long.
+ */
+final class ConnectionQuota {
+  /**
+   * A client that is told to wait does so even if the quota is lifted meanwhile. Muting enforces
+   * the rest.
+   */
+  private static final long MAX_TOLD_NANOS = Nanos.seconds(30);
+
+  /** Runs a task after a delay, where it may touch the connection. */
+  interface Timers {
+    void schedule(long delayNanos, Runnable task);
+  }
+
+  private final QuotaMeter meter;
+  private final ClientContext client;
+  private boolean hasAsked;
+  private boolean hasPublished;
+  private boolean hasFetched;
+  private boolean willWake;
+
+  ConnectionQuota(QuotaMeter meter, ClientContext client) {
+    this.meter = meter;
+    this.client = client;
+  }
+
+  /**
+   * Whether the next request must wait. A connection's first request of a kind waits for its user's
+   * debt, so that a client gains nothing by connecting again.
+   */
+  boolean isMuted(ApiKeys api) {
+    if (!isLimited(api)) {
+      return false;
+    }
+    hasAsked = awaitDebtOnce(Quota.REQUEST_PERCENTAGE, hasAsked);
+    if (api == ApiKeys.PRODUCE) {
+      hasPublished = awaitDebtOnce(Quota.PRODUCER_BYTE_RATE, hasPublished);
+    } else if (api == ApiKeys.FETCH) {
+      hasFetched = awaitDebtOnce(Quota.CONSUMER_BYTE_RATE, hasFetched);
+    }
+    return meter.waitNanos() > 0;
+  }
+
+  /** Has {@code resume} run when it is time to ask {@link #isMuted} again. */
+  void wakeLater(Timers timers, Runnable resume) {
+    if (!willWake) {
+      willWake = true;
+      timers.schedule(
+          Math.min(meter.waitNanos(), QuotaMeter.RECHECK_NANOS),
+          () -> {
+            willWake = false;
+            resume.run();
+          });
+    }
+  }
+
+  /** {@code weightBytes} is the heap that the decoded request takes, without its batches. */
+  void started(short apiKey, int frameBytes, long weightBytes) {
+    if (isLimited(ApiKeys.forId(apiKey))) {
+      meter.chargeRequest(apiKey == ApiKeys.PRODUCE.id ? frameBytes : weightBytes);
+      if (apiKey == ApiKeys.PRODUCE.id) {
+        meter.chargePublished(frameBytes);
+      }
+    }
+  }
+
+  void answered(int frameBytes) {
+    meter.chargeWork(frameBytes);
+  }
+
+  /** Returns the throttle time for the fetch's response. */
+  int fetched(int frameBytes) {
+    meter.chargeFetched(frameBytes);
+    return throttleMillis();
+  }
+
+  /** Sets the response's throttle time, if there is one and its version has the field. */
+  void tell(ApiMessage response, short version) {
+    int millis = throttleMillis();
+    if (millis > 0 && hasThrottleTime(response, version)) {
+      try {
+        // The generated classes have no interface for this.
+        response.getClass().getMethod("setThrottleTimeMs", int.class).invoke(response, millis);
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException("a response lacks a field of its schema", e);
+      }
+    }
+  }
+
+  private static boolean hasThrottleTime(ApiMessage response, short version) {
+    var schema = ApiKeys.forId(response.apiKey()).messageType.responseSchemas()[version];
+    return schema.get("throttle_time_ms") != null;
+  }
+
+  private int throttleMillis() {
+    return (int) Math.ceilDiv(Math.min(meter.waitNanos(), MAX_TOLD_NANOS), Nanos.millis(1));
+  }
+
+  private boolean awaitDebtOnce(Quota quota, boolean done) {
+    if (!done) {
+      meter.awaitDebt(quota);
+    }
+    return true;
+  }
+
+  /** Those who are still signing in are nobody's to pay for. */
+  private boolean isLimited(ApiKeys api) {
+    boolean anonymous = client.user().equals(ClientContext.ANONYMOUS);
+    boolean exempt =
+        anonymous
+            && (api == ApiKeys.API_VERSIONS
+                || api == ApiKeys.SASL_HANDSHAKE
+                || api == ApiKeys.SASL_AUTHENTICATE);
+    return !exempt && meter.limits(anonymous ? Quotas.ANONYMOUS : client.user());
+  }
+}
