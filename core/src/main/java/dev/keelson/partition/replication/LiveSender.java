@@ -17,9 +17,10 @@ import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Sends the new entries of one lane's partitions to the followers that keep up. A follower that is
- * briefly out of credit waits here, so that a busy node does not fall back on serial code. One that
- * stays behind is passed to the node's {@link Replicator} for its peer, which paces its catch-up.
+ * Sends the new entries of one lane's partitions to the followers that keep up. A follower that is out of
+ * credit waits here while its disk is healthy and its entries are in memory, so that an overloaded
+ * node does not fall back on serial code. Any other is passed to the node's {@link Replicator} for its
+ * peer, which paces its catch-up.
  */
 public final class LiveSender {
   /** One replica's followers, while it leads. */
@@ -34,7 +35,7 @@ public final class LiveSender {
     /** The log has grown by {@code entryBytes}, or the follower has begun to take entries. */
     public void onEntriesFor(Progress follower, int entryBytes) {
       FollowerCursor cursor = cursorOf(follower);
-      if (cursor.onEntries(entryBytes, loop.nanos())) {
+      if (cursor.onEntries(entryBytes)) {
         queueOf(nodeOf(follower.member())).add(cursor);
       }
     }
@@ -57,8 +58,10 @@ public final class LiveSender {
 
   private static final long RETRY_NANOS = Nanos.millis(1);
 
-  /** How long a follower that commits do not wait for may lack credit, before it must catch up. */
-  private static final long PATIENCE_NANOS = Nanos.millis(100);
+  private static final long REVIEW_NANOS = Nanos.millis(50);
+
+/** The credit that is left to a catch-up for which a commit waits. */
+ private static final long RESERVE_BYTES = 4L * Replicator.CHUNK_BYTES;
 
   private final Lane lane;
   private final Links links;
@@ -92,6 +95,7 @@ public final class LiveSender {
     private final ArrayDeque<FollowerCursor> due = new ArrayDeque<>();
     private final Runnable sendAll = this::sendAll;
     private long reviewedAtNanos;
+ private long largestCreditBytes;
 
     PeerQueue(int peer) {
       this.peer = peer;
@@ -108,18 +112,17 @@ public final class LiveSender {
       DiskReport disk = links.diskOf(peer);
       if (disk == null
           || disk.fitness() == DiskReport.Fitness.FULL
-          || replication.hasUrgentCatchUp(peer)) {
+          ) {
         due.forEach(this::restOrPassOn);
-        due.clear();
-      }
-      for (long credit; !due.isEmpty() && (credit = links.rpc().creditBytes(peer)) > 0; ) {
+        due.clear(); return; }
+ boolean isFit = disk.fitness() == DiskReport.Fitness.FIT;
+      for (long credit; !due.isEmpty() && (credit = creditBytes()) > 0; ) {
         FollowerCursor cursor = due.removeFirst();
         List<Entry> entries =
-            cursor.hasEntriesToSend() && !isFarBehind(cursor)
-                ? cursor.cached((int) Math.min(credit, Replicator.CHUNK_BYTES))
+            mayStay(cursor, isFit) ? cursor.cached((int) Math.min(credit, Replicator.CHUNK_BYTES))
                 : List.of();
         // Fetching a large entry takes time, in which other lanes may have used up the credit.
-        if (!entries.isEmpty() && (entries.size() > 1 || links.rpc().creditBytes(peer) > 0)) {
+        if (!entries.isEmpty() && (entries.size() > 1 || creditBytes() > 0)) {
           cursor.send(entries);
         }
         if (!entries.isEmpty() && cursor.hasEntriesToSend()) {
@@ -129,16 +132,21 @@ public final class LiveSender {
         }
       }
       if (!due.isEmpty()) {
-        waitForCredit();
-      }
+        waitForCredit(isFit); }
     }
 
-    private void waitForCredit() {
-      if (loop.nanos() - reviewedAtNanos > PATIENCE_NANOS / 2) {
+    private long creditBytes() {
+      long bytes = links.rpc().creditBytes(peer);
+      largestCreditBytes = Math.max(largestCreditBytes, bytes);
+      return replication.hasUrgentCatchUp(peer) ? bytes - Math.min(RESERVE_BYTES, largestCreditBytes / 2) : bytes;
+    }
+
+    private void waitForCredit(boolean isFit) {
+      if (loop.nanos() - reviewedAtNanos > REVIEW_NANOS) {
         reviewedAtNanos = loop.nanos();
         for (int left = due.size(); left > 0; left--) {
           FollowerCursor cursor = due.removeFirst();
-          if (cursor.hasEntriesToSend() && !isFarBehind(cursor)) {
+          if (mayStay(cursor, isFit) && cursor.isNextInMemory()) {
             due.addLast(cursor);
           } else {
             restOrPassOn(cursor);
@@ -150,8 +158,8 @@ public final class LiveSender {
       }
     }
 
-    private boolean isFarBehind(FollowerCursor cursor) {
-      return cursor.isBehind() && loop.nanos() - cursor.keptUpAtNanos() > PATIENCE_NANOS;
+private boolean mayStay(FollowerCursor cursor, boolean isFit) {
+      return cursor.hasEntriesToSend() && (!cursor.isBehind() || (isFit && !cursor.cameBehind()));
     }
 
     private void restOrPassOn(FollowerCursor cursor) {

@@ -40,7 +40,7 @@ final class Replicator {
     private int grownBytes;
 
     private int lastEntryBytes;
-    private long keptUpAtNanos;
+    private boolean cameBehind;
 
     /** Set while a read is under way, and for a while after a read that found damage. */
     private long busyUntilNanos;
@@ -53,12 +53,11 @@ final class Replicator {
     /**
      * Returns true if the cursor was in no queue, and must now be given to its {@link LiveSender}.
      */
-    boolean onEntries(int bytes, long nowNanos) {
+    boolean onEntries(int bytes) {
       boolean wasResting = queue == Queue.NONE;
       if (wasResting) {
         queue = Queue.IN_LANE;
-        // One that is behind already, as after a restart, gets no patience.
-        keptUpAtNanos = isBehind() ? Long.MIN_VALUE / 2 : nowNanos;
+        cameBehind = isBehind();
       } else if (queue == Queue.CATCH_UP) {
         grownBytes += bytes;
         lastEntryBytes = bytes;
@@ -86,9 +85,13 @@ final class Replicator {
       replica.raft().send(follower, entries);
     }
 
-    /** When it last had all but the newest entry. */
-    long keptUpAtNanos() {
-      return keptUpAtNanos;
+/** Whether it was behind when it joined its lane's queue, as it is after a restart or a cut. */
+    boolean cameBehind() {
+      return cameBehind;
+    }
+
+    boolean isNextInMemory() {
+      return replica.log().cached(follower.nextIndex()) != null;
     }
 
     Progress follower() {

@@ -88,6 +88,7 @@ final class SegmentFlusher {
   private final long flushBytes;
   private boolean running;
   private boolean outOfSpace;
+ private boolean isPartial;
   private long startedAtNanos;
 
   /** Whether the last flush began so recently that small steps would mean too many pauses. */
@@ -164,7 +165,9 @@ final class SegmentFlusher {
   private void flush() {
     if (!running) {
       running = true;
-      targetPosition = wal.durable().position();
+      // Memory comes back only as a flush ends, so a long one would stop all appends meanwhile.
+      targetPosition = Math.min(wal.durable().position(), flushedPosition + settings.memoryBytes() / 4);
+      isPartial = targetPosition < wal.durable().position();
       followsClosely =
           backlog() >= 1 && loop.nanos() - startedAtNanos < settings.flushIntervalNanos() / 4;
       startedAtNanos = loop.nanos();
@@ -244,7 +247,7 @@ final class SegmentFlusher {
       Tail tail = state.tail();
       long first = state.flushedIndex() + 1;
       long last = log.flushableIndex();
-      if (first > last) {
+      if (first > last || (isPartial && tail.position(first) >= targetPosition)) {
         continue;
       }
       Segment segment = segmentFor(log);
@@ -255,7 +258,7 @@ final class SegmentFlusher {
       long bytes = 0;
       do {
         bytes += Segment.RECORD_HEADER_BYTES + tail.length(next++);
-      } while (bytes < limit && next <= last);
+      } while (bytes < limit && next <= last && !(isPartial && tail.position(next) >= targetPosition));
       budgetBytes -= bytes;
       Bodies bodies = tail.bodies(first, next - 1, wal.memory().view());
       boolean hasMore = next <= last && tail.position(next) < targetPosition;
