@@ -17,10 +17,10 @@ import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Sends the new entries of one lane's partitions to the followers that keep up. A follower that is out of
- * credit waits here while its disk is healthy and its entries are in memory, so that an overloaded
- * node does not fall back on serial code. Any other is passed to the node's {@link Replicator} for its
- * peer, which paces its catch-up.
+ * Sends the new entries of one lane's partitions to the followers that keep up. A follower that is
+ * out of credit waits here while its disk is healthy and its entries are in memory, so that an
+ * overloaded node does not fall back on serial code. Any other is passed to the node's {@link
+ * Replicator} for its peer, which paces its catch-up.
  */
 public final class LiveSender {
   /** One replica's followers, while it leads. */
@@ -60,8 +60,8 @@ public final class LiveSender {
 
   private static final long REVIEW_NANOS = Nanos.millis(50);
 
-/** The credit that is left to a catch-up for which a commit waits. */
- private static final long RESERVE_BYTES = 4L * Replicator.CHUNK_BYTES;
+  /** The credit that is left to a catch-up for which a commit waits. */
+  private static final long RESERVE_BYTES = 4L * Replicator.CHUNK_BYTES;
 
   private final Lane lane;
   private final Links links;
@@ -95,7 +95,7 @@ public final class LiveSender {
     private final ArrayDeque<FollowerCursor> due = new ArrayDeque<>();
     private final Runnable sendAll = this::sendAll;
     private long reviewedAtNanos;
- private long largestCreditBytes;
+    private long largestCreditBytes;
 
     PeerQueue(int peer) {
       this.peer = peer;
@@ -110,16 +110,17 @@ public final class LiveSender {
 
     private void sendAll() {
       DiskReport disk = links.diskOf(peer);
-      if (disk == null
-          || disk.fitness() == DiskReport.Fitness.FULL
-          ) {
+      if (disk == null || disk.fitness() == DiskReport.Fitness.FULL) {
         due.forEach(this::restOrPassOn);
-        due.clear(); return; }
- boolean isFit = disk.fitness() == DiskReport.Fitness.FIT;
+        due.clear();
+        return;
+      }
+      boolean isFit = disk.fitness() == DiskReport.Fitness.FIT;
       for (long credit; !due.isEmpty() && (credit = creditBytes()) > 0; ) {
         FollowerCursor cursor = due.removeFirst();
         List<Entry> entries =
-            mayStay(cursor, isFit) ? cursor.cached((int) Math.min(credit, Replicator.CHUNK_BYTES))
+            mayStay(cursor, isFit)
+                ? cursor.cached((int) Math.min(credit, Replicator.CHUNK_BYTES))
                 : List.of();
         // Fetching a large entry takes time, in which other lanes may have used up the credit.
         if (!entries.isEmpty() && (entries.size() > 1 || creditBytes() > 0)) {
@@ -132,13 +133,16 @@ public final class LiveSender {
         }
       }
       if (!due.isEmpty()) {
-        waitForCredit(isFit); }
+        waitForCredit(isFit);
+      }
     }
 
     private long creditBytes() {
       long bytes = links.rpc().creditBytes(peer);
       largestCreditBytes = Math.max(largestCreditBytes, bytes);
-      return replication.hasUrgentCatchUp(peer) ? bytes - Math.min(RESERVE_BYTES, largestCreditBytes / 2) : bytes;
+      return replication.hasUrgentCatchUp(peer)
+          ? bytes - Math.min(RESERVE_BYTES, largestCreditBytes / 2)
+          : bytes;
     }
 
     private void waitForCredit(boolean isFit) {
@@ -158,7 +162,7 @@ public final class LiveSender {
       }
     }
 
-private boolean mayStay(FollowerCursor cursor, boolean isFit) {
+    private boolean mayStay(FollowerCursor cursor, boolean isFit) {
       return cursor.hasEntriesToSend() && (!cursor.isBehind() || (isFit && !cursor.cameBehind()));
     }
 

@@ -85,7 +85,7 @@ final class Replicator {
       replica.raft().send(follower, entries);
     }
 
-/** Whether it was behind when it joined its lane's queue, as it is after a restart or a cut. */
+    /** Whether it was behind when it joined its lane's queue, as it is after a restart or a cut. */
     boolean cameBehind() {
       return cameBehind;
     }

@@ -88,7 +88,7 @@ final class SegmentFlusher {
   private final long flushBytes;
   private boolean running;
   private boolean outOfSpace;
- private boolean isPartial;
+  private boolean isPartial;
   private long startedAtNanos;
 
   /** Whether the last flush began so recently that small steps would mean too many pauses. */
@@ -166,7 +166,8 @@ final class SegmentFlusher {
     if (!running) {
       running = true;
       // Memory comes back only as a flush ends, so a long one would stop all appends meanwhile.
-      targetPosition = Math.min(wal.durable().position(), flushedPosition + settings.memoryBytes() / 4);
+      targetPosition =
+          Math.min(wal.durable().position(), flushedPosition + settings.memoryBytes() / 4);
       isPartial = targetPosition < wal.durable().position();
       followsClosely =
           backlog() >= 1 && loop.nanos() - startedAtNanos < settings.flushIntervalNanos() / 4;
@@ -258,7 +259,9 @@ final class SegmentFlusher {
       long bytes = 0;
       do {
         bytes += Segment.RECORD_HEADER_BYTES + tail.length(next++);
-      } while (bytes < limit && next <= last && !(isPartial && tail.position(next) >= targetPosition));
+      } while (bytes < limit
+          && next <= last
+          && !(isPartial && tail.position(next) >= targetPosition));
       budgetBytes -= bytes;
       Bodies bodies = tail.bodies(first, next - 1, wal.memory().view());
       boolean hasMore = next <= last && tail.position(next) < targetPosition;
