@@ -33,7 +33,7 @@ things decided against it.
 
 What we gave up is the new consumer protocol (KIP-848), share groups and streams groups, which the
 library has. Clients still default to the classic protocol. If KIP-848 is wanted, try the library
-again for those groups alone.
+again for those groups alone. ([That was done later.](groups-consumer-protocol.md))
 
 ## What was built
 

@@ -304,18 +304,19 @@ final class Reconciler {
    */
   boolean callsBack(GroupMember member) {
     assignIfDue();
-    if (isSettled(member)) {
-      return false;
-    }
     ConsumerState now = member.consumer();
     Progress progress = progressOf(member);
     boolean canMove =
         !now.revoking().isEmpty()
             || (progress.hasTarget
+                && !isSettled(member)
                 && (!progress.share.containsAll(now.assigned().keySet())
                     || !holders.keySet().containsAll(progress.share)));
     if (canMove) {
       startDeadline(member);
+    } else {
+      // It may never have heard an earlier call, and now has no reason to come.
+      progress.deadlineNanos = NEVER;
     }
     return canMove;
   }

@@ -205,6 +205,21 @@ class ConsumerProtocolTest {
   }
 
   @Test
+  void groupThatIsTooCostlyToAssignTakesNoMoreMembersAndTheOthersReadOn() {
+    settleBoth();
+    rig.cluster.withStreams("x".repeat(240), 100);
+    for (int i = 0; i < 30; i++) {
+      var greedy = new ScriptedMember(rig, "greedy-" + i);
+      greedy.send(greedy.joining().setSubscribedTopicRegex("y(a?){1000}|" + i));
+    }
+    var last = new ScriptedMember(rig, "last");
+
+    assertThat(last.join()).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    assertThat(ada.acknowledge()).isEqualTo(NONE);
+    assertThat(ada.assigned).hasSize(2);
+  }
+
+  @Test
   void groupThatHasEmptiedHoldsOnlyItsSummary() {
     ada.join();
     ada.send(ada.plain().setMemberEpoch(-1));

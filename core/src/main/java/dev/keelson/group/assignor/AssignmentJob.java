@@ -36,6 +36,9 @@ final class AssignmentJob implements GroupSpec, SubscribedTopicDescriber {
   /** Bounds the job's memory when members subscribe to different topics. */
   private static final int MAX_SUBSCRIBED_TOPICS = 200_000;
 
+  /** Bounds the time for which one group's regular expressions can keep other groups waiting. */
+  private static final long MAX_MATCH_STEPS = 1_000_000_000;
+
   /** What decides the topics that a member reads. */
   private record Interest(List<String> topics, String regex, String user) {}
 
@@ -54,6 +57,7 @@ final class AssignmentJob implements GroupSpec, SubscribedTopicDescriber {
   private final Map<String, Subscriber> subscribers = new LinkedHashMap<>();
   private final Set<PartitionKey> kept = new HashSet<>();
   private int subscribedTopics;
+  private long matchSteps;
 
   AssignmentJob(
       TopicCatalog catalog,
@@ -107,6 +111,11 @@ final class AssignmentJob implements GroupSpec, SubscribedTopicDescriber {
     interest.topics().forEach(name -> add(ids, catalog.named(name)));
     if (!interest.regex().isEmpty()) {
       var pattern = TopicPattern.compile(interest.regex());
+      long nameChars = catalog.all().stream().mapToLong(topic -> topic.name().length()).sum();
+      matchSteps += nameChars * pattern.programSize();
+      if (matchSteps > MAX_MATCH_STEPS) {
+        throw new IllegalArgumentException("its regular expressions could take too long to match");
+      }
       Predicate<String> visible = requireNonNull(visibleByUser.get(interest.user()));
       for (Topic topic : catalog.all()) {
         String name = topic.name();
