@@ -56,23 +56,25 @@ public final class GroupMetrics {
 
   private void registerSurveyed(Metrics metrics) {
     metrics.prepareWith(this::whenSurveyed);
-    metrics.<CommittedOffset>gauges(
+    metrics.<CommittedOffset>manyGauges(
         "group_committed_offset",
         "The offset that a group coordinated here will read next.",
         () -> survey.offsets(),
-        at ->
-            new Metrics.Series(
-                labels(at.topic(), at.partition()).add("group", at.group()), (double) at.offset()));
-    metrics.<GroupSize>gauges(
+        (out, at) ->
+            out.label("group", at.group())
+                .label("partition", Integer.toString(at.partition()))
+                .label("stream", at.topic())
+                .value(at.offset()));
+    metrics.<GroupSize>manyGauges(
         "group_members",
         "The members of each consumer group that is coordinated here.",
         () -> survey.groups(),
-        size -> new Metrics.Series(Labels.of("group", size.group()), size.members()));
-    metrics.<GroupSize>gauges(
+        (out, size) -> out.label("group", size.group()).value(size.members()));
+    metrics.<GroupSize>manyGauges(
         "group_rebalancing",
         "1 while a group's partitions are being given out again, and otherwise 0.",
         () -> survey.groups(),
-        size -> new Metrics.Series(Labels.of("group", size.group()), size.rebalancing() ? 1 : 0));
+        (out, size) -> out.label("group", size.group()).value(size.rebalancing() ? 1 : 0));
     metrics.gauge(
         "groups_omitted",
         "Groups coordinated here that these metrics leave out, because there are too many series.",

@@ -1,5 +1,6 @@
 package dev.keelson.metrics;
 
+import java.util.function.BiConsumer;
 import dev.keelson.status.DurationHistogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
@@ -44,6 +45,7 @@ public final class Metrics {
   record Series(Labels labels, double value) {}
 
   private final List<Meter> meters = new ArrayList<>();
+  private final List<Supplier<Consumer<ByteArrayOutputStream>>> largeMeters = new ArrayList<>();
   private final Map<String, LongSupplier> bufferUse = new LinkedHashMap<>();
   private final Map<String, Long> bufferCapacity = new LinkedHashMap<>();
   private Consumer<Runnable> preparation = Runnable::run;
@@ -91,6 +93,21 @@ public final class Metrics {
               gauge.dataPoint(new GaugeDataPointSnapshot(one.value(), one.labels(), null));
             }
             return gauge.build();
+          };
+        });
+  }
+
+  /** As {@link #gauges}, for a metric that can have tens of thousands of series. */
+  <T> void manyGauges(
+      String name, String help, Supplier<List<T>> rows, BiConsumer<SeriesWriter, T> series) {
+    largeMeters.add(
+        () -> {
+          List<T> now = rows.get();
+          return out -> {
+            if (!now.isEmpty()) {
+              var writer = new SeriesWriter(out, "keelson_" + name, help);
+              now.forEach(row -> series.accept(writer, row));
+            }
           };
         });
   }
@@ -147,6 +164,7 @@ public final class Metrics {
   /** Reads every metric now. The result writes them in Prometheus's text format. */
   public Supplier<byte[]> sample() {
     List<Supplier<MetricSnapshot>> readings = meters.stream().map(Meter::read).toList();
+    var largeReadings = largeMeters.stream().map(Supplier::get).toList();
     return () -> {
       var out = new ByteArrayOutputStream(16 << 10);
       try {
@@ -155,6 +173,7 @@ public final class Metrics {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+      largeReadings.forEach(reading -> reading.accept(out));
       return out.toByteArray();
     };
   }

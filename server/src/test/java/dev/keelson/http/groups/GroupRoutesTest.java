@@ -124,6 +124,14 @@ class GroupRoutesTest {
   }
 
   @Test
+  void groupsNameCannotBreakTheMetrics() {
+    reset("a%22%5C%0Ab", "'offset':2,'stream':'scans'");
+
+    String labels = "{group=\"a\\\"\\\\\\nb\",partition=\"0\",stream=\"scans\"}";
+    assertThat(http.metric(coordinatorOf("a\"\\\nb"), "group_committed_offset" + labels)).isEqualTo(2);
+  }
+
+  @Test
   void listComesInPages() {
     for (String name : List.of("b", "a%2Fb%20c", "ab", "aa")) {
       reset(name, "'offset':2,'stream':'scans'");
