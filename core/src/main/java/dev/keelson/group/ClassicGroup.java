@@ -2,10 +2,10 @@ package dev.keelson.group;
 
 import dev.keelson.group.state.ConsumerState;
 import dev.keelson.group.state.GroupLimits;
+import dev.keelson.group.state.GroupRecord.GroupType;
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Summary;
-import dev.keelson.group.state.GroupRecord.Type;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.loop.Loop;
@@ -287,7 +287,7 @@ final class ClassicGroup implements Group {
     int next = summary.generation() + 1;
     enter(
         new Summary(
-            Type.CLASSIC,
+            GroupType.CLASSIC,
             phase,
             next,
             summary.protocolType(),

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
 import dev.keelson.group.state.GroupLimits;
+import dev.keelson.group.state.GroupRecord.GroupType;
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Summary;
-import dev.keelson.group.state.GroupRecord.Type;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupRecordTable;
 import dev.keelson.group.state.GroupStateLog;
@@ -99,7 +99,7 @@ final class GroupCoordinator {
       case JoinGroupRequestData join ->
           withGroup(
               join.groupId(),
-              Type.CLASSIC,
+              GroupType.CLASSIC,
               group -> JoinValidator.join(group, envelope, join, reply));
       case SyncGroupRequestData sync -> withGroup(sync.groupId(), group -> group.sync(sync, reply));
       case HeartbeatRequestData beat ->
@@ -130,7 +130,7 @@ final class GroupCoordinator {
    *
    * @param typeIfEmpty set by a request to join, since the first member decides a group's type
    */
-  private void withGroup(String id, @Nullable Type typeIfEmpty, Consumer<Group> action) {
+  private void withGroup(String id, @Nullable GroupType typeIfEmpty, Consumer<Group> action) {
     Group group = activeGroups.get(id);
     if (group == null) {
       var members = new GroupMembers(id, loop, state, () -> withGroup(id, Group::tick));
@@ -142,7 +142,7 @@ final class GroupCoordinator {
     if (group instanceof ConsumerGroup consumerGroup && consumerGroup.hasOnlyClassicMembers()) {
       consumerGroup.close();
       ProtocolChange.downgrade(group.members(), state);
-      group = open(Type.CLASSIC, group.members());
+      group = open(GroupType.CLASSIC, group.members());
     }
     if (group.isEmpty()) {
       activeGroups.remove(id);
@@ -152,7 +152,7 @@ final class GroupCoordinator {
     }
   }
 
-  private Group open(Type type, GroupMembers members) {
+  private Group open(GroupType type, GroupMembers members) {
     if (members.savedSummary().phase() != Phase.EMPTY) {
       // The first tick finishes whatever was left half done, and sets the alarm.
       members.wakeBy(loop.nanos());
@@ -187,9 +187,10 @@ final class GroupCoordinator {
         reply.refuse(error);
         return;
       }
-      activeGroups.put(id, open(Type.CONSUMER, classic.members()));
+      activeGroups.put(id, open(GroupType.CONSUMER, classic.members()));
     }
-    withGroup(id, Type.CONSUMER, group -> ((ConsumerGroup) group).heartbeat(envelope, beat, reply));
+    withGroup(
+        id, GroupType.CONSUMER, group -> ((ConsumerGroup) group).heartbeat(envelope, beat, reply));
   }
 
   private static void describeConsumers(Group group, GroupReply<ApiMessage> reply) {

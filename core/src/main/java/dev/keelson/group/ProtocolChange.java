@@ -2,10 +2,10 @@ package dev.keelson.group;
 
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.group.state.ConsumerState;
+import dev.keelson.group.state.GroupRecord.GroupType;
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Summary;
-import dev.keelson.group.state.GroupRecord.Type;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.group.state.PartitionKey;
@@ -81,7 +81,7 @@ final class ProtocolChange {
     state.put(
         GroupRecordKey.summary(members.group()),
         new Summary(
-            Type.CLASSIC,
+            GroupType.CLASSIC,
             Phase.JOINING,
             generation,
             ConsumerBytes.PROTOCOL_TYPE,

@@ -7,10 +7,10 @@ import dev.keelson.cluster.Cluster;
 import dev.keelson.group.assignor.Target;
 import dev.keelson.group.assignor.TargetAssignor;
 import dev.keelson.group.state.ConsumerState;
+import dev.keelson.group.state.GroupRecord.GroupType;
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Summary;
-import dev.keelson.group.state.GroupRecord.Type;
 import dev.keelson.group.state.GroupRecordKey;
 import dev.keelson.group.state.GroupStateLog;
 import dev.keelson.group.state.PartitionKey;
@@ -377,7 +377,7 @@ final class Reconciler {
   }
 
   private void write(Phase phase, int generation) {
-    write(phase, generation, summary.type() == Type.CONSUMER ? summary.protocol() : "");
+    write(phase, generation, summary.type() == GroupType.CONSUMER ? summary.protocol() : "");
   }
 
   private void write(Phase phase, int generation, String assignorName) {

@@ -23,14 +23,14 @@ public sealed interface GroupRecord {
   }
 
   /** The protocol by which a group rebalances. The ordinal is stored. */
-  enum Type {
+  enum GroupType {
     CLASSIC("classic"),
     /** KIP-848, in which the coordinator assigns the partitions. */
     CONSUMER("consumer");
 
     public final String kafkaName;
 
-    Type(String kafkaName) {
+    GroupType(String kafkaName) {
       this.kafkaName = kafkaName;
     }
   }
@@ -62,7 +62,7 @@ public sealed interface GroupRecord {
    * @param sinceMillis when the phase began, by {@link GroupStateLog#nowMillis}
    */
   record Summary(
-      Type type,
+      GroupType type,
       Phase phase,
       int generation,
       String protocolType,
@@ -72,11 +72,11 @@ public sealed interface GroupRecord {
       implements GroupRecord {
 
     public static Summary ofNewGroup(long nowMillis) {
-      return new Summary(Type.CLASSIC, Phase.EMPTY, 0, "", "", "", nowMillis);
+      return new Summary(GroupType.CLASSIC, Phase.EMPTY, 0, "", "", "", nowMillis);
     }
 
     public static Summary ofConsumers(Phase phase, int epoch, String assignor, long nowMillis) {
-      return new Summary(Type.CONSUMER, phase, epoch, "consumer", assignor, "", nowMillis);
+      return new Summary(GroupType.CONSUMER, phase, epoch, "consumer", assignor, "", nowMillis);
     }
 
     public Summary entering(Phase next, long nowMillis) {
@@ -85,7 +85,8 @@ public sealed interface GroupRecord {
 
     /** For an empty group of either type, which its first member joins by the classic protocol. */
     public Summary asClassic(String newProtocolType) {
-      return new Summary(Type.CLASSIC, phase, generation, newProtocolType, "", "", sinceMillis);
+      return new Summary(
+          GroupType.CLASSIC, phase, generation, newProtocolType, "", "", sinceMillis);
     }
 
     @Override

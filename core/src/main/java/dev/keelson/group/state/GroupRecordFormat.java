@@ -2,13 +2,13 @@ package dev.keelson.group.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keelson.group.state.GroupRecord.GroupType;
 import dev.keelson.group.state.GroupRecord.Kind;
 import dev.keelson.group.state.GroupRecord.Membership;
 import dev.keelson.group.state.GroupRecord.Offset;
 import dev.keelson.group.state.GroupRecord.Phase;
 import dev.keelson.group.state.GroupRecord.Protocol;
 import dev.keelson.group.state.GroupRecord.Summary;
-import dev.keelson.group.state.GroupRecord.Type;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupRecordFormat {
   private static final int FORMAT = 2;
   private static final Kind[] KINDS = Kind.values();
-  private static final Type[] TYPES = Type.values();
+  private static final GroupType[] TYPES = GroupType.values();
   private static final Phase[] PHASES = Phase.values();
 
   private GroupRecordFormat() {}

@@ -128,7 +128,8 @@ class GroupRoutesTest {
     reset("a%22%5C%0Ab", "'offset':2,'stream':'scans'");
 
     String labels = "{group=\"a\\\"\\\\\\nb\",partition=\"0\",stream=\"scans\"}";
-    assertThat(http.metric(coordinatorOf("a\"\\\nb"), "group_committed_offset" + labels)).isEqualTo(2);
+    assertThat(http.metric(coordinatorOf("a\"\\\nb"), "group_committed_offset" + labels))
+        .isEqualTo(2);
   }
 
   @Test
