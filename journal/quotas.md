@@ -18,4 +18,7 @@ None of the options below was built and raced. They were reasoned about, and `Qu
 | HTTP | Always 429. | A refusal with an unread body closes the connection, and `Retry-After` cannot say less than a second. |
 | | **Delay for up to 5 s, and then 429.** | |
 
+On one real node with 5 MiB/s for publishing, four of Kafka's `ProducerPerformance` at full speed got 1.27 to 1.29 each, and a consumer with
+20 MiB/s read 100 MiB in 4.1 s. Both include the second that had been saved up. That was one run, on a busy machine.
+
 A wait is at least 10 ms, or a client just over its rate would cost a timer for each request. What it does not use meanwhile is saved up, so the rate holds.

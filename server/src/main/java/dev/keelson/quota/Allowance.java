@@ -42,7 +42,7 @@ final class Allowance {
     if (bucket == null) {
       return 0;
     }
-    long costNanos = (long) Math.min(units * bucket.nanosPerUnit, MAX_DEBT_NANOS);
+    long costNanos = (long) Math.min(units * bucket.nanosPerUnit, (double) MAX_DEBT_NANOS);
     while (true) {
       long before = bucket.paidAtNanos.get();
       long after =

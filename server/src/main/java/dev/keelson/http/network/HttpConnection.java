@@ -221,7 +221,14 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     Runnable start = () -> start(request, user);
-    Loop.Timer throttled = quota.admit(request, user.user(), declaredBytes, start, this::refuse);
+    Loop.Timer throttled =
+        quota.admit(
+            request.needed(),
+            request.route().carriesMessages(),
+            user.user(),
+            declaredBytes,
+            start,
+            this::refuse);
     if (throttled == null) {
       start.run();
     } else {

@@ -37,8 +37,13 @@ final class HttpQuota {
    * one of the callbacks runs later, unless the result is cancelled.
    */
   Loop.@Nullable Timer admit(
-      Request request, String user, long bodyBytes, Runnable start, Consumer<Problem> refuse) {
-    Permission needed = request.needed();
+      Permission needed,
+      boolean publishes,
+      String user,
+      long bodyBytes,
+      Runnable start,
+      Consumer<Problem> refuse) {
+
     limited =
         !(needed instanceof Permission.None || needed instanceof Permission.OnCluster)
             && meter.limits(user);
@@ -47,10 +52,7 @@ final class HttpQuota {
     }
     boolean reads =
         needed instanceof Permission.OnStream(var operation, _) && operation == AclOperation.READ;
-    bytes =
-        request.route().carriesMessages()
-            ? Quota.PRODUCER_BYTE_RATE
-            : reads ? Quota.CONSUMER_BYTE_RATE : null;
+    bytes = publishes ? Quota.PRODUCER_BYTE_RATE : reads ? Quota.CONSUMER_BYTE_RATE : null;
     Quota worst =
         bytes != null && meter.debtNanos(bytes) > meter.debtNanos(Quota.REQUEST_PERCENTAGE)
             ? bytes
