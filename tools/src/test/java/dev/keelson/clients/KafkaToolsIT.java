@@ -72,8 +72,9 @@ class KafkaToolsIT {
 
     assertThat(run("ConfigCommand", "--describe --entity-type users"))
         .contains(
-            "'ann' are producer_byte_rate=1024.0\n",
-            "default user-principal are consumer_byte_rate=1.0E9");
+            "'ann' are producer_byte_rate=1024.0",
+            "default user-principal are consumer_byte_rate=1.0E9")
+        .doesNotContain("request_percentage");
   }
 
   @Test
