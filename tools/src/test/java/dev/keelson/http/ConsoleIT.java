@@ -220,20 +220,34 @@ class ConsoleIT {
     assertThat(page.locator("#messages .value")).hasText(new String[] {"00 01 02", MARKUP});
 
     tab.follow("Settings");
-    tab.press("Change Retention");
+    tab.press("Change retention.ms");
     page.locator("[name=value]").fill("soon");
     tab.press("Save");
     assertThat(page.locator("dialog .notice")).containsText("'soon' is not like");
     page.locator("[name=value]").fill("36h");
     tab.press("Save");
     assertThat(page.locator("#settings")).containsText("36 h");
+    tab.press("Change compression.type");
+    page.locator("[name=value]").selectOption("zstd");
+    tab.press("Save");
+    tab.press("Change compression.type");
+    page.getByLabel("Go back to the default, producer").check();
+    tab.press("Save");
+    page.getByText("other settings").click();
+    tab.press("Change min.insync.replicas");
+    page.locator("[name=value]").fill("3");
+    tab.press("Save");
+    assertThat(page.locator("dialog .notice")).containsText("cannot be more than 2");
+    page.locator("[name=value]").fill("2");
+    tab.press("Save");
     tab.press("Add partitions");
     page.getByLabel("Partitions in all").fill("4");
     tab.press("Add 3 partitions");
     assertThat(page.locator(".figures dd").first()).hasText("4");
     tab.photograph("settings");
     JsonNode notes = API.get("/v1/streams/notes");
-    Assertions.assertThat(notes.path("retentionMillis").asLong()).isEqualTo(36 * 3_600_000L);
+    Assertions.assertThat(notes.path("settings").toString())
+        .isEqualTo("{\"min.insync.replicas\":\"2\",\"retention.ms\":\"129600000\"}");
 
     tab.press("Delete this stream");
     page.getByLabel("Type its name").fill("scans");

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.kafka.common.config.ConfigDef;
 import org.jspecify.annotations.Nullable;
 
 /** Creating, listing, describing, changing and deleting streams. */
@@ -102,6 +103,9 @@ public final class StreamRoutes {
   /** The body of a PUT of the number of partitions. */
   record GrowRequest(int partitions) {}
 
+  /** A setting that streams have, under Kafka's name for it. */
+  record SettingDescription(String name, ConfigDef.Type type, String defaultValue) {}
+
   record CreateResponse(String name, int partitions, int replicas, boolean created) {}
 
   private final Cluster cluster;
@@ -118,6 +122,7 @@ public final class StreamRoutes {
 
   public List<Route> routes() {
     return List.of(
+        Route.of("GET /v1/settings", Route.onCluster(DESCRIBE), StreamRoutes::listSettings),
         Route.of("GET /v1/streams", Route.onCluster(DESCRIBE), this::list),
         Route.of("GET /v1/streams/*", Route.onStream(DESCRIBE), this::describe),
         Route.of("PUT /v1/streams/*", Route.onStream(CREATE), this::create),
@@ -254,6 +259,18 @@ public final class StreamRoutes {
                 page.topics(),
                 exchange::isAbandoned,
                 views -> reply(exchange, () -> page.listing(views.get()))));
+  }
+
+  private static void listSettings(Exchange exchange) {
+    reply(
+        exchange,
+        () ->
+            Map.of(
+                "settings",
+                Arrays.stream(TopicSetting.values())
+                    .map(
+                        each -> new SettingDescription(each.key(), each.type(), each.defaultText()))
+                    .toList()));
   }
 
   private static void reply(Exchange exchange, Supplier<Object> view) {

@@ -206,6 +206,29 @@ paths:
       x-needs: ALTER on the cluster
       responses: *done
 
+  /v1/settings:
+    get:
+      operationId: listSettings
+      summary: Every setting that a stream has, with its default
+      x-needs: DESCRIBE on the cluster
+      responses:
+        "200":
+          description: The names are Kafka's, as in a stream's `settings`.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  settings:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        type: {enum: [boolean, int, long, double, string, list]}
+                        defaultValue: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/streams:
     get:
       operationId: listStreams

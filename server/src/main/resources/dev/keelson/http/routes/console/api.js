@@ -25,6 +25,9 @@ export async function call(method, path, body) {
   return answer;
 }
 
+/** New partitions have no leader for a moment. A page that looked at once would show them as down. */
+export const untilElected = () => new Promise(done => setTimeout(done, 500));
+
 export const streamPath = name => `/v1/streams/${encodeURIComponent(name)}`;
 
 /** The latest answer from an address. After a failure the last `value` stays, beside the `error`. */

@@ -23,6 +23,8 @@ let section;
 let page;
 let statusAt;
 
+const periodOf = ({ periodMillis = USUAL_PERIOD_MILLIS }) => periodMillis;
+
 function pageFor([first, name, tab], query) {
   if (first === 'streams') return name ? streamPage(name, tab, query) : streamsPage();
   if (first === 'groups') return name ? groupPage(name) : groupsPage();
@@ -42,12 +44,12 @@ function open() {
   const segments = segmentsOf(path);
   section = Object.hasOwn(SECTIONS, segments[0]) ? segments[0] : '';
   page?.close?.();
-  const opened = (page = { key: Symbol(path), periodMillis: USUAL_PERIOD_MILLIS, ...pageFor(segments, new URLSearchParams(query)) });
+  const opened = (page = pageFor(segments, new URLSearchParams(query)));
   document.querySelector('dialog').close();
   scrollTo(0, 0);
   if (statusAt) opened.onStatus?.(status.value, statusAt);
   redraw();
-  if (opened.refresh) repeat(opened.refresh, () => opened.periodMillis, () => page === opened);
+  if (opened.refresh) repeat(opened.refresh, () => periodOf(opened), () => page === opened);
 }
 
 /** Runs `step` now and then, never two at once, and not while nobody is looking. A slow step is run less often. */
@@ -84,10 +86,10 @@ function draw() {
     tabLinks(Object.entries(SECTIONS).map(([name, label]) => [label, link([name]), name === section])));
   render(document.getElementById('source'), statusAt && `From node ${status.value.askedNode} at ${clock(statusAt)}`);
   render(document.getElementById('verdict'), h('strong', { id: 'health', class: tone }, health), h('span', { id: 'reason' }, reason));
-  render(document.querySelector('main'), h('div', { key: page.key, class: 'page' }, page.view()));
+  render(document.querySelector('main'), h('div', { key: page, class: 'page' }, page.view()));
 }
 
 onRedraw(draw);
 addEventListener('hashchange', open);
 open();
-repeat(refreshStatus, () => Math.min(page.periodMillis, USUAL_PERIOD_MILLIS), () => true);
+repeat(refreshStatus, () => Math.min(periodOf(page), USUAL_PERIOD_MILLIS), () => true);

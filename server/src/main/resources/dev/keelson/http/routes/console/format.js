@@ -35,23 +35,23 @@ export function size(bytes) {
   return `${(bytes / 1000 ** thousands).toFixed(1)} ${'kMGTPE'[thousands - 1]}B`;
 }
 
-/** The units that the command line takes too, the largest first. */
-export const TIME_UNITS = { d: 86_400_000, h: 3_600_000, m: 60_000, s: 1000, ms: 1 };
+/** The largest first. A plain m is refused, because someone who meant months would lose messages. */
+export const TIME_UNITS = { d: 86_400_000, h: 3_600_000, min: 60_000, s: 1000, ms: 1 };
 export const SIZE_UNITS = { TiB: 2 ** 40, GiB: 2 ** 30, MiB: 2 ** 20, KiB: 2 ** 10, B: 1 };
 
 /** Exactly, in the largest unit that leaves no fraction. */
 export function quantity(value, units) {
   if (value < 0) return 'unlimited';
   const [unit, factor] = value === 0 ? Object.entries(units).at(-1) : Object.entries(units).find(([, each]) => value % each === 0);
-  return `${value / factor} ${unit}`;
+  return `${number(value / factor)} ${unit}`;
 }
 
 /** The reverse of `quantity`. A size may be written as 20G too. Throws if the text is not of that form. */
 export function parseQuantity(text, units) {
   if (text.trim() === 'unlimited') return -1;
-  const [, amount, unit] = /^\s*(\d+(?:\.\d+)?)\s*([a-z]*)\s*$/i.exec(text) ?? [];
+  const [, amount, unit] = /^\s*(\d+(?:\.\d+)?)\s*([a-z]*)\s*$/i.exec(text.replace(/,(?=\d{3}\b)/g, '')) ?? [];
   const plain = name => name.toLowerCase().replace(/i?b$/, '');
   const match = amount && Object.keys(units).find(each => plain(each) === plain(unit));
-  if (!match) throw new Error(`'${text}' is not like ${units === TIME_UNITS ? '500 ms, 10 m, 12 h or 7 d' : '4096, 64 KiB or 20 GiB'}.`);
+  if (!match) throw new Error(`'${text}' is not like ${units === TIME_UNITS ? '500 ms, 10 min, 12 h or 7 d' : '4096, 64 KiB or 20 GiB'}.`);
   return Math.round(amount * units[match]);
 }

@@ -32,9 +32,8 @@ export function groupPage(name) {
     const urgency = ({ endOffset, lag }) => (endOffset === null ? Number.MAX_VALUE : Math.floor(Math.log10((lag ?? 0) + 0.5)));
     return [
       panel('offsets',
-        heading('Partitions', quiet(number(partitions.length)),
+        heading('Partitions', quiet(number(partitions.length), running && ' · to reset or delete the group, stop its members'),
           tools(
-            running && quiet('Stop its members to change it.'),
             h('button', { class: 'primary', disabled: running || !partitions.length, onclick: () => reset(path, value, load) }, 'Reset offsets'),
             h('button', { class: 'danger', disabled: running, onclick: remove }, 'Delete group'))),
         partitions.length

@@ -46,7 +46,7 @@ function racksPanel({ nodes, partitions }, chosen) {
       quiet(`${count(members.length, 'node')} · ${count(sum(members, node => node.replicas), 'replica')}`));
   };
   return panel('racks',
-    heading('Racks', quiet(exposedToRackLoss ? '' : 'No partition depends on any one rack.')),
+    heading('Racks', quiet(exposedToRackLoss ? '' : 'No rack holds most of any partition’s replicas.')),
     exposedToRackLoss > 0 && notice('warn', `${count(exposedToRackLoss, 'partition')} would not survive the loss of one rack.`),
     misplaced > 0 && notice('warn', `${count(misplaced, 'partition')} could be spread over the racks better, and will be moved.`),
     h('div', { class: 'rack-cards' }, byRack(nodes).map(card)));

@@ -26,6 +26,10 @@ export function streamPage(name, wantedTab, query) {
   }[current]();
   return {
     title: name,
+    // Every node is asked about every partition, so a very large stream is asked about less often.
+    get periodMillis() {
+      return Math.max(2000, 2 * (stream.value?.partitions.length ?? 0));
+    },
     async refresh() {
       await load();
       if (stream.value) await tab.refresh?.(stream.value);

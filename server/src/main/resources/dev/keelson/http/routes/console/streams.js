@@ -1,6 +1,6 @@
 // The list of streams, a page at a time.
 
-import { call, streamPath } from './api.js';
+import { call, streamPath, untilElected } from './api.js';
 import { h } from './dom.js';
 import { TIME_UNITS, number, parseQuantity, quantity, size, sum } from './format.js';
 import { Pages } from './pages.js';
@@ -13,14 +13,25 @@ function total({ partitions }, figure, format) {
   return logs.length ? `${logs.length < partitions.length ? '≥ ' : ''}${format(sum(logs, figure))}` : '–';
 }
 
-export const messagesIn = stream => total(stream, log => log.endOffset - log.startOffset, number);
+const policyOf = stream => stream.settings['cleanup.policy'] ?? 'delete';
+export const isCompacted = stream => policyOf(stream).includes('compact');
+
+/** Messages are counted by their offsets, and compaction leaves gaps among those. */
+export function messagesIn(stream) {
+  const offsets = total(stream, log => log.endOffset - log.startOffset, number);
+  return !isCompacted(stream) ? offsets : stream.partitions.every(partition => partition.log) ? `≤ ${offsets}` : '–';
+}
+
+const retentionOf = stream =>
+  [isCompacted(stream) && 'compacted', policyOf(stream).includes('delete') && quantity(stream.retentionMillis, TIME_UNITS)].filter(Boolean).join(', ');
+
 export const sizeOf = stream => total(stream, log => log.sizeBytes, size);
 
 const COLUMNS = [
   { title: 'Name', kind: 'name', cell: ({ name }) => h('a', { href: link(['streams', name]) }, name) },
   { title: 'State', cell: streamBadge },
   { title: 'Partitions', kind: 'number', cell: stream => number(stream.partitions.length) },
-  { title: 'Retention', kind: 'number wide', cell: stream => quantity(stream.retentionMillis, TIME_UNITS) },
+  { title: 'Retention', kind: 'number wide', cell: retentionOf },
   { title: 'Messages', kind: 'number wide', cell: messagesIn },
   { title: 'Size', kind: 'number wide', cell: sizeOf },
 ];
@@ -53,6 +64,7 @@ function create() {
     action: () => 'Create',
     async submit({ name, partitions, retention }) {
       await call('PUT', streamPath(name), { partitions: Number(partitions), retentionMillis: parseQuantity(retention, TIME_UNITS) });
+      await untilElected();
       location.hash = link(['streams', name]);
     },
   });
