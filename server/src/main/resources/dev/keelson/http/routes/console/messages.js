@@ -15,6 +15,7 @@ const SEARCH_PAGE_MESSAGES = 10_000;
 const MAX_PARTITIONS_AT_ONCE = 500;
 
 const PREVIEW_CHARS = 300;
+const FIRST_SHOWN_CHARS = 200_000;
 const STARTS = [['newest', 'Newest'], ['oldest', 'Oldest'], ['offset', 'An offset'], ['time', 'A time']];
 
 export class MessageBrowser {
@@ -26,13 +27,14 @@ export class MessageBrowser {
   #initialTime;
   #search;
   #live = false;
-  #opened = new Set();
-  #asStored = false;
+
+  /** Each message that is open, with its unfolded value. */
+  #opened = new Map();
 
   constructor(stream, query) {
     this.#stream = stream;
     const start = ['offset', 'time'].find(name => query.has(name)) ?? (query.get('from') === 'oldest' ? 'oldest' : 'newest');
-    this.#asked = { partition: '', offset: '', time: '', contains: '', ...Object.fromEntries(query), start };
+    this.#asked = { partition: '', offset: '', time: '', text: '', ...Object.fromEntries(query), start };
     this.#form = { ...this.#asked };
     this.#initialTime = timeField(Date.parse(this.#asked.time) || Date.now() - 600_000);
   }
@@ -54,11 +56,11 @@ export class MessageBrowser {
   }
 
   #newSearch({ partitions }) {
-    const { partition, start, offset, time, contains } = this.#asked;
+    const { partition, start, offset, time, text } = this.#asked;
     const all = partition === '' && partitions.length <= MAX_PARTITIONS_AT_ONCE;
     const chosen = all ? partitions : partitions.filter(each => each.partition === Number(partition));
     const from = { oldest: 'start', offset, time }[start];
-    return new Search(this.#stream, chosen, from, contains);
+    return new Search(this.#stream, chosen, from, text);
   }
 
   view(stream) {
@@ -82,10 +84,10 @@ export class MessageBrowser {
     const oninput = changing(({ target }) => (form[target.name] = target.value));
     const onsubmit = event => {
       event.preventDefault();
-      const { partition = '', start, offset, time, contains } = Object.fromEntries(new FormData(event.target));
+      const { partition = '', start, offset, time, text } = Object.fromEntries(new FormData(event.target));
       const place = { offset, time: time && new Date(time).toISOString() };
-      this.#asked = { partition, start, contains, ...place };
-      history.replaceState(null, '', link(['streams', this.#stream, 'messages'], { partition, from: start === 'oldest' ? start : '', ...place, contains }));
+      this.#asked = { partition, start, text, ...place };
+      history.replaceState(null, '', link(['streams', this.#stream, 'messages'], { partition, from: start === 'oldest' ? start : '', ...place, text }));
       this.#live &&= start === 'newest';
       this.#opened.clear();
       this.#search?.stop();
@@ -97,7 +99,7 @@ export class MessageBrowser {
       field('Start at', select({ name: 'start' }, STARTS, form.start)),
       form.start === 'offset' && field('Offset', h('input', { name: 'offset', type: 'number', min: 0, required: true, value: this.#asked.offset })),
       form.start === 'time' && field('Your local time', h('input', { name: 'time', type: 'datetime-local', step: 1, required: true, value: this.#initialTime })),
-      field('Containing', h('input', { name: 'contains', type: 'search', placeholder: 'Text in the key, the value or a header', value: this.#asked.contains })),
+      field('Containing', h('input', { name: 'text', type: 'search', placeholder: 'Text in the key, the value or a header', value: this.#asked.text })),
       h('button', { class: 'primary' }, 'Show'),
       this.#asked.start === 'newest' && h('button', {
         type: 'button',
@@ -126,22 +128,21 @@ export class MessageBrowser {
   }
 
   #message(message, several) {
-    const id = `${message.partition}/${message.offset}`;
-    const open = this.#opened.has(id);
-    const toggle = changing(() => (open ? this.#opened.delete(id) : this.#opened.add(id)));
+    const opened = this.#opened.get(message);
+    const toggle = changing(() => (opened ? this.#opened.delete(message) : this.#opened.set(message, unfold(message))));
     return h('div', { class: 'message' },
-      h('button', { 'aria-expanded': `${open}`, onclick: toggle },
+      h('button', { 'aria-expanded': `${Boolean(opened)}`, onclick: toggle },
         several && h('span', { class: 'partition' }, message.partition),
         h('span', { class: 'offset' }, number(message.offset)),
         h('time', {}, timestamp(message.timestamp)),
-        h('code', { class: 'key' }, preview(contentOf(message, 'key'))),
-        h('code', { class: 'value' }, preview(contentOf(message, 'value')) ?? quiet('no value'))),
-      open && this.#detail(message));
+        h('code', { class: 'key' }, preview(message, 'key')),
+        h('code', { class: 'value' }, preview(message, 'value') ?? quiet('no value'))),
+      opened && this.#detail(message, opened));
   }
 
-  #detail(message) {
-    const value = contentOf(message, 'value');
-    const indented = value?.text && indentJson(value.text);
+  #detail(message, opened) {
+    const { value, bytes, kind, stored, indented } = opened;
+    const text = opened.asStored ? stored : (indented ?? stored);
     const pair = (name, content) => [h('dt', {}, name), h('dd', {}, content ? h('code', {}, content.text ?? hex(content.bytes)) : quiet('none'))];
     const { partition, offset, headers = [] } = message;
     return h('div', { class: 'detail' },
@@ -149,13 +150,25 @@ export class MessageBrowser {
       headers.length > 0 && [h('h3', {}, 'Headers'), h('dl', {}, headers.map(header => pair(header.name, contentOf(header, 'value'))))],
       h('div', { class: 'title' },
         h('h3', {}, 'Value'),
-        quiet(value ? `${size(bytesOf(value).length)}, ${indented ? 'JSON' : value.bytes ? 'binary' : 'text'}` : 'none'),
+        quiet(value ? `${size(bytes.length)}, ${kind}` : 'none'),
         h('div', { class: 'tools' },
-          indented && h('button', { onclick: changing(() => (this.#asStored = !this.#asStored)) }, this.#asStored ? 'Indent' : 'As stored'),
-          value && h('button', { onclick: () => download(`${this.#stream}-${partition}-${offset}`, bytesOf(value)) }, 'Download'),
+          indented && h('button', { onclick: changing(() => (opened.asStored = !opened.asStored)) }, opened.asStored ? 'Indent' : 'As stored'),
+          value && h('button', { onclick: () => download(`${this.#stream}-${partition}-${offset}`, bytes) }, 'Download'),
           h('a', { href: link(['streams', this.#stream, 'messages'], { partition, offset }) }, 'Read on from here'))),
-      value && h('pre', { tabindex: 0 }, value.bytes ? hexDump(value.bytes) : (!this.#asStored && indented) || value.text));
+      value && h('pre', { tabindex: 0 }, opened.whole ? text : text.slice(0, FIRST_SHOWN_CHARS)),
+      !opened.whole && text?.length > FIRST_SHOWN_CHARS && h('p', { class: 'more' },
+        quiet('This is only its start. The rest may take a few seconds to lay out.'),
+        h('button', { onclick: changing(() => (opened.whole = true)) }, 'Show the whole value')));
   }
+}
+
+/** The forms in which a message's value can be shown. They are worked out once, because it may be megabytes long. */
+function unfold(message) {
+  const value = contentOf(message, 'value');
+  if (!value) return {};
+  const indented = value.text ? indentJson(value.text) : null;
+  const kind = indented ? 'JSON' : value.bytes ? 'binary' : 'text';
+  return { value, bytes: bytesOf(value), kind, stored: value.text ?? hexDump(value.bytes), indented };
 }
 
 /** The messages found so far for one setting of the form. With no `text`, every message is a find. */
@@ -226,7 +239,10 @@ const bytesOf = ({ text, bytes }) => (bytes === undefined ? new TextEncoder().en
 
 const hex = bytes => Array.from(bytes, byte => byte.charCodeAt(0).toString(16).padStart(2, '0')).join(' ');
 
-const preview = content => content && (content.text?.slice(0, PREVIEW_CHARS) ?? hex(content.bytes.slice(0, PREVIEW_CHARS / 3)));
+function preview(message, name) {
+  const base64 = message[`${name}Base64`];
+  return base64 === undefined ? message[name]?.slice(0, PREVIEW_CHARS) : hex(atob(base64.slice(0, PREVIEW_CHARS)));
+}
 
 const hexDump = bytes =>
   bytes.match(/[^]{1,16}/g)

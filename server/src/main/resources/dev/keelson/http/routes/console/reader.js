@@ -2,6 +2,12 @@
 // Each partition keeps its order, and the partitions are merged by timestamp.
 
 import { call, streamPath } from './api.js';
+import { sum } from './format.js';
+
+const FIRST_STRIDE = 50;
+
+/** About the most that a cursor holds when it reads backward. Going forward, the node limits a page. */
+const MAX_HELD_CHARS = 2_000_000;
 
 /** A place in one partition, with the messages that have been read there and not yet taken. */
 class Cursor {
@@ -13,14 +19,15 @@ class Cursor {
   /** Going forward, the next `from`. Going backward, the lowest offset read so far, once there is one. */
   #position;
 
-  /** Going backward, how many offsets to step over. It grows where compaction has left few messages. */
+  /** Going backward, how many offsets to step over. It grows while that brings few messages, and small ones. */
   #stride;
 
   constructor(stream, partition, from, pageMessages) {
     this.#stream = stream;
     this.partition = partition;
     this.#position = from;
-    this.#pageMessages = this.#stride = pageMessages;
+    this.#pageMessages = pageMessages;
+    this.#stride = Math.min(pageMessages, FIRST_STRIDE);
   }
 
   async #get(from) {
@@ -38,23 +45,30 @@ class Cursor {
 
   /** The API reads only forward, so this reads the stretch before the last one, and turns it round. */
   async readBackward() {
-    const low = this.#position === undefined ? undefined : Math.max(0, this.#position - this.#stride);
-    let page = await this.#get(low ?? -this.#pageMessages).catch(failure => {
+    let low = this.#position === undefined ? undefined : Math.max(0, this.#position - this.#stride);
+    let page = await this.#get(low ?? -this.#stride).catch(failure => {
       if (failure.startOffset > low) return this.#get('start');
       throw failure;
     });
     const high = this.#position ?? page.endOffset;
-    const messages = page.messages;
-    while (page.next < Math.min(high, page.endOffset)) {
+    let messages = page.messages;
+    low ??= Math.min(high - this.#stride, messages[0]?.offset ?? high);
+    while (page.next < high) {
+      // What is dropped here is read again in a later step.
+      if (charsIn(messages) > MAX_HELD_CHARS) [messages, low] = [[], page.next];
       page = await this.#get(page.next);
-      messages.push(...page.messages);
+      messages = messages.concat(page.messages);
+      if (page.endOffset < high) throw new Error('The partition has become shorter.');
     }
     this.unread = messages.filter(message => message.offset < high).reverse();
-    this.#position = Math.min(low ?? high - this.#pageMessages, this.unread.at(-1)?.offset ?? high);
-    this.exhausted = this.#position <= page.startOffset;
-    this.#stride = this.unread.length < this.#pageMessages / 2 ? 2 * this.#stride : Math.max(this.#pageMessages, Math.floor(this.#stride / 2));
+    this.#position = low;
+    this.exhausted = low <= page.startOffset;
+    const hasRoom = 2 * this.unread.length <= this.#pageMessages && 4 * charsIn(this.unread) <= MAX_HELD_CHARS;
+    this.#stride = (high - low) * (hasRoom ? 2 : 1);
   }
 }
+
+const charsIn = messages => sum(messages, ({ value, valueBase64 }) => (value ?? valueBase64 ?? '').length);
 
 export class Reader {
   /** The error of each partition that could not be read, and has been left out since. */
