@@ -67,5 +67,5 @@ A stream with two stalled disks and nothing to save is only "degraded".
 
 ## The picture
 
-`docs/console.png` is the second of two runs. The first had its data on the machine's shared disk, and
+The first `docs/console.png`, [since replaced](console.md#the-picture), was the second of two runs. The first had its data on the machine's shared disk, and
 showed one second at about 45 ms, 19 s after the hand-off; its cause was not found. The second had its data in memory.

@@ -199,7 +199,7 @@ class Search {
     this.#stopping = false;
     while (goesOn() && !this.isAtEnd) {
       redraw();
-      for await (const message of this.#reader.next()) {
+      for await (const message of this.#reader.next(goesOn)) {
         this.searched++;
         if (!this.text || contains(message, this.text)) this.found.push(message);
         if (!goesOn()) break;

@@ -88,12 +88,12 @@ export class Reader {
   }
 
   /** Reads a page for each partition that needs one, and yields the messages whose turn has then come. */
-  async *next() {
+  async *next(isWanted) {
     const needsPage = cursor => !cursor.unread.length && !cursor.exhausted;
     const waiting = this.#cursors.filter(needsPage);
     // A few at a time, which leaves the browser a connection for the status.
     await Promise.all(Array.from({ length: 4 }, async () => {
-      for (let cursor; (cursor = waiting.pop()); ) await this.#read(cursor);
+      for (let cursor; isWanted() && (cursor = waiting.pop()); ) await this.#read(cursor);
     }));
     const direction = this.#backward ? -1 : 1;
     while (!this.isAtEnd && !this.#cursors.some(needsPage)) {
