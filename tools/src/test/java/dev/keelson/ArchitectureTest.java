@@ -45,7 +45,7 @@ class ArchitectureTest {
       http http.groups http.routes http.network
       fault
       metrics
-      status
+      status status.history
       quota
       security
       socket

@@ -15,6 +15,7 @@ import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.security.CertificateWatcher;
+import dev.keelson.status.history.NodeHistory;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

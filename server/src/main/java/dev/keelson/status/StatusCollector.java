@@ -12,6 +12,8 @@ import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.status.TroubledPartitions.Suspects;
+import dev.keelson.status.history.ClusterHistory;
+import dev.keelson.status.history.NodeHistory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

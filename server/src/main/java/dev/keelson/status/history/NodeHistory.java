@@ -1,4 +1,4 @@
-package dev.keelson.status;
+package dev.keelson.status.history;
 
 import dev.keelson.loop.Nanos;
 import java.nio.ByteBuffer;
@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A node's figures for each of the last few hundred seconds, and their wire format. */
-final class NodeHistory {
+public final class NodeHistory {
   static final int MAX_SECONDS = 300;
   static final int SAMPLE_BYTES = 9;
 
@@ -17,14 +17,14 @@ final class NodeHistory {
    * @param slow whether the node counted its disk as slow
    * @param p99Millis of publishes; 0 if there was none
    */
-  record Sample(double diskMillis, boolean slow, double p99Millis, long messagesPerSecond) {}
+  public record Sample(double diskMillis, boolean slow, double p99Millis, long messagesPerSecond) {}
 
   private record Interval(long beganNanos, Sample sample) {}
 
   private final ArrayDeque<Interval> newestFirst = new ArrayDeque<>();
 
   /** Adds the second that began at {@code beganNanos}, and has just ended. */
-  void add(long beganNanos, Sample sample) {
+  public void add(long beganNanos, Sample sample) {
     if (newestFirst.size() == MAX_SECONDS) {
       newestFirst.removeLast();
     }
@@ -36,7 +36,7 @@ final class NodeHistory {
    * because the process was paused, is repeated, so that the samples of all nodes line up without
    * the nodes' clocks having to agree.
    */
-  ByteBuffer encode(int seconds, long nowNanos) {
+  public ByteBuffer encode(int seconds, long nowNanos) {
     var out = ByteBuffer.allocate(SAMPLE_BYTES * Math.clamp(seconds, 0, MAX_SECONDS));
     long atNanos = nowNanos - Nanos.seconds(1);
     for (Interval interval : newestFirst) {
@@ -49,7 +49,7 @@ final class NodeHistory {
     return out.flip();
   }
 
-  static List<Sample> decode(ByteBuffer in) {
+  public static List<Sample> decode(ByteBuffer in) {
     var samples = new ArrayList<Sample>();
     while (in.hasRemaining()) {
       samples.add(

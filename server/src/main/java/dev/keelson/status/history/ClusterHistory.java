@@ -1,6 +1,6 @@
-package dev.keelson.status;
+package dev.keelson.status.history;
 
-import dev.keelson.status.NodeHistory.Sample;
+import dev.keelson.status.history.NodeHistory.Sample;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -31,12 +31,12 @@ public record ClusterHistory(List<Second> seconds) {
       double medianP99Millis,
       long messagesPerSecond) {}
 
-  static int secondsFor(int nodes) {
+  public static int secondsFor(int nodes) {
     int affordable = MAX_ANSWER_BYTES / NodeHistory.SAMPLE_BYTES / Math.max(1, nodes);
     return Math.min(NodeHistory.MAX_SECONDS, affordable);
   }
 
-  static ClusterHistory of(List<List<Sample>> byNode) {
+  public static ClusterHistory of(List<List<Sample>> byNode) {
     var seconds = new ArrayList<Second>();
     while (true) {
       int index = seconds.size();
