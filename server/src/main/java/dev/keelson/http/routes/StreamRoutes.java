@@ -18,6 +18,7 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.http.network.Exchange;
 import dev.keelson.http.network.Json;
+import dev.keelson.http.network.Permission;
 import dev.keelson.http.network.Problem;
 import dev.keelson.http.network.Request;
 import dev.keelson.http.network.Response;
@@ -124,12 +125,18 @@ public final class StreamRoutes {
     return List.of(
         Route.of("GET /v1/settings", Route.onCluster(DESCRIBE), StreamRoutes::listSettings),
         Route.of("GET /v1/streams", Route.onCluster(DESCRIBE), this::list),
-        Route.of("GET /v1/streams/*", Route.onStream(DESCRIBE), this::describe),
+        Route.of("GET /v1/streams/*", StreamRoutes::toDescribe, this::describe),
         Route.of("PUT /v1/streams/*", Route.onStream(CREATE), this::create),
         Route.of("PATCH /v1/streams/*", Route.onStream(ALTER_CONFIGS), this::alter),
         Route.of("PUT /v1/streams/*/partitions", Route.onStream(ALTER), this::grow),
         Route.of("DELETE /v1/streams/*/pins", Route.onCluster(ALTER), this::unpin),
         Route.of("DELETE /v1/streams/*", Route.onStream(DELETE), this::delete));
+  }
+
+  /** Whoever may list all streams has seen the same there. */
+  private static Permission toDescribe(String name) {
+    return new Permission.Either(
+        new Permission.OnStream(DESCRIBE, name), new Permission.OnCluster(DESCRIBE));
   }
 
   private void create(Exchange exchange) {

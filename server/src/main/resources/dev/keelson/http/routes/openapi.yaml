@@ -145,7 +145,7 @@ paths:
     get:
       operationId: describeStream
       summary: A stream's settings, offsets, leaders and replicas
-      x-needs: DESCRIBE on the stream
+      x-needs: DESCRIBE on the stream or DESCRIBE on the cluster
       responses:
         "200":
           description: Up to about a second old.
