@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Lane {
   static final ThreadLocal<@Nullable Lane> CURRENT = new ThreadLocal<>();
 
+  private static final int MIN_TIMERS_TO_PURGE = 64;
+
   private final Lanes lanes;
   private final int index;
 
@@ -40,6 +42,7 @@ public final class Lane {
 
   private boolean pauseWanted;
   private long timersMade;
+  private int purgeAtTimers = MIN_TIMERS_TO_PURGE;
 
   Lane(Lanes lanes, int index, int count) {
     this.lanes = lanes;
@@ -132,6 +135,11 @@ public final class Lane {
   /** Runs {@code task} in this lane after a delay. Only for this lane's tasks, and serial code. */
   public Loop.Timer schedule(long delayNanos, Runnable task) {
     requireOwner();
+    if (timers.size() >= purgeAtTimers) {
+      // A client can have a long wait cancelled with each request, so those must not pile up.
+      timers.removeIf(timer -> timer.task == null);
+      purgeAtTimers = MIN_TIMERS_TO_PURGE + 2 * timers.size();
+    }
     var timer = new Timer(lanes.nanos() + delayNanos, timersMade++, task);
     timers.add(timer);
     if (current() == null) {
@@ -232,7 +240,7 @@ public final class Lane {
     }
   }
 
-  /** Any lane may cancel it. It stays in the heap until it is due, but lets go of its task. */
+  /** Any lane may cancel it. It lets go of its task then, and leaves the heap later. */
   private static final class Timer implements Loop.Timer, Runnable, Comparable<Timer> {
     private final long dueNanos;
     private final long number;

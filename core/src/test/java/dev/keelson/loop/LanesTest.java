@@ -119,6 +119,17 @@ class LanesTest {
   }
 
   @Test
+  void cancelledTimersDoNotPileUp() {
+    first.schedule(Nanos.seconds(10), note("cancelled")).cancel();
+    for (int i = 0; i < 1_000; i++) {
+      first.schedule(Nanos.seconds(30), note("cancelled")).cancel();
+    }
+    first.schedule(Nanos.seconds(20), note("wanted"));
+
+    assertThat(first.nextTimerNanos()).isEqualTo(Nanos.seconds(20));
+  }
+
+  @Test
   void drainRunsAllThatFollowsFromWhatWasPosted() {
     third.post(() -> Lane.serially(() -> second.post(() -> first.post(note("last")))));
 

@@ -148,6 +148,7 @@ public final class Wal {
 
   /** Runs {@code task} once everything written so far is durable, and never within this call. */
   public void whenDurable(Runnable task) {
+    Lane.requireSerial();
     if (durable.position() == end()) {
       loop.schedule(0, task);
     } else {
