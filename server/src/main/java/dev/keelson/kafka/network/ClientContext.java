@@ -16,6 +16,7 @@ public final class ClientContext {
 
   private String user = ANONYMOUS;
   private boolean java;
+  private boolean disconnecting;
 
   public ClientContext(Channel channel) {
     this.channel = channel;
@@ -56,7 +57,13 @@ public final class ClientContext {
   }
 
   void disconnect() {
+    disconnecting = true;
     Lane.serially(channel::close);
+  }
+
+  /** Whether the channel is closed, or will be in the next pause. */
+  boolean isDisconnecting() {
+    return disconnecting;
   }
 
   /** Whether this is Kafka's own client, which reads some errors differently from the others. */

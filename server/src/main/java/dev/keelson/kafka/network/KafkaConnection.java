@@ -598,7 +598,12 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
    */
   private boolean sendDirectly() {
     List<ByteBuf> answers = calls.answersInOrder();
-    if (socket != null && writesInProgress == 0 && !answers.isEmpty()) {
+    // After a call that was ended with no answer, the client would take the next answer for its
+    // own.
+    if (socket != null
+        && writesInProgress == 0
+        && !answers.isEmpty()
+        && !client.isDisconnecting()) {
       socket.write(answers);
     }
     return answers.isEmpty() || !answers.getLast().isReadable();
