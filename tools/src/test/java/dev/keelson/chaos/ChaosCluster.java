@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
+import dev.keelson.node.ManyThreads;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -72,7 +73,9 @@ final class ChaosCluster implements AutoCloseable {
         LocalCluster.ofNodes(NODES)
             .in(directory)
             .flags("--faults", "--memory", MEMORY_MIB + "m")
-            .environment("KEELSON_JAVA_OPTS", IS_CRAMPED ? "-XX:TieredStopAtLevel=1" : "")
+            .environment(
+                "KEELSON_JAVA_OPTS",
+                ManyThreads.JAVA_OPTIONS + (IS_CRAMPED ? " -XX:TieredStopAtLevel=1" : ""))
             .peersVia(switchboard::extension)
             .build();
     members.addAll(cluster.nodes());

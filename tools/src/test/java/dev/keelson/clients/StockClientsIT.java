@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.clients.StockClient.Member;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
+import dev.keelson.node.ManyThreads;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.TestInstance;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class StockClientsIT {
-  private final LocalCluster cluster = LocalCluster.ofNodes(3).build();
+  private final LocalCluster cluster = ManyThreads.nodes(3).build();
   private final String servers = cluster.bootstrapServers();
 
   @BeforeEach

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
+import dev.keelson.node.ManyThreads;
 import dev.keelson.security.client.ClientAccess;
 import dev.keelson.security.setup.Keyring;
 import java.io.IOException;
@@ -40,7 +41,7 @@ public final class SecureCluster implements AutoCloseable {
   }
 
   public SecureCluster(Path folder, int size, Watcher watcher) throws IOException {
-    this(folder, LocalCluster.ofNodes(size), watcher);
+    this(folder, ManyThreads.nodes(size), watcher);
   }
 
   public SecureCluster(Path folder, LocalCluster.Builder plan, Watcher watcher) throws IOException {

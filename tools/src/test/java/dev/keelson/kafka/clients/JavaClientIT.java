@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
+import dev.keelson.node.ManyThreads;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -45,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(180)
 class JavaClientIT {
-  private final LocalCluster cluster = LocalCluster.ofNodes(3).start();
+  private final LocalCluster cluster = ManyThreads.nodes(3).start();
   private final Admin admin = Admin.create(settings(Map.of()));
 
   @BeforeEach

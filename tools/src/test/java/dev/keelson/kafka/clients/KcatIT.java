@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.local.LocalCluster;
+import dev.keelson.node.ManyThreads;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KcatIT {
-  private final LocalCluster cluster = LocalCluster.ofNodes(3).start();
+  private final LocalCluster cluster = ManyThreads.nodes(3).start();
   private final List<Process> started = new ArrayList<>();
 
   @BeforeEach
