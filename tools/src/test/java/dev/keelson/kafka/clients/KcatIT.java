@@ -54,6 +54,13 @@ class KcatIT {
   }
 
   @Test
+  void firstMessageCreatesItsTopic() throws Exception {
+    publish(scans(0, 10), "-t", "new");
+
+    assertThat(read("-t", "new")).isEqualTo(scans(0, 10));
+  }
+
+  @Test
   void readsFromATime() throws Exception {
     create("timed", 1);
     publish(scans(0, 10), "-t", "timed");

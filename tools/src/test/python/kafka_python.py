@@ -1,0 +1,42 @@
+"""Uses a cluster through kafka-python at its default settings. PythonClientsIT runs this."""
+
+import sys
+
+from kafka import KafkaAdminClient, KafkaConsumer, KafkaProducer, TopicPartition
+from kafka.admin import ConfigResource, ConfigResourceType, NewPartitions, NewTopic
+
+servers = sys.argv[1].split(",")
+admin = KafkaAdminClient(bootstrap_servers=servers)
+
+# A topic is created by its first message, and read in a group.
+producer = KafkaProducer(bootstrap_servers=servers)
+sent = [b"parcel %d" % number for number in range(100)]
+for acknowledgment in [producer.send("py-scans", message) for message in sent]:
+    acknowledgment.get()
+consumer = KafkaConsumer(
+    "py-scans", bootstrap_servers=servers, group_id="py", auto_offset_reset="earliest"
+)
+assert [next(consumer).value for _ in sent] == sent
+consumer.commit()
+consumer.close()
+assert admin.list_consumer_group_offsets("py")[TopicPartition("py-scans", 0)].offset == 100
+
+# AlterConfigs replaces all of a topic's settings.
+admin.create_topics([NewTopic("py-depots", 1, 3, topic_configs={"retention.bytes": "1000000"})])
+wanted = ConfigResource(ConfigResourceType.TOPIC, "py-depots", {"retention.ms": "3600000"})
+assert admin.alter_configs([wanted]).resources[0][0] == 0
+
+
+def settings():
+    asked = ConfigResource(ConfigResourceType.TOPIC, "py-depots")
+    entries = admin.describe_configs([asked])[0].resources[0][4]
+    return {entry[0]: entry[1] for entry in entries}
+
+
+while settings()["retention.ms"] != "3600000":
+    pass  # The node that was asked has yet to hear of the change.
+assert settings()["retention.bytes"] == "-1"
+
+admin.create_partitions({"py-depots": NewPartitions(2)})
+admin.delete_topics(["py-depots"])
+print("done")
