@@ -15,6 +15,8 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
+import dev.keelson.peer.identity.RestartWait;
+import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.util.Collections;
 import java.util.List;
@@ -145,5 +147,33 @@ class PlacedByHandTest {
           .isEqualTo(new CommandResult.Decided(List.of(Verdict.INVALID_ASSIGNMENT)));
     }
     assertThat(placement().replicas()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void partitionCannotGrowSoWideThatADrainCouldNotFinish() {
+    createOn(1, List.of(4, 5, 6));
+    cluster.submit(new Command.DrainNode(6));
+
+    assertThat(reassign(List.of(1, 2, 3, 4, 5, 6))).isEqualTo(Verdict.NOT_ENOUGH_NODES);
+  }
+
+  /**
+   * With no link, the restart wait of a partition with several voters would not be counted down.
+   */
+  @Test
+  void onlyVoterThatRestartsAloneDuringAMoveWaitsNoLongerThanTheRestartWait() {
+    createOn(1, List.of(4));
+    cluster.node(5).disk().freeze();
+    reassign(List.of(4, 5));
+    cluster.runFor(seconds(2));
+    long partitionId = partitionId();
+    cluster.nodes().forEach(SimNode::cutPower);
+
+    cluster.node(4).start();
+
+    cluster.runFor(RestartWait.DEFAULT_NANOS - seconds(1));
+    assertThat(cluster.node(4).leadership(partitionId)).isNull();
+    cluster.runFor(seconds(3));
+    assertThat(cluster.node(4).leadership(partitionId)).isNotNull();
   }
 }

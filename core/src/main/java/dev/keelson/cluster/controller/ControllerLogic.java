@@ -358,6 +358,8 @@ final class ControllerLogic {
     TopicSettings settings = requireNonNull(delta.topic(committed.id())).settings();
     if (!isValidAssignment(nodes, added) || settings.objection(nodes.size()) != null) {
       return Verdict.INVALID_ASSIGNMENT;
+    } else if (nodes.size() > nodesInService()) {
+      return Verdict.NOT_ENOUGH_NODES; // A draining node among them could never be replaced.
     } else if (!hasRoomFor(List.of(added))) {
       return Verdict.NO_CAPACITY;
     } else if (nodes.size() > now.slots().size()

@@ -299,6 +299,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
         && hasHeard(assignment.initialVoters().stream().mapToInt(ReplicaSlot::nodeOf))) {
       return true;
     }
+    // The only voter is a majority with no link at all, so its wait must be able to end without
+    // one.
+    if (raft.membership().voters().equals(List.of(member()))
+        && links.restartWait().isOverIfAlone()) {
+      return true;
+    }
     // A slot that was given to this very process has no past that a peer could know of.
     return directory.isAfterStart(log.generation())
         || hasHeard(

@@ -214,7 +214,8 @@ public final class FinalChecks {
     if (leader == null || placement.isMoving()) {
       return leader == null ? "has no leader" : "is still moving";
     }
-    if (new Racks(simulation.metadata().nodes()).couldSpreadBetter(placement.replicas())) {
+    if (!placement.pinned()
+        && new Racks(simulation.metadata().nodes()).couldSpreadBetter(placement.replicas())) {
       return "shares a rack needlessly, on " + placement.replicas();
     }
     var members = new ArrayList<Long>();

@@ -20,6 +20,7 @@ import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.PartitionHistory;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -116,6 +117,8 @@ public final class SimAdmin {
       Topic topic = dice.pick(topics);
       condemned.add(topic.name());
       submit(via, new Command.DeleteTopics(List.of(topic.id())), _ -> {});
+    } else if (settings.changesNodes() && dice.chance(0.5)) {
+      placeByHand(via, dice.pick(topics));
     } else if (dice.chance(0.3)) {
       var alter = new Command.AlterSettings(dice.pick(topics).id(), null, someRetention(), null);
       submit(via, alter, _ -> {});
@@ -142,6 +145,25 @@ public final class SimAdmin {
         via,
         new Command.CreateTopics(List.of(new NewTopic(name, 1, replicas, settings))),
         result -> checkCreation(via, name, result));
+  }
+
+  /** Moves a partition to any nodes, however many; or cancels its move; or unpins it. */
+  private void placeByHand(SimNode via, Topic topic) {
+    var nodes = new ArrayList<Integer>();
+    int fewest = settings.disksLie() ? 3 : 1;
+    int wanted =
+        dice.chance(0.2) ? 0 : dice.chance(0.5) ? 3 : dice.pick(List.of(fewest, fewest + 1, 4, 5));
+    while (nodes.size() < Math.min(wanted, simulation.nodes().size())) {
+      int id = anyNode().id();
+      if (!nodes.contains(id)) {
+        nodes.add(id);
+      }
+    }
+    var move = new Command.Reassignment(topic.partitionId(0), nodes);
+    submit(
+        via,
+        dice.chance(0.15) ? new Command.Unpin(topic.id()) : new Command.Reassign(List.of(move)),
+        _ -> {});
   }
 
   private long someRetention() {
