@@ -27,6 +27,7 @@ Under the referee's steady load (6 nodes, 17,500 messages a second), in three al
 | **Safety** | [breaking each rule](safety-rules.md) · [what the simulator found](simulator-bugs.md) · [the audit](audit.md) · [lost memory](stream-lost-memory.md) · [an absent witness](peer-absent-witness.md) · [trusted or new](peer-restart-rule.md) · [recovering a lost majority](recover.md) · [nothing goes early](store-nothing-goes-early.md) · [damage or a tear, and copied folders](store-damage-or-tear.md) · [two processes with one id](peer-duplicate-ids.md) · [fuzzing the peer port](peer-fuzzing.md) · [bad input or a bug](peer-bad-input-or-bug.md) · [progress during faults](simulator-liveness.md) · [faults of a sick machine](sick-machine-faults.md) |
 | **Limits** | [overload](stream-overload.md) · [quotas](quotas.md) · [full disks](stream-full-disk.md) · [forgetting producers](stream-forgetting.md) · [fifty thousand partitions](stream-many-partitions.md) · [what clients can cost](kafka-bounds.md) · [Kafka clients and memory](kafka-memory.md) · [what a connection can hold](node-connection-memory.md) · [all budgets at once](node-heap-account.md) |
 | **Upgrades** | [formats that can change](formats-and-levels.md) |
+| **Kafka's features** | [topic settings](kafka-topic-settings.md) · [replicas placed by hand, and the other admin calls](kafka-admin-calls.md) |
 | **Cores** | [lanes in rounds](lanes.md) |
 | **Storage** | [one log, sweeps and checkpoints](store-design.md) · [segments or a sorted log](store-segment-layout.md) · [the store at full speed](store-throughput.md) |
 | **Cluster** | [the controller](cluster-controller.md) · [using a name again](cluster-name-reuse.md) · [gossip](cluster-gossip.md) · [a thousand machines](fleet-formation.md) · [copysets or random placement](cluster-placement.md) · [racks before load](cluster-racks.md) · [balancing by traffic](cluster-balance.md) · [many failures at once](cluster-storms.md) |

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * off the loop.
  *
  * @param misplaced partitions with replicas that share a rack although the active nodes allow a
- *     better spread
+ *     better spread. Those that were placed by hand do not count, as they will not be moved.
  * @param exposed partitions that the loss of one rack would leave with no majority, avoidably or
  *     not
  * @param criticalRacks the racks whose loss would leave some partition with no majority, sorted
@@ -49,7 +49,11 @@ public record RackAudit(Tally misplaced, Tally exposed, List<String> criticalRac
               return rack != null;
             });
     return new RackAudit(
-        tally(placements, racks::couldSpreadBetter), exposed, List.copyOf(critical));
+        tally(
+            placements.stream().filter(placement -> !placement.pinned()).toList(),
+            racks::couldSpreadBetter),
+        exposed,
+        List.copyOf(critical));
   }
 
   private static Tally tally(List<Placement> placements, Predicate<List<Integer>> fallsShort) {

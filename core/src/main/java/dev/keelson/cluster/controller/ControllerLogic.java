@@ -447,7 +447,11 @@ final class ControllerLogic {
                 .map(delta::node)
                 .allMatch(node -> node != null && node.state() != State.REMOVED);
     return old != null && isValid
-        ? done(new Change.Placed(order.placementAt(delta.version(), old.recovery().version())))
+        ? done(
+            new Change.Placed(
+                order
+                    .placementAt(delta.version(), old.recovery().version())
+                    .withPinned(old.pinned())))
         : Verdict.NOT_FOUND;
   }
 

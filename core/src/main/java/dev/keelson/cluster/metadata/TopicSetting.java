@@ -173,7 +173,9 @@ public enum TopicSetting {
       range.ensureValid(key, value);
       return value instanceof Double number && number.isNaN() ? key + " must be a number." : null;
     } catch (ConfigException e) {
-      return e.getMessage();
+      return this == MAX_MESSAGE_BYTES
+          ? key + ", the longest message, is 1 byte to 8 MiB."
+          : e.getMessage();
     }
   }
 

@@ -316,6 +316,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           return validator.get().scanLater(bytes, RecordScan.Sought.NOTHING, done);
         }
         return recompressor.start(
+            call,
             bytes,
             codec,
             settings().maxMessageBytes(),

@@ -1,5 +1,7 @@
 package dev.keelson.kafka.produce;
 
+import dev.keelson.kafka.network.Call;
+import dev.keelson.loop.Lane;
 import dev.keelson.record.Recompression;
 import dev.keelson.record.RecordRules;
 import dev.keelson.record.RecordScan;
@@ -18,26 +20,34 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public record Recompressor(Executor threads, Executor onLoop) {
   /**
-   * Leave {@code batch} alone until {@code done}, which runs on the loop.
+   * Leave {@code batch} alone until {@code done}, which runs where it may touch {@code call}. If
+   * this is called in a lane, the result returns through that lane, and so stops no other.
    *
    * @return a task that abandons the work if it has not begun, and lets go of its memory
    */
   Runnable start(
-      ByteBuffer batch, RecordRules.Codec codec, int maxBytes, Consumer<Recompression> done) {
-    var job = new FutureTask<>(() -> runAndReport(batch, codec, maxBytes, done), true);
+      Call call,
+      ByteBuffer batch,
+      RecordRules.Codec codec,
+      int maxBytes,
+      Consumer<Recompression> done) {
+    Lane lane = Lane.current();
+    Executor back = lane == null ? onLoop : lane::post;
+    Consumer<Recompression> report =
+        result -> back.execute(() -> call.execute(() -> done.accept(result)));
+    var job = new FutureTask<>(() -> runAndReport(batch, codec, maxBytes, report), true);
     threads.execute(job);
     return () -> job.cancel(false);
   }
 
-  private void runAndReport(
+  private static void runAndReport(
       ByteBuffer batch, RecordRules.Codec codec, int maxBytes, Consumer<Recompression> done) {
     var result =
         new Recompression(batch, new RecordScan.Unsound(Refusal.of(Errors.CORRUPT_MESSAGE)));
     try {
       result = Recompression.of(batch, codec, maxBytes);
     } finally {
-      Recompression outcome = result;
-      onLoop.execute(() -> done.accept(outcome));
+      done.accept(result);
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
@@ -120,27 +121,41 @@ public final class DescribeProducersApi implements Api<DescribeProducersRequestD
       this.call = call;
     }
 
-    /** Reads one batch, or begins the next partition, or answers. */
+    /** Reads some batches, or begins the next partition, or answers. */
     void step(Runnable done) {
       Asked partition = current;
       if (call.isAbandoned()) {
         call.finishSilently();
       } else if (partition != null && offsets.hasNext()) {
-        long offset = offsets.next();
-        partition
-            .leadership()
-            .read(
-                offset,
-                0,
-                result -> {
-                  note(partition.answer(), offset, result);
-                  done.run();
-                });
+        readOn(partition, done);
         return;
       } else if (partitions.isEmpty()) {
         call.reply(response);
       } else {
         begin(partitions.remove());
+      }
+      done.run();
+    }
+
+    /** Goes through the batches that are in memory, up to and including one that is not. */
+    private void readOn(Asked partition, Runnable done) {
+      LeaderHandle leadership = partition.leadership();
+      while (offsets.hasNext()) {
+        long offset = offsets.next();
+        LeaderHandle.BatchSink sink =
+            (memory, position, length) ->
+                add(partition.answer(), offset, memory.slice(position, length));
+        if (offset >= leadership.startOffset()
+            && leadership.readRecent(offset, 0, sink) == offset) {
+          leadership.read(
+              offset,
+              0,
+              result -> {
+                note(partition.answer(), offset, result);
+                done.run();
+              });
+          return;
+        }
       }
       done.run();
     }
@@ -169,18 +184,23 @@ public final class DescribeProducersApi implements Api<DescribeProducersRequestD
         answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
         offsets = Collections.emptyIterator();
       } else if (result instanceof ReadResult.Batches read && !read.batches().isEmpty()) {
-        DefaultRecordBatch batch = RecordBatches.view(read.batches().getFirst());
-        if (batch.baseOffset() == offset) {
-          answer
-              .activeProducers()
-              .add(
-                  new ProducerState()
-                      .setProducerId(batch.producerId())
-                      .setProducerEpoch(batch.producerEpoch())
-                      .setLastSequence(batch.lastSequence())
-                      .setLastTimestamp(batch.maxTimestamp())
-                      .setCoordinatorEpoch(-1));
-        }
+        add(answer, offset, read.batches().getFirst());
+      }
+    }
+
+    /** If the producer's batch has been compacted away, this is a later one, and is left out. */
+    private static void add(PartitionResponse answer, long offset, ByteBuffer bytes) {
+      DefaultRecordBatch batch = RecordBatches.view(bytes);
+      if (batch.baseOffset() == offset) {
+        answer
+            .activeProducers()
+            .add(
+                new ProducerState()
+                    .setProducerId(batch.producerId())
+                    .setProducerEpoch(batch.producerEpoch())
+                    .setLastSequence(batch.lastSequence())
+                    .setLastTimestamp(batch.maxTimestamp())
+                    .setCoordinatorEpoch(-1));
       }
     }
   }

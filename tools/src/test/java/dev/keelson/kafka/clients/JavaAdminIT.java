@@ -95,9 +95,11 @@ class JavaAdminIT {
     var unclean =
         new NewTopic("strict", 1, (short) 3)
             .configs(Map.of("unclean.leader.election.enable", "true"));
-    assertThatThrownBy(() -> admin.createTopics(List.of(unclean)).all().get())
-        .hasCauseInstanceOf(InvalidConfigurationException.class)
-        .hasMessageContaining("unclean.leader.election.enable");
+    try (var other = Admin.create(client)) {
+      assertThatThrownBy(() -> other.createTopics(List.of(unclean)).all().get())
+          .hasCauseInstanceOf(InvalidConfigurationException.class)
+          .hasMessageContaining("unclean.leader.election.enable");
+    }
 
     admin.createTopics(List.of(new NewTopic("strict", 1, (short) 3))).all().get();
 
@@ -130,6 +132,14 @@ class JavaAdminIT {
     assertThat(read).allMatch(message -> message.timestampType() == TimestampType.LOG_APPEND_TIME);
     assertThat(read.getFirst().value()).isEqualTo(text);
     assertThat(read.getFirst().timestamp()).isEqualTo(saved.timestamp()).isGreaterThan(5);
+    String page =
+        Ran.program(
+                "",
+                "curl",
+                "-sf",
+                cluster.node(2).httpUri("/v1/streams/stamped/messages?from=0").toString())
+            .output();
+    assertThat(page.replace("parcel ", "")).contains(Long.toString(saved.timestamp()), "xxx");
     assertThat(admin.describeLogDirs(List.of(1, 2, 3)).allDescriptions().get().values())
         .flatMap(Map::values)
         .allMatch(
