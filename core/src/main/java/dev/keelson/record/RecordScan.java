@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -107,8 +106,7 @@ public final class RecordScan extends InputStream {
   }
 
   private Sound walk(Sought sought) throws IOException {
-    Long appendMillis =
-        batch.timestampType() == TimestampType.LOG_APPEND_TIME ? batch.maxTimestamp() : null;
+    Long appendMillis = RecordBatches.appendMillis(batch);
     long minTimeMillis = Long.MAX_VALUE;
     long maxTimeMillis = Long.MIN_VALUE;
     int maxRecordBytes = 0;

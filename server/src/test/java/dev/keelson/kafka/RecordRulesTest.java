@@ -3,7 +3,6 @@ package dev.keelson.kafka;
 import static dev.keelson.kafka.KafkaRequests.batch;
 import static dev.keelson.kafka.KafkaRequests.errorOf;
 import static dev.keelson.kafka.KafkaRequests.produce;
-import static dev.keelson.kafka.KafkaRequests.values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.SettingEdit;
@@ -65,7 +64,8 @@ class RecordRulesTest {
       assertThat(RecordBatches.view(stored()).compressionType()).isEqualTo(wanted);
       assertThat(RecordBatches.checkFraming(stored(), 1 << 20)).isNull();
       assertThat(RecordBatches.checkHeader(RecordBatches.view(stored()))).isNull();
-      assertThat(values(MemoryRecords.readableRecords(stored()))).containsExactly(texts);
+      assertThat(KafkaRequests.values(MemoryRecords.readableRecords(stored())))
+          .containsExactly(texts);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.keelson.http.network.Json;
 import dev.keelson.http.network.Problem;
 import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReadResult;
+import dev.keelson.record.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.InputStream;
@@ -213,7 +214,8 @@ public final class MessagePage {
     if (ByteUtils.readVarint(fields) > MAX_HEADERS) {
       throw new IOException("too many headers");
     }
-    return DefaultRecord.readFrom(record, 0, batch.baseTimestamp(), 0, null);
+    return DefaultRecord.readFrom(
+        record, 0, batch.baseTimestamp(), 0, RecordBatches.appendMillis(batch));
   }
 
   private static void skipBytes(ByteBuffer fields) {
