@@ -1,9 +1,9 @@
 package dev.keelson.security;
 
 import dev.keelson.cluster.Cluster;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclBinding;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The users and rules in this node's copy of the metadata. Each user is decoded when first needed
- * after a change, so that no change costs time in proportion to the number of users.
+ * after a change, so that no change costs time in proportion to the number of users. Lanes may ask
+ * side by side, since only serial code changes the metadata.
  */
 public final class Accounts {
   private record Account(List<Credential> credentials, Rules own, Rules everyones) {
@@ -25,11 +26,12 @@ public final class Accounts {
     }
   }
 
+  /** What has been decoded of one version of the metadata. */
+  private record Decoded(long version, Rules everyones, Map<String, Account> byUser) {}
+
   private final Cluster cluster;
   private final Administrator administrator;
-  private Map<String, Account> decoded = new HashMap<>();
-  private Rules everyones = new Rules(List.of());
-  private long decodedVersion = -1;
+  private volatile Decoded decoded = new Decoded(-1, new Rules(List.of()), Map.of());
 
   public Accounts(Cluster cluster, Administrator administrator) {
     this.cluster = cluster;
@@ -95,16 +97,23 @@ public final class Accounts {
   }
 
   private @Nullable Account account(String user) {
-    if (decodedVersion != cluster.metadata().version()) {
-      decodedVersion = cluster.metadata().version();
-      decoded = new HashMap<>();
-      everyones = new Rules(StoredAccounts.rules(cluster.metadata(), StoredAccounts.EVERYONE));
-    }
-    Account account = decoded.get(user);
-    return account != null ? account : decoded.computeIfAbsent(user, this::decode);
+    Decoded now = decoded.version() == cluster.metadata().version() ? decoded : startOver();
+    Account account = now.byUser().get(user);
+    return account != null
+        ? account
+        : now.byUser().computeIfAbsent(user, _ -> decode(user, now.everyones()));
   }
 
-  private @Nullable Account decode(String user) {
+  private synchronized Decoded startOver() {
+    long version = cluster.metadata().version();
+    if (decoded.version() != version) {
+      var everyones = new Rules(StoredAccounts.rules(cluster.metadata(), StoredAccounts.EVERYONE));
+      decoded = new Decoded(version, everyones, new ConcurrentHashMap<>());
+    }
+    return decoded;
+  }
+
+  private @Nullable Account decode(String user, Rules everyones) {
     List<Credential> credentials = StoredAccounts.credentials(cluster.metadata(), user);
     if (credentials.isEmpty() && isAdministrator(user)) {
       credentials = administrator.firstCredentials();

@@ -16,9 +16,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A plain-text connection's socket, used without its Netty channel. A channel belongs to the loop's
- * thread, but any thread can make a system call. Only serial code closes a socket, so it cannot be
- * closed while a lane uses it.
+ * A connection's socket, used without its Netty channel. A channel belongs to the loop's thread,
+ * but any thread can make a system call. Only serial code closes a socket, so it cannot be closed
+ * while a lane uses it.
  */
 public final class DirectSocket {
   /** Watches sockets for something to read. */
@@ -39,22 +39,30 @@ public final class DirectSocket {
     void cancel();
   }
 
+  /** The least room that a buffer for {@link #read} must have. It is more than a TLS record. */
+  public static final int MIN_BUFFER_BYTES = 32 << 10;
+
   private final Socket socket;
   private final Watch watch;
+  private final @Nullable TlsRecords tls;
 
-  DirectSocket(Socket socket, Watch watch) {
+  DirectSocket(Socket socket, Watch watch, @Nullable TlsRecords tls) {
+    this.tls = tls;
     this.socket = socket;
     this.watch = watch;
   }
 
   /**
    * Takes over the reading from Netty, which from then on reads only what is left when the other
-   * end hangs up. Null if the channel must be used after all, as it must under TLS.
+   * end hangs up. It takes over TLS too, so it must not be called from within the channel's read.
+   * Null if the channel must be used after all, as it must during a TLS handshake.
    */
   public static @Nullable DirectSocket of(
       Channel channel, Poller poller, Lane lane, Runnable onReadable) {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
     if (!(channel instanceof UnixChannel unix && unix.fd() instanceof Socket socket)
-        || channel.pipeline().get(SslHandler.class) != null) {
+        || !socket.isOpen()
+        || (handler != null && !TlsRecords.canReplace(handler))) {
       return null;
     }
     Watch watch = poller.watch(socket, lane, onReadable);
@@ -62,26 +70,63 @@ public final class DirectSocket {
       return null;
     }
     channel.config().setAutoRead(false);
-    return new DirectSocket(socket, watch);
+    return new DirectSocket(
+        socket, watch, handler == null ? null : TlsRecords.replace(channel, handler));
   }
 
   public Watch watch() {
     return watch;
   }
 
-  /** Reads once. At the end of the stream it stops reading, and Netty will report the hang-up. */
+  /**
+   * Reads once. At the end of the stream it stops reading, and Netty will report the hang-up. Under
+   * TLS the result may be up to a record more than {@code maxBytes}, or less.
+   */
   public void read(ByteBuf into, int maxBytes) throws IOException {
-    int from = into.writerIndex();
-    int bytes = -1;
+    boolean open = false;
     try {
-      bytes =
-          socket.isOpen() ? socket.recvAddress(into.memoryAddress(), from, from + maxBytes) : -1;
+      open = tls == null ? receive(into, maxBytes) : receive(tls, into, maxBytes);
     } finally {
-      if (bytes < 0) {
+      if (!open) {
         watch.setReading(false);
       }
     }
+  }
+
+  private boolean receive(TlsRecords tls, ByteBuf into, int maxBytes) throws IOException {
+    int from = into.writerIndex();
+    tls.putPartial(into);
+    boolean open;
+    try {
+      open = receive(into, Math.min(maxBytes, into.writableBytes()));
+    } finally {
+      tls.decrypt(into, from);
+    }
+    if (tls.hasInputEnded()) {
+      tls.closeSoon();
+    }
+    return open && !tls.hasInputEnded();
+  }
+
+  /** Returns whether more may come. */
+  private boolean receive(ByteBuf into, int maxBytes) throws IOException {
+    int from = into.writerIndex();
+    int bytes =
+        socket.isOpen() ? socket.recvAddress(into.memoryAddress(), from, from + maxBytes) : -1;
     into.writerIndex(from + Math.max(0, bytes));
+    return bytes >= 0;
+  }
+
+  public boolean encrypts() {
+    return tls != null;
+  }
+
+  /**
+   * Takes a message, and returns the bytes to send for it, by {@link #write} or by the channel. All
+   * messages must pass through here, in the order in which they are sent.
+   */
+  public ByteBuf encode(ByteBuf message) {
+    return tls == null ? message : tls.encrypt(message);
   }
 
   /**
@@ -89,7 +134,10 @@ public final class DirectSocket {
    */
   public void write(List<ByteBuf> answers) {
     try {
-      long sentBytes = socket.isOpen() ? send(answers) : 0;
+      long sentBytes = socket.isOpen() && (tls == null || !tls.isChannelBusy()) ? send(answers) : 0;
+      if (tls != null) {
+        tls.onSent(sentBytes);
+      }
       for (ByteBuf answer : answers) {
         int bytes = (int) Math.min(sentBytes, answer.readableBytes());
         answer.skipBytes(bytes);

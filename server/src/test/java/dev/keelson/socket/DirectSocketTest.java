@@ -45,7 +45,7 @@ class DirectSocketTest {
 
   @Test
   void answersArriveInOrder() throws IOException {
-    new DirectSocket(socket, new Unwatched())
+    new DirectSocket(socket, new Unwatched(), null)
         .write(List.of(buffer().writeByte(1), buffer().writeByte(2)));
 
     assertThat(buffers).noneMatch(ByteBuf::isReadable);
@@ -58,7 +58,7 @@ class DirectSocketTest {
     buffers.add(answer);
     answer.addComponent(true, ByteBufAllocator.DEFAULT.directBuffer().writeByte(1));
     answer.addComponent(true, Unpooled.wrappedBuffer(new byte[] {2, 3}));
-    new DirectSocket(socket, new Unwatched()).write(List.of(answer));
+    new DirectSocket(socket, new Unwatched(), null).write(List.of(answer));
     assertThat(answer.isReadable()).isFalse();
     assertThat(client.getInputStream().readNBytes(3)).containsExactly(1, 2, 3);
   }
@@ -68,7 +68,7 @@ class DirectSocketTest {
     ByteBuf large = buffer().writeZero(64 << 20);
     ByteBuf small = buffer().writeInt(7);
 
-    new DirectSocket(socket, new Unwatched()).write(List.of(large, small));
+    new DirectSocket(socket, new Unwatched(), null).write(List.of(large, small));
 
     assertThat(large.readerIndex()).isStrictlyBetween(0, large.writerIndex());
     assertThat(small.readerIndex()).isZero();
@@ -79,7 +79,7 @@ class DirectSocketTest {
     ByteBuf answer = buffer().writeInt(7);
     socket.shutdown();
 
-    new DirectSocket(socket, new Unwatched()).write(List.of(answer));
+    new DirectSocket(socket, new Unwatched(), null).write(List.of(answer));
 
     assertThat(answer.readerIndex()).isZero();
   }

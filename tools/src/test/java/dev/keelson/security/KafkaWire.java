@@ -7,8 +7,8 @@ import dev.keelson.security.client.ClientAccess;
 import dev.keelson.security.client.ScramClient;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.Socket;
 import java.nio.ByteBuffer;
+import javax.net.ssl.SSLSocket;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -23,12 +23,13 @@ import org.apache.kafka.common.requests.RequestUtils;
 final class KafkaWire implements AutoCloseable {
   static final int HANG_MILLIS = 60_000;
 
-  private final Socket socket;
+  private final SSLSocket socket;
   private final ClientAccess access;
 
   KafkaWire(Address node, ClientAccess access) throws IOException {
     this.access = access;
-    socket = access.sslContext().getSocketFactory().createSocket(node.host(), node.port());
+    socket =
+        (SSLSocket) access.sslContext().getSocketFactory().createSocket(node.host(), node.port());
     socket.setSoTimeout(HANG_MILLIS);
     socket.setTcpNoDelay(true);
   }
@@ -77,6 +78,11 @@ final class KafkaWire implements AutoCloseable {
     ApiMessage response = api.messageType.newResponse();
     response.read(answer, (short) version);
     return response;
+  }
+
+  /** Changes the keys in both directions, as TLS 1.3 does after many gigabytes. */
+  void updateKeys() throws IOException {
+    socket.startHandshake();
   }
 
   @Override

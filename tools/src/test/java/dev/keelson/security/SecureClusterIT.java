@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocket;
 import org.apache.kafka.clients.admin.Admin;
@@ -28,12 +29,15 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -41,6 +45,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What users and intruders meet on three secured nodes. */
 @Timeout(180)
@@ -122,6 +128,54 @@ class SecureClusterIT {
       consumer.commitSync();
     }
     assertThat(read).containsExactly("by Kafka", "parcel");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TLSv1.3", "TLSv1.2"})
+  void messagesOfEverySizeComeBackAsTheyWereSent(String protocol) throws Exception {
+    String stream = "sizes-" + protocol;
+    cluster.keelson("stream create " + stream);
+    var settings = cluster.kafkaSettings(cluster.admin());
+    settings.put("ssl.enabled.protocols", protocol);
+
+    var random = new Random(1);
+    var sent = new ArrayList<ByteBuffer>();
+
+    var bytes = new ByteArraySerializer();
+    try (var producer = new KafkaProducer<>(settings, bytes, bytes)) {
+      for (int i = 0; i < 100; i++) {
+        byte[] message = new byte[random.nextInt(i % 10 == 0 ? 1_000_000 : 20_000)];
+        random.nextBytes(message);
+        sent.add(ByteBuffer.wrap(message));
+        producer.send(new ProducerRecord<>(stream, message));
+      }
+    }
+
+    var read = new ArrayList<ByteBuffer>();
+    settings.put("auto.offset.reset", "earliest");
+    settings.put("receive.buffer.bytes", 4_096);
+    try (var consumer =
+        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      consumer.assign(List.of(new TopicPartition(stream, 0)));
+      while (read.size() < sent.size()) {
+        consumer
+            .poll(Duration.ofSeconds(1))
+            .forEach(each -> read.add(ByteBuffer.wrap(each.value())));
+      }
+    }
+    assertThat(read).isEqualTo(sent);
+  }
+
+  @Test
+  void aClientMayUpdateItsKeysBetweenPublishes() throws Exception {
+    cluster.keelson("stream create rekeyed");
+    try (var wire = KafkaWire.signedIn(node.kafka(), cluster.admin())) {
+      for (int i = 0; i < 50; i++) {
+        wire.updateKeys();
+        assertThat(wire.call(GuardedRequests.produce("rekeyed", Uuid.ZERO_UUID, i))).isNotNull();
+      }
+    }
+    assertThat(cluster.read("rekeyed")).isNotEmpty();
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -42,6 +43,7 @@ public final class Call {
   /** The encoded response, until the connection takes it to send. */
   private @Nullable ByteBuf answer;
 
+  private boolean isAnswerEncrypted;
   private @Nullable Call next;
 
   /** Null unless the request changes something. */
@@ -124,6 +126,23 @@ public final class Call {
         }
       }
       return answers;
+    }
+
+    /**
+     * Passes each of those responses through {@code cipher}, once and in order. Returns how many
+     * bytes that has added.
+     */
+    int encryptAnswersInOrder(UnaryOperator<ByteBuf> cipher) {
+      int addedBytes = 0;
+      for (Call call = oldest; call != null && call.answered; call = call.next) {
+        if (call.answer != null && !call.isAnswerEncrypted) {
+          call.isAnswerEncrypted = true;
+          addedBytes -= call.answer.readableBytes();
+          call.answer = cipher.apply(call.answer);
+          addedBytes += call.answer.readableBytes();
+        }
+      }
+      return addedBytes;
     }
 
     void interruptAll() {

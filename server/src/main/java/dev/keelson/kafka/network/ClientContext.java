@@ -26,6 +26,10 @@ public final class ClientContext {
     return user;
   }
 
+  boolean isSignedIn() {
+    return !user.equals(ANONYMOUS);
+  }
+
   public void signIn(String user) {
     this.user = user;
   }

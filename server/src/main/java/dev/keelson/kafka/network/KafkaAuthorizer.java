@@ -4,7 +4,10 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.resource.ResourceType;
 
-/** Decides what a client may do. Every API asks it, through {@link Call#may}. */
+/**
+ * Decides what a client may do. Every API asks it, through {@link Call#may}. For a client that has
+ * signed in, lanes ask side by side.
+ */
 public interface KafkaAuthorizer {
   /** Lets anyone do anything. */
   KafkaAuthorizer OPEN =

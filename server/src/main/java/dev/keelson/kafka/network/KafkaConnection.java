@@ -32,9 +32,9 @@ import org.slf4j.LoggerFactory;
  * order. Reading stops only when a request is at hand that cannot start, so that keeping to the
  * bounds costs no system call until one of them is reached.
  *
- * <p>A plain-text connection belongs to a lane, which reads its socket, starts its publishes and
- * fetches, and * writes its answers. Other requests, and whatever touches the Netty channel, wait
- * for serial code.
+ * <p>A connection belongs to a lane, which reads its socket, starts its publishes and fetches, and
+ * writes its answers. Other requests, and whatever touches the Netty channel, wait for serial code.
+ * Under TLS it gets its lane once the client has signed in.
  */
 public final class KafkaConnection extends ChannelInboundHandlerAdapter
     implements BudgetedConnection {
@@ -92,7 +92,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   private State state = State.OPEN;
 
   /** Both are null for a connection that only serial code serves. */
-  private final @Nullable DirectSocket socket;
+  private @Nullable DirectSocket socket;
 
   private volatile @Nullable Lane lane;
 
@@ -145,9 +145,16 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     this.client = new ClientContext(channel);
     this.quota = new ConnectionQuota(quotas.newMeter(), client);
     this.requestBuffer = new RequestBuffer(requestBudget);
+    enterLane();
+  }
+
+  private void enterLane() {
     Lane first = lanes.forNewConnection();
-    this.socket = lanes.open(channel, first, this::read);
-    this.lane = socket == null ? null : first;
+    socket = lanes.open(channel, first, this::read);
+    if (socket != null) {
+      socket.watch().setReading(reading);
+      lane = first;
+    }
   }
 
   /** As {@link #execute}, but always later. */
@@ -578,6 +585,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     if (Lane.current() == null) {
       send();
       responseBudget.evictStalled();
+      if (socket == null && state == State.OPEN && client.isSignedIn()) {
+        enterLane();
+      }
     } else if (sendDirectly()) {
       send();
     } else {
@@ -597,19 +607,24 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
    * Returns whether the socket took everything, so that {@link #send} will not need the channel.
    */
   private boolean sendDirectly() {
+    encryptAnswers();
     List<ByteBuf> answers = calls.answersInOrder();
-    // After a call that was ended with no answer, the client would take the next answer for its
-    // own.
-    if (socket != null
-        && writesInProgress == 0
-        && !answers.isEmpty()
-        && !client.isDisconnecting()) {
+    // A call may have been ended with no answer. Its client would mistake the next one for that.
+    boolean mayWrite = writesInProgress == 0 && !client.isDisconnecting();
+    if (socket != null && mayWrite && !answers.isEmpty()) {
       socket.write(answers);
     }
     return answers.isEmpty() || !answers.getLast().isReadable();
   }
 
+  private void encryptAnswers() {
+    if (socket != null && socket.encrypts()) {
+      chargeUnsent(calls.encryptAnswersInOrder(socket::encode));
+    }
+  }
+
   private void send() {
+    encryptAnswers();
     ChannelFuture lastWrite = null;
     int bytes = 0;
     for (Call call; (call = calls.oldest()) != null && call.isAnswered(); ) {

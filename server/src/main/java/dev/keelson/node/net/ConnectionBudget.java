@@ -1,9 +1,11 @@
 package dev.keelson.node.net;
 
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Lane;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +16,14 @@ import org.jspecify.annotations.Nullable;
  * and among equals the one that has held memory the longest. So a crowd cannot lock out a newcomer.
  */
 public final class ConnectionBudget {
+  /** How much more than the budget knows of lanes may hold, before they ask for a pause. */
+  private static final long MAX_UNREPORTED_BYTES = 1 << 20;
+
   private final HeapAccount.Share share;
   private final long ordinaryBytes;
   private final SequencedSet<Account> holders = new LinkedHashSet<>();
   private final SequencedSet<Account> largeHolders = new LinkedHashSet<>();
+  private final AtomicLong unreportedBytes = new AtomicLong();
   private long evictions;
 
   ConnectionBudget(HeapAccount.Share share, long ordinaryBytes) {
@@ -99,6 +105,47 @@ public final class ConnectionBudget {
           charge(moreBytes);
         }
       };
+    }
+
+    /** As {@link #newMeter}, for the connection's lane. It reports in the next pause. */
+    LongConsumer newLaneMeter() {
+      return new LaneMeter();
+    }
+
+    private final class LaneMeter implements LongConsumer {
+      private long heldBytes;
+      private long reportedBytes;
+      private boolean reportDue;
+
+      @Override
+      public void accept(long bytes) {
+        long moreBytes = bytes - heldBytes;
+        if (moreBytes == 0 || budget == null) {
+          return;
+        }
+        heldBytes = bytes;
+        boolean urgent = budget.unreportedBytes.addAndGet(moreBytes) > MAX_UNREPORTED_BYTES;
+        if (urgent) {
+          Lane.serially(this::report);
+        } else if (!reportDue) {
+          reportDue = true;
+          Lane.atNextPause(this::report);
+        }
+      }
+
+      private void report() {
+        reportDue = false;
+        if (budget != null) {
+          budget.unreportedBytes.set(0); // Every lane's reports are made in this pause.
+        }
+        long moreBytes = heldBytes - reportedBytes;
+        reportedBytes = heldBytes;
+        charge(moreBytes);
+      }
+    }
+
+    Channel channel() {
+      return channel;
     }
 
     void charge(long moreBytes) {

@@ -1,5 +1,6 @@
 package dev.keelson.node.net;
 
+import dev.keelson.socket.TlsRecords;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * keeps and parses handshake messages, and queues an answer to every request for a new key. The
  * engine does not tell what it holds, so that is estimated from the size of those records.
  */
-final class MeteredTls extends SslHandler {
+final class MeteredTls extends SslHandler implements TlsRecords.Metered {
   /** Several times a handshake with a chain of certificates. Any more closes the connection. */
   static final int MAX_CONTROL_BYTES = 16 << 10;
 
@@ -72,6 +73,14 @@ final class MeteredTls extends SslHandler {
     boolean handshaking = !established && controlBytes > 0;
     meter.accept(
         partial.capacity() + (handshaking ? HANDSHAKE_BYTES : 0) + (long) EXPANSION * controlBytes);
+  }
+
+  /** What the engine may still hold of the records so far stays charged. */
+  @Override
+  public LongConsumer handOverMeter() {
+    account.channel().pipeline().remove(DataWatcher.class);
+    meter.accept((long) EXPANSION * controlBytes);
+    return account.newLaneMeter();
   }
 
   /** Netty decodes one record in each call. */

@@ -41,7 +41,7 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
     }
   }
 
-  private static final int MIN_READ_BYTES = 16 << 10;
+  private static final int MIN_READ_BYTES = DirectSocket.MIN_BUFFER_BYTES;
   private static final int MAX_READ_BYTES = 512 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(PeerSocket.class);
 
@@ -92,8 +92,9 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
       return;
     }
     int length = frame.remaining();
-    ByteBuf framed = channel.alloc().ioBuffer(Integer.BYTES + length).writeInt(length);
-    framed.writeBytes(frame.duplicate());
+    ByteBuf plain = channel.alloc().ioBuffer(Integer.BYTES + length).writeInt(length);
+    plain.writeBytes(frame.duplicate());
+    ByteBuf framed = socket == null ? plain : socket.encode(plain);
     if (socket != null && channelWrites == 0) {
       socket.write(List.of(framed));
     }
@@ -130,7 +131,8 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
   @Override
   public void moveTo(Lane newLane) {
     lane = newLane;
-    socket = DirectSocket.of(channel, loop.poller(), newLane, this::read);
+    // This call comes from within a read, and the TLS handler cannot be replaced in one.
+    loop.atCycleEnd(() -> socket = DirectSocket.of(channel, loop.poller(), newLane, this::read));
   }
 
   @Override

@@ -8,7 +8,7 @@ import dev.keelson.peer.Network;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.ServerChannel;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -114,13 +114,13 @@ public final class TcpNetwork implements Network {
   }
 
   /**
-   * Resets every TLS connection, so that each peer must show its certificate again. A peer whose
+   * Resets every connection, so that each peer must show its certificate again. A peer whose
    * authority is no longer trusted would otherwise keep its link for ever.
    */
   public void reauthenticatePeers() {
     LOG.info("An authority is no longer trusted, so every link to a peer is made again");
     channels.stream()
-        .filter(channel -> channel.pipeline().get(SslHandler.class) != null)
+        .filter(channel -> !(channel instanceof ServerChannel))
         .toList()
         .forEach(Wire::abort);
   }

@@ -3,9 +3,13 @@ package dev.keelson.node.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Lanes;
+import dev.keelson.sim.Scheduler;
+import dev.keelson.sim.SimLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +27,25 @@ class ConnectionBudgetTest {
     assertThat(List.of(idle, newcomer)).allMatch(Channel::isOpen);
     assertThat(crowd).filteredOn(each -> !each.isOpen()).isEqualTo(crowd.subList(0, 2));
     assertThat(budget.usedBytes()).isEqualTo(1000);
+  }
+
+  @Test
+  void whatALaneHoldsIsChargedInTheNextPause() {
+    Lanes lanes = new SimLoop(new Scheduler(1)).lanes();
+    var client = new EmbeddedChannel();
+    LongConsumer meter = budget.open(client).newLaneMeter();
+
+    lanes.get(0).post(() -> meter.accept(2_000));
+    lanes.get(0).post(() -> meter.accept(300));
+    lanes.get(0).runRound(() -> false);
+    assertThat(budget.usedBytes()).isZero();
+    lanes.runSerialTasks();
+    assertThat(budget.usedBytes()).isEqualTo(300);
+
+    lanes.get(0).post(() -> meter.accept(2_000));
+    lanes.drain();
+    assertThat(client.isOpen()).isFalse();
+    assertThat(budget.usedBytes()).isZero();
   }
 
   @Test

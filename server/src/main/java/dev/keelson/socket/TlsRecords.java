@@ -1,0 +1,254 @@
+package dev.keelson.socket;
+
+import dev.keelson.loop.Lane;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLEngineResult.Status;
+import javax.net.ssl.SSLException;
+
+/**
+ * A connection's TLS once its handshake is over, for the connection's lane or serial code to use.
+ * It takes the place of Netty's {@link SslHandler}, which only the loop's thread may use.
+ *
+ * <p>What Netty still reads is decrypted on its way up the pipeline. What is written to the channel
+ * must have been encrypted already, because the channel gets what a direct write has left over.
+ */
+public final class TlsRecords extends ChannelDuplexHandler {
+  /** An {@link SslHandler} that charges its connection for the memory that it holds. */
+  public interface Metered {
+    /** Stops charging, and returns a meter of held bytes that a lane may use. */
+    LongConsumer handOverMeter();
+  }
+
+  /**
+   * How much may arrive with no data in it, while nothing is sent. An honest sender has only key
+   * updates to send so, gigabytes apart. The engine queues an answer to each until the next write.
+   */
+  static final int MAX_CONTROL_BYTES = 2 << 10;
+
+  private static final int MIN_CONTROL_RECORD_BYTES = 64;
+
+  /** What the engine holds for each byte of such records, as an estimate. */
+  private static final int CONTROL_EXPANSION = 8;
+
+  private static final int HEADER_BYTES = 5;
+  private static final int LENGTH_OFFSET = 3;
+
+  /** RFC 5246, section 6.2.3. TLS 1.3 allows less. */
+  private static final int MAX_RECORD_BYTES = HEADER_BYTES + (16 << 10) + 2_048;
+
+  /** Enough for what each record adds, in all the suites that are enabled. */
+  private static final int OVERHEAD_BYTES = 40;
+
+  private static final int USUAL_RECORD_BYTES = 16_000;
+  private static final byte[] NO_BYTES = {};
+
+  /** The engine works in place in a record, and its ciphers are quick only on arrays. */
+  private static final ThreadLocal<ByteBuffer> RECORD =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(MAX_RECORD_BYTES));
+
+  private final Channel channel;
+  private final SSLEngine engine;
+  private final LongConsumer meter;
+
+  /** The start of a record, which the last read ended in. */
+  private byte[] partial = NO_BYTES;
+
+  private int controlBytes;
+  private boolean lastRecordHadData;
+
+  /** Encrypted bytes that neither the socket nor the channel has been given. */
+  private long unsentBytes;
+
+  private boolean inputEnded;
+
+  private TlsRecords(Channel channel, SSLEngine engine, LongConsumer meter) {
+    this.channel = channel;
+    this.engine = engine;
+    this.meter = meter;
+  }
+
+  static boolean canReplace(SslHandler handler) {
+    SSLEngine engine = handler.engine();
+    return handler.handshakeFuture().isSuccess()
+        && engine.getHandshakeStatus() == HandshakeStatus.NOT_HANDSHAKING
+        && !engine.isInboundDone()
+        && !engine.isOutboundDone();
+  }
+
+  /**
+   * All that was written must have been flushed, and the call must not come from within a read. As
+   * the old handler goes, Netty passes on the part of a record that it holds.
+   */
+  static TlsRecords replace(Channel channel, SslHandler handler) {
+    LongConsumer meter = handler instanceof Metered metered ? metered.handOverMeter() : _ -> {};
+    var records = new TlsRecords(channel, handler.engine(), meter);
+    channel.pipeline().replace(handler, null, records);
+    return records;
+  }
+
+  /** Writes what is left of earlier reads into a buffer, for new bytes to follow. */
+  void putPartial(ByteBuf into) {
+    into.writeBytes(partial);
+  }
+
+  boolean hasInputEnded() {
+    return inputEnded;
+  }
+
+  /**
+   * Replaces the records from {@code from} on, which begin with {@link #putPartial}, by their data.
+   * Even if this throws, the buffer then holds nothing but data that was authenticated.
+   */
+  void decrypt(ByteBuf bytes, int from) throws SSLException {
+    int end = bytes.writerIndex();
+    // Data is shorter than its record, so it never overwrites a record that is still to come.
+    ByteBuffer data = bytes.nioBuffer(from, end - from).slice();
+    int at = from;
+    try {
+      while (!inputEnded && end - at >= HEADER_BYTES) {
+        int recordBytes = HEADER_BYTES + bytes.getUnsignedShort(at + LENGTH_OFFSET);
+        if (recordBytes > MAX_RECORD_BYTES) {
+          throw new SSLException("a record of " + recordBytes + " bytes");
+        } else if (recordBytes > end - at) {
+          break;
+        }
+        ByteBuffer record = RECORD.get().clear().limit(recordBytes);
+        bytes.getBytes(at, record.array(), 0, recordBytes);
+        unwrap(record, data);
+        at += recordBytes;
+      }
+    } catch (SSLException | RuntimeException e) {
+      inputEnded = true;
+      throw e instanceof SSLException failure ? failure : new SSLException(e);
+    } finally {
+      partial = inputEnded || at == end ? NO_BYTES : ByteBufUtil.getBytes(bytes, at, end - at);
+      bytes.writerIndex(from + data.position());
+      reportHeldBytes();
+    }
+  }
+
+  private void unwrap(ByteBuffer record, ByteBuffer data) throws SSLException {
+    SSLEngineResult result = engine.unwrap(record, data);
+    lastRecordHadData = result.bytesProduced() > 0;
+    if (!lastRecordHadData) {
+      controlBytes += Math.max(result.bytesConsumed(), MIN_CONTROL_RECORD_BYTES);
+    }
+    if (result.getStatus() == Status.CLOSED) {
+      inputEnded = true;
+    } else if (result.getHandshakeStatus() == HandshakeStatus.NEED_TASK) {
+      throw new SSLException("renegotiation is not supported");
+    } else if (result.getStatus() != Status.OK || record.hasRemaining()) {
+      throw new SSLException("a record was not taken: " + result.getStatus());
+    } else if (controlBytes > MAX_CONTROL_BYTES) {
+      throw new SSLException("too many records with no data");
+    }
+  }
+
+  private void reportHeldBytes() {
+    meter.accept(partial.length + (long) CONTROL_EXPANSION * controlBytes);
+  }
+
+  /**
+   * Takes {@code data}, and returns the records for it, which must be sent next. If the session has
+   * failed there are none, and the connection is closed.
+   */
+  ByteBuf encrypt(ByteBuf data) {
+    int leftBytes = data.readableBytes();
+    ByteBuffer[] parts = data.nioBuffers();
+    ByteBuf records =
+        channel.alloc().ioBuffer(leftBytes + OVERHEAD_BYTES * (1 + leftBytes / USUAL_RECORD_BYTES));
+    try {
+      while (leftBytes > 0) {
+        ByteBuffer record = RECORD.get().clear();
+        SSLEngineResult result = engine.wrap(parts, record);
+        if (result.getStatus() != Status.OK || result.bytesProduced() == 0) {
+          throw new SSLException("no record was made: " + result.getStatus());
+        }
+        records.writeBytes(record.array(), 0, result.bytesProduced());
+        leftBytes -= result.bytesConsumed();
+      }
+    } catch (SSLException _) {
+      records.clear();
+      Lane.serially(channel::close);
+    } finally {
+      data.release();
+    }
+    unsentBytes += records.readableBytes();
+    // The engine takes data only between handshake messages, so then it keeps no part of one.
+    if (controlBytes > 0 && lastRecordHadData) {
+      controlBytes = 0;
+      reportHeldBytes();
+    }
+    return records;
+  }
+
+  /** Whether Netty has bytes that must go first, such as the last records of the old handler. */
+  boolean isChannelBusy() {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    return unsent != null && !unsent.isEmpty();
+  }
+
+  void onSent(long bytes) {
+    unsentBytes -= bytes;
+  }
+
+  /** The other end has sent close_notify, and may wait for an answer before it hangs up. */
+  void closeSoon() {
+    Lane.serially(channel::close);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
+    var arrived = (ByteBuf) message;
+    ByteBuf bytes = context.alloc().ioBuffer(partial.length + arrived.readableBytes());
+    putPartial(bytes);
+    bytes.writeBytes(arrived);
+    arrived.release();
+    try {
+      decrypt(bytes, 0);
+    } finally {
+      context.fireChannelRead(bytes);
+    }
+    if (inputEnded) {
+      closeSoon();
+    }
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object records, ChannelPromise promise) {
+    onSent(((ByteBuf) records).readableBytes());
+    context.write(records, promise);
+  }
+
+  /** Sends close_notify if the socket has room. After a gap in the records it would be garbage. */
+  @Override
+  public void close(ChannelHandlerContext context, ChannelPromise promise) {
+    try {
+      if (unsentBytes == 0 && channel.isActive()) {
+        engine.closeOutbound();
+        ByteBuffer record = RECORD.get().clear();
+        while (engine.wrap(ByteBuffer.wrap(NO_BYTES), record).bytesProduced() > 0) {
+          context.writeAndFlush(Unpooled.copiedBuffer(record.flip()));
+          record.clear();
+        }
+      }
+    } catch (SSLException _) {
+      // The session has failed already.
+    } finally {
+      context.close(promise);
+    }
+  }
+}
