@@ -4,7 +4,7 @@ import static dev.keelson.group.state.ConsumerState.NO_PARTITIONS;
 import static java.util.Objects.requireNonNull;
 
 import dev.keelson.cluster.Cluster;
-import dev.keelson.group.assignor.Target;
+import dev.keelson.group.assignor.TargetAssignment;
 import dev.keelson.group.assignor.TargetAssignor;
 import dev.keelson.group.state.ConsumerState;
 import dev.keelson.group.state.GroupRecord.GroupType;
@@ -427,11 +427,11 @@ final class Reconciler {
     assigning = true;
     membersChanged = false;
     targetMetadataVersion = version;
-    List<Target.Member> inputs = new ArrayList<>();
+    List<TargetAssignment.Member> inputs = new ArrayList<>();
     for (GroupMember member : members.all()) {
       Membership membership = member.membership();
       inputs.add(
-          new Target.Member(
+          new TargetAssignment.Member(
               membership.slot(),
               membership.instance(),
               membership.caller().user(),
@@ -448,7 +448,7 @@ final class Reconciler {
     return true;
   }
 
-  private void assigned(List<Target.Member> inputs, @Nullable Target target) {
+  private void assigned(List<TargetAssignment.Member> inputs, @Nullable TargetAssignment target) {
     if (closed) {
       return;
     }
@@ -470,7 +470,7 @@ final class Reconciler {
     }
   }
 
-  private void install(List<Target.Member> inputs, Target target) {
+  private void install(List<TargetAssignment.Member> inputs, TargetAssignment target) {
     state.table().chargeUnsaved(members.group(), target.weightBytes() - targetBytes);
     targetBytes = target.weightBytes();
     targetInputs = target.inputs();
@@ -478,7 +478,7 @@ final class Reconciler {
       write(summary.phase(), summary.generation(), target.assignor());
     }
     for (int i = 0; i < inputs.size(); i++) {
-      Target.Member input = inputs.get(i);
+      TargetAssignment.Member input = inputs.get(i);
       GroupMember member = members.inSlot(input.slot());
       if (member != null) {
         boolean current =

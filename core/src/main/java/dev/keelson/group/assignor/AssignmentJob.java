@@ -29,8 +29,8 @@ import org.apache.kafka.coordinator.group.assignor.UniformAssignor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One computation of a {@link Target}. It turns the members' subscriptions into topics, and
- * presents the group to one of Kafka's assignors.
+ * One computation of a {@link TargetAssignment}. It turns the members' subscriptions into topics,
+ * and presents the group to one of Kafka's assignors.
  */
 final class AssignmentJob implements GroupSpec, SubscribedTopicDescriber {
   /** Bounds the job's memory when members subscribe to different topics. */
@@ -50,7 +50,7 @@ final class AssignmentJob implements GroupSpec, SubscribedTopicDescriber {
       implements MemberSubscription, MemberAssignment {}
 
   private final TopicCatalog catalog;
-  private final List<Target.Member> members;
+  private final List<TargetAssignment.Member> members;
   private final Map<String, Predicate<String>> visibleByUser;
   private final Map<Interest, Set<Uuid>> resolved = new HashMap<>();
   private final Map<Uuid, Integer> partitionCounts = new HashMap<>();
@@ -61,30 +61,31 @@ final class AssignmentJob implements GroupSpec, SubscribedTopicDescriber {
 
   AssignmentJob(
       TopicCatalog catalog,
-      List<Target.Member> members,
+      List<TargetAssignment.Member> members,
       Map<String, Predicate<String>> visibleByUser) {
     this.catalog = catalog;
     this.members = members;
     this.visibleByUser = visibleByUser;
   }
 
-  Target run(long previousInputs) {
+  TargetAssignment run(long previousInputs) {
     String name = preferredAssignor();
     long inputs = name.hashCode();
-    for (Target.Member member : members) {
+    for (TargetAssignment.Member member : members) {
       inputs = member.slot().chars().asLongStream().reduce(inputs, AssignmentJob::mix);
       for (Uuid topic : topicsOf(member)) {
         inputs = mix(mix(inputs, topic.getLeastSignificantBits()), numPartitions(topic));
       }
     }
     if (inputs == previousInputs) {
-      return new Target(name, members.stream().map(Target.Member::previous).toList(), inputs);
+      return new TargetAssignment(
+          name, members.stream().map(TargetAssignment.Member::previous).toList(), inputs);
     }
     members.forEach(this::addSubscriber);
     PartitionAssignor assignor =
         name.equals(RangeAssignor.NAME) ? new RangeAssignor() : new UniformAssignor();
     Map<String, MemberAssignment> assigned = assignor.assign(this, this).members();
-    return new Target(
+    return new TargetAssignment(
         name, members.stream().map(m -> shareOf(m, assigned.get(m.slot()))).toList(), inputs);
   }
 
@@ -99,7 +100,7 @@ final class AssignmentJob implements GroupSpec, SubscribedTopicDescriber {
     return members.stream().filter(m -> m.subscription().assignor().equals(assignor)).count();
   }
 
-  private Set<Uuid> topicsOf(Target.Member member) {
+  private Set<Uuid> topicsOf(TargetAssignment.Member member) {
     Subscription wanted = member.subscription();
     String user = wanted.regex().isEmpty() ? "" : member.user();
     return resolved.computeIfAbsent(
@@ -139,7 +140,7 @@ final class AssignmentJob implements GroupSpec, SubscribedTopicDescriber {
   }
 
   /** The assignors expect each previous partition to exist, and to have had one owner. */
-  private void addSubscriber(Target.Member member) {
+  private void addSubscriber(TargetAssignment.Member member) {
     Set<Uuid> topics = topicsOf(member);
     Map<Uuid, Set<Integer>> previous = new HashMap<>();
     for (PartitionKey key : member.previous()) {
@@ -157,7 +158,8 @@ final class AssignmentJob implements GroupSpec, SubscribedTopicDescriber {
         new Subscriber(Optional.ofNullable(member.instance()), rack, topics, unmodifiable));
   }
 
-  private static Set<PartitionKey> shareOf(Target.Member member, @Nullable MemberAssignment given) {
+  private static Set<PartitionKey> shareOf(
+      TargetAssignment.Member member, @Nullable MemberAssignment given) {
     Set<PartitionKey> share = new TreeSet<>();
     if (given != null) {
       given

@@ -46,20 +46,20 @@ public final class TargetAssignor {
   /**
    * Calls back later, on the loop, with null if the group cannot be given an assignment.
    *
-   * @param previousInputs the {@link Target#inputs} of the members' previous shares. If nothing has
-   *     changed since, they keep those shares.
+   * @param previousInputs the {@link TargetAssignment#inputs} of the members' previous shares. If
+   *     nothing has changed since, they keep those shares.
    */
   public void assign(
       String group,
       Metadata metadata,
-      List<Target.Member> members,
+      List<TargetAssignment.Member> members,
       long previousInputs,
-      Consumer<@Nullable Target> done) {
+      Consumer<@Nullable TargetAssignment> done) {
     if (catalog == null || catalog.version() != metadata.version()) {
       catalog = new TopicCatalog(metadata.version(), List.copyOf(metadata.topics()));
     }
     Map<String, Predicate<String>> visibleByUser = new HashMap<>();
-    for (Target.Member member : members) {
+    for (TargetAssignment.Member member : members) {
       if (!member.subscription().regex().isEmpty()) {
         visibleByUser.computeIfAbsent(member.user(), topicsVisibleTo);
       }
@@ -67,13 +67,14 @@ public final class TargetAssignor {
     var job = new AssignmentJob(catalog, members, visibleByUser);
     background.execute(
         () -> {
-          Target target = attempt(group, job, previousInputs);
+          TargetAssignment target = attempt(group, job, previousInputs);
           onLoop.execute(() -> done.accept(target));
         });
   }
 
   /** A failure must not stop the node, since the next coordinator would have the same inputs. */
-  private static @Nullable Target attempt(String group, AssignmentJob job, long previousInputs) {
+  private static @Nullable TargetAssignment attempt(
+      String group, AssignmentJob job, long previousInputs) {
     try {
       return job.run(previousInputs);
     } catch (RuntimeException | StackOverflowError e) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     not changed is the very set that was given as {@link Member#previous}.
  * @param inputs a hash of the members and the topics from which it was computed
  */
-public record Target(String assignor, List<Set<PartitionKey>> shares, long inputs) {
+public record TargetAssignment(String assignor, List<Set<PartitionKey>> shares, long inputs) {
   private static final int PARTITION_BYTES = 80;
 
   /**
