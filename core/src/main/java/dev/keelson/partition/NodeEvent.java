@@ -47,6 +47,10 @@ public record NodeEvent(Kind kind, long partitionId, int node) {
     DISK_FULL,
     /** This node's disk is no longer slow or full. */
     DISK_RECOVERED,
+    /** Most of this node's peers find it late. */
+    SICK,
+    /** They no longer do. */
+    WELL_AGAIN,
     /** The neighbour {@code node} is now believed to be down. */
     LOST_CONTACT
   }

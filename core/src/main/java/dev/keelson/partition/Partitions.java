@@ -65,6 +65,19 @@ public interface Partitions {
   /** True while this node can reach none of its peers, so that clients should go elsewhere. */
   boolean isCutOff();
 
+  /**
+   * Whether this node is slow in a way that forwarding cannot hide, so that clients should be sent
+   * to their leaders. Any lane may ask.
+   */
+  default boolean isSick() {
+    return false;
+  }
+
+  /** Whether another node may just have failed, so that its partitions are electing new leaders. */
+  default boolean mayJustHaveFailed(int node) {
+    return false;
+  }
+
   /** Calls the listener each time this node begins to lead a partition. */
   void onLeadership(Consumer<LeaderHandle> listener);
 }

@@ -2,9 +2,11 @@ package dev.keelson.partition;
 
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.Sickness;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** How the cluster layer tells a node which replicas to hold, and learns how they are doing. */
 public interface ReplicaManager {
@@ -73,6 +75,9 @@ public interface ReplicaManager {
 
   /** What this node tells its peers of its disk. */
   DiskReport disk();
+
+  /** Null unless this node is sick. */
+  @Nullable Sickness sickness();
 
   List<ReplicaStatus> replicas();
 

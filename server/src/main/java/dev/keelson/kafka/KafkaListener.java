@@ -64,6 +64,12 @@ public final class KafkaListener implements ApiRegistry {
 
   private static final long EVICTION_INTERVAL_NANOS = Nanos.millis(50);
 
+  /**
+   * The period of the core's ticks. Clients are then dismissed in the cycle that fails their
+   * publishes, before they can ask this node who leads.
+   */
+  private static final long CUT_OFF_CHECK_NANOS = Nanos.millis(25);
+
   private final Loop loop;
   private final Partitions partitions;
   private final Cluster cluster;
@@ -168,6 +174,7 @@ public final class KafkaListener implements ApiRegistry {
     register(new DescribeClientQuotasApi(cluster));
     register(new AlterClientQuotasApi(cluster));
     loop.every(EVICTION_INTERVAL_NANOS, this::evictConnections);
+    loop.every(CUT_OFF_CHECK_NANOS, this::dismissIfCutOff);
   }
 
   @Override
@@ -242,10 +249,13 @@ public final class KafkaListener implements ApiRegistry {
         dispatcher.failures());
   }
 
-  private void evictConnections() {
+  private void dismissIfCutOff() {
     if (partitions.isCutOff()) {
       dismissClients();
     }
+  }
+
+  private void evictConnections() {
     requestBudget.evictStalled(connections);
     heap.resumeThoseThatFit();
     heap.evictHeaviest(connections);

@@ -7,6 +7,7 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Release;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -90,7 +91,8 @@ public record ClusterStatus(
       long backlogEntries,
       NodeStatus.@Nullable Disk disk,
       @Nullable Traffic traffic,
-      NodeStatus.@Nullable Certificate certificate) {}
+      NodeStatus.@Nullable Certificate certificate,
+      @Nullable Sickness sickness) {}
 
   /** The node that gathers the status. {@code whyNotReady} is null if that node is ready. */
   record AskedNode(int node, @Nullable String whyNotReady, boolean faults) {}
@@ -231,7 +233,8 @@ public record ClusterStatus(
         backlogEntries,
         status == null ? null : status.disk(),
         status == null ? null : status.traffic(),
-        status == null ? null : status.certificate());
+        status == null ? null : status.certificate(),
+        status == null ? null : status.sickness());
   }
 
   private static long sum(Map<Integer, NodeStatus> heard, ToLongFunction<NodeStatus> figure) {

@@ -5,6 +5,7 @@ import static dev.keelson.status.Words.count;
 import dev.keelson.cluster.metadata.Node;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.health.Sickness;
 import dev.keelson.security.CertificateWatcher;
 import dev.keelson.status.ClusterStatus.Health;
 import dev.keelson.status.ClusterStatus.NodeView;
@@ -82,6 +83,7 @@ final class Diagnosis {
     findAwaitedDisks(partitions.slowed(), awaitedDisks);
     findRacks(racks);
     findSlowDisks();
+    findSickNodes();
     findCertificates();
     findNodes(
         Health.HEALTHY,
@@ -148,6 +150,16 @@ final class Diagnosis {
           node -> node.rack().isEmpty(),
           "has no rack, and is taken to share none",
           "have no rack, and are taken to share none");
+    }
+  }
+
+  private void findSickNodes() {
+    for (NodeView node : nodes) {
+      Sickness sickness = node.sickness();
+      if (sickness != null) {
+        find(Health.HEALTHY, "node " + node.id() + " " + sickness.words());
+        findHandOff(node);
+      }
     }
   }
 

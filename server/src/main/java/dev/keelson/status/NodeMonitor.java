@@ -14,6 +14,7 @@ import dev.keelson.partition.Partitions;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.Sickness;
 import dev.keelson.security.CertificateWatcher;
 import dev.keelson.status.history.NodeHistory;
 import dev.keelson.store.Store;
@@ -111,6 +112,10 @@ public final class NodeMonitor {
   public @Nullable String whyNotReady() {
     if (replicaManager.disk().fitness() == DiskReport.Fitness.LEAVING) {
       return "This node is shutting down.";
+    }
+    Sickness sickness = replicaManager.sickness();
+    if (sickness != null) {
+      return "This node " + sickness.words() + ".";
     }
     if (partitions.isCutOff()) {
       return "This node can reach none of its peers.";
@@ -295,7 +300,11 @@ public final class NodeMonitor {
         switch (replicaManager.disk().fitness()) {
           case SLOW -> Kind.DISK_SLOW;
           case FULL -> Kind.DISK_FULL;
-          case FIT, RECOVERING -> Kind.DISK_RECOVERED;
+          case FIT, RECOVERING ->
+              diskState == Kind.SICK || diskState == Kind.WELL_AGAIN
+                  ? Kind.WELL_AGAIN
+                  : Kind.DISK_RECOVERED;
+          case SICK -> Kind.SICK;
           case LEAVING -> diskState;
         };
     if (now != diskState) {
@@ -345,7 +354,8 @@ public final class NodeMonitor {
         backlog,
         publishes.traffic(),
         timeline.events(loop.nanos()),
-        certificate());
+        certificate(),
+        replicaManager.sickness());
   }
 
   private NodeStatus.@Nullable Certificate certificate() {

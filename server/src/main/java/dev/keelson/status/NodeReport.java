@@ -2,6 +2,7 @@ package dev.keelson.status;
 
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.health.Sickness;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -36,6 +37,7 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     out.number(traffic.failuresPerSecond());
     out.list(status.events(), event -> write(out, event)).text(divergence);
     out.ignorable(1, status.certificate(), null, certificate -> write(out, certificate));
+    out.ignorable(2, status.sickness(), null, out::constant);
     return out.end().written();
   }
 
@@ -59,6 +61,7 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
     List<Event> events = in.list(() -> readEvent(in, node));
     String divergence = in.text();
     NodeStatus.Certificate certificate = in.tagged(1, () -> readCertificate(in));
+    Sickness sickness = in.tagged(2, () -> in.constant(Sickness.values()));
     in.end();
     return new NodeReport(
         new NodeStatus(
@@ -73,7 +76,8 @@ record NodeReport(NodeStatus status, DurationHistogram latencies, String diverge
             backlog,
             traffic,
             events,
-            certificate),
+            certificate,
+            sickness),
         latencies,
         divergence);
   }

@@ -2,6 +2,7 @@ package dev.keelson.status;
 
 import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.health.Sickness;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,8 @@ public record NodeStatus(
     SortedMap<Integer, Long> backlogByFollower,
     Traffic traffic,
     List<Event> events,
-    @Nullable Certificate certificate) {
+    @Nullable Certificate certificate,
+    @Nullable Sickness sickness) {
 
   /**
    * The certificate that a secured node is using.

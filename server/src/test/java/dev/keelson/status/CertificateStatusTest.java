@@ -40,7 +40,8 @@ class CertificateStatusTest {
             new TreeMap<>(),
             Traffic.of(0, 0, 0, latencies),
             List.of(),
-            certificate);
+            certificate,
+            null);
 
     ClusterStatus status =
         ClusterStatus.of(

@@ -55,6 +55,7 @@ final class FakeClusterStatus {
         id == 17 ? 1_618_750 : 0,
         up ? disk : null,
         up ? new Traffic(2_900, 2_900_000, 0, 3.1, 7.4) : null,
+        null,
         null);
   }
 }

@@ -110,7 +110,9 @@ public final class NodeHealth {
 
   /** Whether a replica that is moved to the node can be expected to catch up. */
   public boolean keepsUp(int node) {
-    return canTakeReplicas(node) && fitnessOf(node) != Fitness.SLOW;
+    return canTakeReplicas(node)
+        && fitnessOf(node) != Fitness.SLOW
+        && fitnessOf(node) != Fitness.SICK;
   }
 
   /** Whether the node is well, and has been for long enough to be made a preferred leader. */

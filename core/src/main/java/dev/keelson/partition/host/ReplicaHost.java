@@ -30,6 +30,7 @@ import dev.keelson.partition.replication.CatchUpAcks;
 import dev.keelson.partition.replication.DamageRepair;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.Sickness;
 import dev.keelson.peer.node.Links;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
@@ -201,6 +202,21 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   @Override
   public boolean isCongested() {
     return budget.isCongested();
+  }
+
+  @Override
+  public boolean isSick() {
+    return links.sickness() != null;
+  }
+
+  @Override
+  public @Nullable Sickness sickness() {
+    return links.sickness();
+  }
+
+  @Override
+  public boolean mayJustHaveFailed(int node) {
+    return links.mayJustHaveFailed(node);
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class LeaderBalancer {
   private static final long UNFIT_NANOS = Nanos.millis(200);
   private static final long WAIT_FOR_FIRST_LEADER_NANOS = Nanos.seconds(1);
   private static final long RETRY_HAND_OFF_NANOS = Nanos.millis(500);
+  private static final long RETRY_WHEN_SICK_NANOS = Nanos.millis(150);
   private static final long RETRY_HAND_BACK_NANOS = Nanos.seconds(5);
   private static final long STEADY_LINK_NANOS = Nanos.seconds(5);
 
@@ -166,13 +167,16 @@ public final class LeaderBalancer {
 
   /**
    * The ticks over which an unfit node spreads its remaining hand-offs. Commits do not need its
-   * disk, so there is no hurry while it has memory to write into.
+   * disk, so there is no hurry while it has memory to write into. But they all wait for a sick
+   * node.
    */
   private long ticksLeftToHandOff() {
     long leftNanos = couldLeadAtNanos + HAND_OFF_WITHIN_NANOS - loop.nanos();
     return Math.max(
         FEWEST_TICKS_TO_HAND_OFF,
-        links.health().isMemoryShort() ? 0 : leftNanos / Links.TICK_NANOS);
+        links.health().isMemoryShort() || links.sickness() != null
+            ? 0
+            : leftNanos / Links.TICK_NANOS);
   }
 
   /**
@@ -242,7 +246,11 @@ public final class LeaderBalancer {
   private boolean tryTransfer(Replica replica, Fitness own) {
     if (!own.canLead()) {
       Kind why = own == Fitness.LEAVING ? Kind.HANDED_OVER : Kind.HANDED_OFF;
-      return handOff(replica, bestSuccessor(replica, own), why, RETRY_HAND_OFF_NANOS);
+      return handOff(
+          replica,
+          bestSuccessor(replica, own),
+          why,
+          own == Fitness.SICK ? RETRY_WHEN_SICK_NANOS : RETRY_HAND_OFF_NANOS);
     }
     Progress preferred = preferred(replica, slotsOf(replica));
     if (preferred != null) {
@@ -311,7 +319,12 @@ public final class LeaderBalancer {
   private boolean isFitterThan(Fitness own, Progress follower) {
     Fitness theirs = fitnessOf(follower);
     DiskReport disk = links.diskOf(nodeOf(follower.member()));
+    if (own == Fitness.SICK) {
+      // If the load is what makes nodes sick, it must not go round and round among them.
+      return theirs == Fitness.FIT;
+    }
     return theirs.canLead()
+        || (theirs == Fitness.SICK && (own == Fitness.FULL || links.health().isMemoryShort()))
         || (own == Fitness.LEAVING && theirs != own)
         || (own == Fitness.FULL && theirs == Fitness.SLOW && disk != null && isWell(disk))
         || (theirs == Fitness.SLOW

@@ -25,6 +25,7 @@ public final class DiskHealth {
   private final Store store;
   private final long tickNanos;
   private final SlowDiskDetector detector;
+  private final SickNodeDetector sickNode;
   private Fitness announced;
   private boolean leaving;
   private long lastSyncNanos;
@@ -35,7 +36,9 @@ public final class DiskHealth {
   private long secondQuickestPeerNanos;
 
   /** {@link #assess} must be called every {@code tickNanos}. */
-  public DiskHealth(Loop loop, Store store, long tickNanos, boolean isNew) {
+  public DiskHealth(
+      Loop loop, Store store, long tickNanos, boolean isNew, SickNodeDetector sickNode) {
+    this.sickNode = sickNode;
     this.loop = loop;
     this.store = store;
     this.tickNanos = tickNanos;
@@ -52,8 +55,13 @@ public final class DiskHealth {
     return new DiskReport(typicalNanos, store.oldestPendingWriteNanos(), fitness());
   }
 
+  /** The whole node's: the worse of what its disk shows and what its peers say. */
   public Fitness fitness() {
-    return leaving ? Fitness.LEAVING : store.isFull() ? Fitness.FULL : detector.fitness();
+    if (leaving || store.isFull()) {
+      return leaving ? Fitness.LEAVING : Fitness.FULL;
+    }
+    Fitness node = sickNode.fitness();
+    return detector.fitness() == Fitness.SLOW || node == Fitness.FIT ? detector.fitness() : node;
   }
 
   /** The median write latency of the peers' disks. */
@@ -125,6 +133,12 @@ public final class DiskHealth {
       return false;
     }
     announced = fitness();
+    Sickness sickness = sickNode.sickness();
+    if (sickness != null && announced == Fitness.SICK) {
+      LOG.warn(
+          "Most peers find this node late. It {}, and gives up its partitions.", sickness.words());
+      return true;
+    }
     LOG.info(
         "this node is now {}: a write takes {} ms here and {} ms on its peers",
         announced,

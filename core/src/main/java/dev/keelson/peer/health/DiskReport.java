@@ -22,7 +22,9 @@ public record DiskReport(long typicalSyncNanos, long pendingNanos, Fitness fitne
     /** Out of space. */
     FULL,
     /** Shutting down. */
-    LEAVING;
+    LEAVING,
+    /** Its peers find it late, for a reason other than its disk: see {@link SickNodeDetector}. */
+    SICK;
 
     public boolean canLead() {
       return this == FIT || this == RECOVERING;

@@ -17,18 +17,15 @@ final class SlowDiskDetector {
   private static final int REPAYMENT_DIVISOR = 4;
   private static final int TIMES_SLOWER = 5;
   private static final long NEVER_SLOW_BELOW_NANOS = Nanos.millis(20);
-  private static final long FIRST_HOLD_DOWN_NANOS = Nanos.seconds(10);
-  private static final long LONGEST_HOLD_DOWN_NANOS = Nanos.seconds(1_280);
-  private static final long HOLD_DOWN_RESET_AFTER_NANOS = Nanos.seconds(3_600);
 
   private Fitness fitness;
   private long debtNanos;
-  private long holdDownNanos;
-  private long healthyForNanos;
+  private final HoldDown holdDown;
 
   /** A disk that has been in use before must first catch up, so it starts out as recovering. */
   SlowDiskDetector(boolean isNew) {
     fitness = isNew ? Fitness.FIT : Fitness.RECOVERING;
+    holdDown = new HoldDown(!isNew);
   }
 
   Fitness fitness() {
@@ -45,17 +42,11 @@ final class SlowDiskDetector {
         isFarBehind(latencyNanos, peersNanos) ? elapsedNanos : -elapsedNanos / REPAYMENT_DIVISOR;
     debtNanos = Math.clamp(debtNanos, 0, DEBT_LIMIT_NANOS);
     if (debtNanos == DEBT_LIMIT_NANOS) {
-      if (fitness == Fitness.FIT) {
-        holdDownNanos = healthyForNanos > HOLD_DOWN_RESET_AFTER_NANOS ? 0 : holdDownNanos;
-        holdDownNanos =
-            Math.clamp(2 * holdDownNanos, FIRST_HOLD_DOWN_NANOS, LONGEST_HOLD_DOWN_NANOS);
-      }
+      holdDown.onUnwell();
       fitness = Fitness.SLOW;
-      healthyForNanos = 0;
     } else if (debtNanos == 0) {
-      healthyForNanos += elapsedNanos;
-      boolean heldDown = healthyForNanos < Math.max(holdDownNanos, FIRST_HOLD_DOWN_NANOS);
-      fitness = heldDown && fitness != Fitness.FIT ? Fitness.RECOVERING : Fitness.FIT;
+      holdDown.onWell(elapsedNanos);
+      fitness = holdDown.holds() ? Fitness.RECOVERING : Fitness.FIT;
     }
   }
 }

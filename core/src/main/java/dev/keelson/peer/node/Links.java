@@ -8,6 +8,8 @@ import dev.keelson.peer.Network;
 import dev.keelson.peer.PeerSettings;
 import dev.keelson.peer.health.DiskHealth;
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.SickNodeDetector;
+import dev.keelson.peer.health.Sickness;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.NodeIdentity;
@@ -45,6 +47,7 @@ public final class Links implements Peers {
   private final BootstrapRpc bootstrapRpc;
   private final NodeIdentity identity;
   private final DiskHealth health;
+  private final SickNodeDetector sickNode = new SickNodeDetector();
   private final LinkManager manager;
   private long lastTickNanos;
   private long ticks;
@@ -56,9 +59,10 @@ public final class Links implements Peers {
     table = new PeerTable(loop, settings.node());
     bootstrapRpc = new BootstrapRpc(loop, network, settings.node());
     identity = new NodeIdentity(loop, store, settings, table, bootstrapRpc, new IdentityChanges());
-    health = new DiskHealth(loop, store, TICK_NANOS, identity.isFirstRun());
+    health = new DiskHealth(loop, store, TICK_NANOS, identity.isFirstRun(), sickNode);
     manager =
-        new LinkManager(loop, network, store, table, bootstrapRpc, identity, identity, health);
+        new LinkManager(
+            loop, network, store, table, bootstrapRpc, identity, identity, health, TICK_NANOS);
     identity.start(manager::listen);
     lastTickNanos = loop.nanos();
     loop.every(TICK_NANOS, this::tick);
@@ -70,6 +74,8 @@ public final class Links implements Peers {
     long lateNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
     lastTickNanos = nowNanos;
     manager.tick(nowNanos, lateNanos);
+    sickNode.observe(
+        TICK_NANOS, lateNanos, manager.pinger().verdicts(), manager.pinger().measured());
     boolean fitnessChanged = health.assess(table.up().stream().map(this::diskOf).toList());
     if (++ticks % TICKS_PER_HEARTBEAT == 0 || lateNanos > TICK_NANOS || fitnessChanged) {
       manager.sendHeartbeats();
@@ -144,6 +150,16 @@ public final class Links implements Peers {
   @Override
   public List<Address> seeds() {
     return identity.seeds();
+  }
+
+  /** Null unless most peers find this node late. */
+  public @Nullable Sickness sickness() {
+    return sickNode.sickness();
+  }
+
+  /** See {@link PeerTable#mayJustHaveFailed}. */
+  public boolean mayJustHaveFailed(int node) {
+    return table.mayJustHaveFailed(node);
   }
 
   public DiskHealth health() {

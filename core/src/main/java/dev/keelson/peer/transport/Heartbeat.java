@@ -1,6 +1,7 @@
 package dev.keelson.peer.transport;
 
 import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.Lateness;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
 import java.nio.ByteBuffer;
@@ -15,6 +16,10 @@ import java.nio.ByteBuffer;
  * @param ceiling the highest term in which the sender can vote
  * @param highestTerm the highest term that it knows of, for others to keep their ceilings above
  * @param wanted whether the sender still needs the link
+ * @param verdict how the sender finds the receiver
+ * @param echoNanos when the receiver sent its last heartbeat, by its own clock, plus the time for
+ *     which the sender has had that. The rest, up to now, is a round trip. Negative if there is
+ *     none.
  */
 record Heartbeat(
     long durablePosition,
@@ -23,18 +28,30 @@ record Heartbeat(
     long ceiling,
     long highestTerm,
     DiskReport disk,
-    boolean wanted) {
+    boolean wanted,
+    Lateness verdict,
+    long sentAtNanos,
+    long echoNanos) {
 
   Encoder write(Encoder out) {
     out.bits(durablePosition).bits(sentBytes).bits(creditLimit).bits(ceiling).bits(highestTerm);
     disk.write(out);
-    return out.flag(wanted).end();
+    return out.flag(wanted).bits(verdict.packed()).bits(sentAtNanos).bits(echoNanos).end();
   }
 
   static Heartbeat read(Decoder in) {
     return in.end(
         new Heartbeat(
-            in.bits(), in.bits(), in.bits(), in.bits(), in.bits(), DiskReport.read(in), in.flag()));
+            in.bits(),
+            in.bits(),
+            in.bits(),
+            in.bits(),
+            in.bits(),
+            DiskReport.read(in),
+            in.flag(),
+            Lateness.unpack(in.bits()),
+            in.bits(),
+            in.bits()));
   }
 
   ByteBuffer encode() {

@@ -4,6 +4,7 @@ import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Network;
+import dev.keelson.peer.health.SilenceTimeout;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import java.nio.ByteBuffer;
 
@@ -31,11 +32,24 @@ final class Link implements FrameBuilder.Reader {
     /** The other end needs a frame soon, to renew its credit. */
     void onCreditOwed();
 
+    /** A frame has been sent or received that holds up everything behind it. */
+    void onLargeFrame();
+
+    /** Two heartbeats have measured a round trip. */
+    void onRoundTrip(long nanos);
+
     /** The other end has closed a connection, or has sent something malformed. */
     void onBroken();
   }
 
-  private static final long SILENCE_NANOS = Nanos.millis(350);
+  /** The longest between two heartbeats. */
+  static final long HEARTBEAT_NANOS = Nanos.millis(75);
+
+  /** A frame of this size takes milliseconds to send, and holds up the pings behind it. */
+  private static final int LARGE_FRAME_BYTES = 1 << 20;
+
+  /** A peer that is this much overdue may have failed, though it is too soon to act on that. */
+  private static final long SUSPICIOUS_NANOS = Nanos.millis(50);
 
   /** TCP sends a lost packet again after 200 ms, so this is more than one unlucky packet. */
   private static final long STALL_NANOS = Nanos.millis(500);
@@ -47,6 +61,9 @@ final class Link implements FrameBuilder.Reader {
   private final Owner owner;
   private final PeerProgress progress;
   private Heartbeat latest;
+  private long echoOffsetNanos;
+  private final SilenceTimeout silenceTimeout;
+  private long promisedGapNanos = HEARTBEAT_NANOS;
   private long heardAtNanos;
   private volatile long sentBytes;
   private volatile long sendLimit;
@@ -61,6 +78,7 @@ final class Link implements FrameBuilder.Reader {
   Link(
       Loop loop,
       Lane lane,
+      SilenceTimeout silenceTimeout,
       Hello hello,
       FrameChannel control,
       FrameChannel data,
@@ -75,6 +93,9 @@ final class Link implements FrameBuilder.Reader {
     this.progress = progress;
     this.dataMovedAtNanos = loop.nanos();
     this.latest = first;
+    this.silenceTimeout = silenceTimeout;
+    this.heardAtNanos = loop.nanos();
+    silenceTimeout.onLinkUp(heardAtNanos);
     onHeartbeat(first);
     control.readWith(Heartbeat::decode, this::onHeartbeat, owner::onBroken);
     data.readWith(FrameBuilder::check, this::onData, owner::onBroken);
@@ -124,6 +145,9 @@ final class Link implements FrameBuilder.Reader {
    * also learned how far the log was durable, and can later prove that the disk was rolled back.
    */
   void send(FrameBuilder frame) {
+    if (frame.sizeBytes() >= LARGE_FRAME_BYTES) {
+      owner.onLargeFrame();
+    }
     sentBytes += frame.sizeBytes();
     receivedWhenGranted = finishedBytes();
     data.send(frame.seal(owner.durablePosition(), finishedBytes() + owner.creditShareBytes()));
@@ -138,7 +162,8 @@ final class Link implements FrameBuilder.Reader {
 
   /** Whether the other end has gone silent, or has stopped reading. */
   boolean hasFailed(long nowNanos) {
-    return nowNanos - heardAtNanos > SILENCE_NANOS || queuedBytes() > Network.MAX_QUEUED_BYTES;
+    return nowNanos - heardAtNanos > silenceTimeout.nanos(promisedGapNanos)
+        || queuedBytes() > Network.MAX_QUEUED_BYTES;
   }
 
   /**
@@ -151,6 +176,27 @@ final class Link implements FrameBuilder.Reader {
     }
     arrivedBytesAtTick = data.arrivedBytes();
     return nowNanos - Math.min(dataMovedAtNanos, heartbeatAtNanos) > STALL_NANOS;
+  }
+
+  /**
+   * See {@link Heartbeat#echoNanos}. The first heartbeat may have waited for the handshake to end.
+   */
+  long echoNanos() {
+    return latest.sentAtNanos() < 0 ? -1 : loop.nanos() + echoOffsetNanos;
+  }
+
+  boolean isOverdue(long nowNanos) {
+    return nowNanos - heardAtNanos > promisedGapNanos + SUSPICIOUS_NANOS;
+  }
+
+  /** The other end will be heard from again within this time. */
+  void expectWithin(long gapNanos) {
+    promisedGapNanos = Math.min(gapNanos, HEARTBEAT_NANOS);
+  }
+
+  /** All that has gone either way on the data connection. */
+  long carriedBytes() {
+    return sentBytes + receivedBytes;
   }
 
   long queuedBytes() {
@@ -175,12 +221,19 @@ final class Link implements FrameBuilder.Reader {
 
   private void onHeartbeat(Heartbeat heartbeat) {
     latest = heartbeat;
+    echoOffsetNanos = heartbeat.sentAtNanos() - loop.nanos();
+    if (heartbeat.echoNanos() >= 0) {
+      owner.onRoundTrip(Math.max(0, loop.nanos() - heartbeat.echoNanos()));
+    }
     heartbeatAtNanos = loop.nanos();
     header(heartbeat.durablePosition(), heartbeat.creditLimit());
     progress.onHighestTerm(heartbeat.highestTerm());
   }
 
   private void onData(ByteBuffer frame) {
+    if (frame.remaining() >= LARGE_FRAME_BYTES) {
+      owner.onLargeFrame();
+    }
     receivedBytes += frame.remaining() - FrameBuilder.FRAME_HEADER_BYTES;
     FrameBuilder.read(frame, this);
     if (owesCredit()) {
@@ -190,7 +243,9 @@ final class Link implements FrameBuilder.Reader {
 
   @Override
   public void header(long durablePosition, long creditLimit) {
-    heardAtNanos = loop.nanos();
+    long nowNanos = loop.nanos();
+    silenceTimeout.onHeard(nowNanos - heardAtNanos - promisedGapNanos, nowNanos);
+    heardAtNanos = nowNanos;
     sendLimit = creditLimit;
     this.durablePosition = Math.max(this.durablePosition, durablePosition);
     if (!positionReportDue) {

@@ -5,6 +5,7 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.health.DiskHealth;
+import dev.keelson.peer.health.Lateness;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
@@ -54,6 +55,7 @@ public final class LinkManager {
   private final DiskHealth health;
   private final Handshaker handshaker;
   private final PeerRpc rpc;
+  private final Pinger pinger;
   private final List<Listener> listeners = new ArrayList<>();
   private boolean probeDue;
 
@@ -65,7 +67,8 @@ public final class LinkManager {
       BootstrapRpc bootstrapRpc,
       HandshakePolicy policy,
       Identity identity,
-      DiskHealth health) {
+      DiskHealth health,
+      long tickNanos) {
     this.loop = loop;
     this.store = store;
     this.table = table;
@@ -79,9 +82,10 @@ public final class LinkManager {
             table.self(),
             policy,
             bootstrapRpc,
-            () -> heartbeat(0, 0, true),
+            () -> firstHeartbeat(),
             this::establish);
     rpc = new PeerRpc(loop, table, this::reach);
+    pinger = new Pinger(loop, table, rpc, tickNanos);
     rpc.respond(
         Service.PROBE, ByteBuffer::remaining, (_, _, reply) -> reply.accept(largeMessage()));
   }
@@ -89,6 +93,10 @@ public final class LinkManager {
   /** Starts to accept connections from other nodes. */
   public void listen() {
     handshaker.listen();
+  }
+
+  public Pinger pinger() {
+    return pinger;
   }
 
   public PeerRpc rpc() {
@@ -132,6 +140,7 @@ public final class LinkManager {
    */
   public void tick(long nowNanos, long lateNanos) {
     table.all().forEach(peer -> watch(peer, nowNanos, lateNanos));
+    pinger.tick();
     handshaker.expire();
     rpc.expireCalls(nowNanos);
   }
@@ -140,7 +149,7 @@ public final class LinkManager {
     for (Peer peer : table.all()) {
       Link link = peer.link();
       if (link != null) {
-        link.send(heartbeat(link.sentBytes(), link.finishedBytes(), peer.isWanted(loop.nanos())));
+        link.send(heartbeat(peer, link));
       }
     }
   }
@@ -184,7 +193,16 @@ public final class LinkManager {
     table.locate(node, hello.address());
     table.setLink(
         peer,
-        new Link(loop, peer.lane(), hello, control, data, first, new LinkOwner(peer), progress));
+        new Link(
+            loop,
+            peer.lane(),
+            peer.silenceTimeout(),
+            hello,
+            control,
+            data,
+            first,
+            new LinkOwner(peer),
+            progress));
     rpc.forgetRouteTo(node);
     peer.flushSoon();
     listeners.forEach(listener -> listener.up(node));
@@ -236,15 +254,32 @@ public final class LinkManager {
     }
   }
 
-  private Heartbeat heartbeat(long sentBytes, long receivedBytes, boolean wanted) {
+  private Heartbeat firstHeartbeat() {
     return new Heartbeat(
         store.durablePosition(),
-        sentBytes,
-        receivedBytes + creditPerLinkBytes(),
+        0,
+        creditPerLinkBytes(),
         identity.votingCeiling(),
         identity.highestTerm(),
         health.report(),
-        wanted);
+        true,
+        Lateness.UNKNOWN,
+        -1,
+        -1);
+  }
+
+  private Heartbeat heartbeat(Peer peer, Link link) {
+    return new Heartbeat(
+        store.durablePosition(),
+        link.sentBytes(),
+        link.finishedBytes() + creditPerLinkBytes(),
+        identity.votingCeiling(),
+        identity.highestTerm(),
+        health.report(),
+        peer.isWanted(loop.nanos()),
+        pinger.judge(peer),
+        loop.nanos(),
+        link.echoNanos());
   }
 
   /**
@@ -282,6 +317,16 @@ public final class LinkManager {
     @Override
     public void onCreditOwed() {
       peer.flushSoon();
+    }
+
+    @Override
+    public void onRoundTrip(long nanos) {
+      peer.roundTrips().onHeartbeat(nanos, loop.nanos());
+    }
+
+    @Override
+    public void onLargeFrame() {
+      peer.roundTrips().excuseUnanswered();
     }
 
     @Override

@@ -4,6 +4,8 @@ import dev.keelson.loop.Backoff;
 import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.peer.health.RoundTrips;
+import dev.keelson.peer.health.SilenceTimeout;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.EnumSet;
@@ -34,6 +36,9 @@ final class Peer {
   private final int node;
   private final Backoff redialBackoff;
   private final Lane lane;
+  private final RoundTrips roundTrips = new RoundTrips();
+  private final SilenceTimeout silenceTimeout = new SilenceTimeout();
+  private long lostAtNanos = Long.MIN_VALUE / 2;
   private final Runnable flush = this::flush;
   private final AtomicBoolean flushDue = new AtomicBoolean();
 
@@ -62,6 +67,19 @@ final class Peer {
     redialBackoff = new Backoff(loop, FIRST_REDIAL_NANOS, MAX_REDIAL_NANOS);
   }
 
+  RoundTrips roundTrips() {
+    return roundTrips;
+  }
+
+  SilenceTimeout silenceTimeout() {
+    return silenceTimeout;
+  }
+
+  /** When its last link ended. */
+  long lostAtNanos() {
+    return lostAtNanos;
+  }
+
   Lane lane() {
     return lane;
   }
@@ -78,6 +96,9 @@ final class Peer {
     link = newLink;
     if (newLink != null) {
       redialBackoff.reset();
+    } else {
+      roundTrips.onLinkDown();
+      lostAtNanos = loop.nanos();
     }
   }
 

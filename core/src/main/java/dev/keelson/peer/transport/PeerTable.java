@@ -2,6 +2,7 @@ package dev.keelson.peer.transport;
 
 import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * closes nothing; {@link LinkManager} does, and records the outcome here.
  */
 public final class PeerTable {
+  /** Time enough to elect leaders for all the partitions of a node that has failed. */
+  private static final long ELECTION_NANOS = Nanos.millis(600);
+
   private final Loop loop;
   private final int self;
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
@@ -88,6 +92,21 @@ public final class PeerTable {
   public long ceilingOf(int node) {
     Link link = link(node);
     return link == null ? -1 : link.lastHeartbeat().ceiling();
+  }
+
+  /**
+   * Whether the node may just have failed, so that its partitions are about to elect other leaders:
+   * it is overdue, or its link has ended a moment ago.
+   */
+  public boolean mayJustHaveFailed(int node) {
+    Peer peer = peers.get(node);
+    if (peer == null || !peer.isKept()) {
+      return false;
+    }
+    Link link = peer.link();
+    return link == null
+        ? loop.nanos() - peer.lostAtNanos() < ELECTION_NANOS
+        : link.isOverdue(loop.nanos());
   }
 
   /** The most bytes that wait for any one link's socket. */

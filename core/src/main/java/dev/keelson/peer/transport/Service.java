@@ -18,5 +18,6 @@ public enum Service {
   PROBE,
   RECOVERY,
   FIND_BY_TIME,
-  LOAD
+  LOAD,
+  PING
 }

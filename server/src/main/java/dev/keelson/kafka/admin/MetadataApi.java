@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -95,10 +96,30 @@ public final class MetadataApi implements Api<MetadataRequestData> {
         call,
         () -> wanted.stream().allMatch(topic -> routing.topic(topic.name(), topic.id()) != null),
         () ->
-            answers.answer(
+            metadataWaiters.awaitLeaders(
                 call,
-                sizeOf(wanted),
-                () -> plan(call, request, wanted, topic -> describe(call, topic, creatable))));
+                () -> hasSettledLeaders(wanted),
+                () ->
+                    answers.answer(
+                        call,
+                        sizeOf(wanted),
+                        () ->
+                            plan(
+                                call,
+                                request,
+                                wanted,
+                                topic -> describe(call, topic, creatable)))));
+  }
+
+  /** A long list is not looked through, since that is done again at each change of a leader. */
+  private boolean hasSettledLeaders(Set<Wanted> wanted) {
+    return sizeOf(wanted) > SlowResponses.ITEMS_PER_CYCLE
+        || wanted.stream()
+            .map(topic -> routing.topic(topic.name(), topic.id()))
+            .filter(Objects::nonNull)
+            .flatMapToLong(
+                topic -> IntStream.range(0, topic.partitions()).mapToLong(topic::partitionId))
+            .noneMatch(routing::isChangingLeader);
   }
 
   private Set<String> creatableAmong(Set<Wanted> wanted) {

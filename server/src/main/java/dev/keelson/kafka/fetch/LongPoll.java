@@ -43,6 +43,8 @@ final class LongPoll {
   private static final int SMALL_ANSWER_BYTES = 32 << 10;
   private static final int MAX_MIN_BYTES = ANSWER_BYTES / 4;
   private static final long MAX_WAIT_NANOS = Nanos.seconds(30);
+  private static final long BRIEF_WAIT_NANOS = Nanos.millis(10);
+  private static final long BRIEF_FOR_NANOS = Nanos.millis(100);
   private static final long MAX_DISK_WAIT_NANOS = Nanos.millis(500);
   private static final long UNCLAIMED_NANOS = Nanos.seconds(1);
 
@@ -72,6 +74,8 @@ final class LongPoll {
   private final Alarm pace;
   private final Runnable serve = this::serve;
   private final Runnable answer = this::answer;
+  private final Runnable makeWay = this::makeWay;
+  private long briefUntilNanos;
   private final List<FetchCursor> toReport = new ArrayList<>();
 
   /** The cursors whose batches were in the last response, until the next fetch. */
@@ -109,7 +113,10 @@ final class LongPoll {
   }
 
   void begin(Call call, FetchRequest request, int sessionId, @Nullable List<FetchCursor> listed) {
-    long waitNanos = Math.min(Nanos.millis(request.maxWaitMillis()), MAX_WAIT_NANOS);
+    long waitNanos =
+        Math.min(
+            Nanos.millis(request.maxWaitMillis()),
+            loop.nanos() < briefUntilNanos ? BRIEF_WAIT_NANOS : MAX_WAIT_NANOS);
     fetch =
         new Fetch(
             call,
@@ -124,6 +131,7 @@ final class LongPoll {
     sent.clear();
     call.holdLaterRequests();
     call.onInterrupt(answer);
+    call.onRequestBehind(makeWay);
     serve();
   }
 
@@ -162,6 +170,16 @@ final class LongPoll {
     } finally {
       keepBorrowed();
     }
+  }
+
+  /**
+   * Answers at once, for the sake of a request behind this fetch. That is how a consumer checks its
+   * position with a partition's new leader. It will then want to add the partition to a fetch, and
+   * by then it has sent the next, so that one must be brief too.
+   */
+  private void makeWay() {
+    briefUntilNanos = loop.nanos() + BRIEF_FOR_NANOS;
+    answer();
   }
 
   private int roomBytes() {

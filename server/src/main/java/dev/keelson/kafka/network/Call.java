@@ -33,6 +33,7 @@ public final class Call {
   private String clientId;
   private boolean answered;
   private @Nullable Runnable onInterrupt;
+  private @Nullable Runnable onRequestBehind;
 
   private final int frameBytes;
   private final boolean isPublish;
@@ -253,6 +254,19 @@ public final class Call {
    */
   public void onInterrupt(Runnable task) {
     onInterrupt = task;
+  }
+
+  /** Sets what runs, once, if another kind of request arrives and must wait for this call. */
+  public void onRequestBehind(Runnable task) {
+    onRequestBehind = task;
+  }
+
+  void requestArrivedBehind() {
+    Runnable task = onRequestBehind;
+    onRequestBehind = null;
+    if (task != null && !answered) {
+      task.run();
+    }
   }
 
   /** Whether the connection has ended, so that no answer can be sent. */

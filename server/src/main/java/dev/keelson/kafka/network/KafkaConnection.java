@@ -379,6 +379,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   /** Returns whether more should be read from the socket. */
   private boolean startRequests() throws BadRequestException {
     while ((state == State.OPEN || state == State.ORPHANED) && requestBuffer.hasPrefix()) {
+      if (holder != null && requestBuffer.apiKey() != ApiKeys.FETCH.id) {
+        holder.requestArrivedBehind();
+      }
       if (!hasRoom()) {
         endLargeRequest();
         return false;

@@ -19,15 +19,19 @@ public final class MetadataWaiters {
   private static final long GATHER_NANOS = Nanos.millis(1);
   private static final long QUIET_NANOS = Nanos.millis(25);
   private static final long MAX_TOPIC_WAIT_NANOS = Nanos.millis(250);
+  private static final long MAX_ELECTION_WAIT_NANOS = Nanos.millis(400);
+  private static final long NO_LEADER_BACKOFF_NANOS = Nanos.seconds(2);
   private static final long BACKOFF_NANOS = Nanos.seconds(30);
 
-  /** A client that keeps asking for a topic that does not exist is not held up each time. */
-  private static final class UnknownTopicBackoff {
+  /** Until when a client is not held up again, after a wait that was in vain. */
+  private static final class Backoff {
     private long untilNanos;
   }
 
-  private static final AttributeKey<UnknownTopicBackoff> UNKNOWN_TOPIC_BACKOFF =
+  private static final AttributeKey<Backoff> UNKNOWN_TOPIC_BACKOFF =
       AttributeKey.valueOf("unknownTopicBackoff");
+  private static final AttributeKey<Backoff> NO_LEADER_BACKOFF =
+      AttributeKey.valueOf("noLeaderBackoff");
 
   private final Loop loop;
   private final Alarm alarm;
@@ -56,7 +60,7 @@ public final class MetadataWaiters {
       then.run();
       return;
     }
-    var backoff = call.client().state(UNKNOWN_TOPIC_BACKOFF, UnknownTopicBackoff::new);
+    var backoff = call.client().state(UNKNOWN_TOPIC_BACKOFF, Backoff::new);
     long waitNanos = loop.nanos() < backoff.untilNanos ? 0 : MAX_TOPIC_WAIT_NANOS;
     call.holdLaterRequests();
     await(
@@ -65,6 +69,24 @@ public final class MetadataWaiters {
         () -> {
           if (!known.getAsBoolean()) {
             backoff.untilNanos = loop.nanos() + BACKOFF_NANOS;
+          }
+          then.run();
+        });
+  }
+
+  /**
+   * Runs {@code then} once {@code settled}, or after a short wait. A client whose partition stays
+   * without a leader is not held up each time.
+   */
+  public void awaitLeaders(Call call, BooleanSupplier settled, Runnable then) {
+    var backoff = call.client().state(NO_LEADER_BACKOFF, Backoff::new);
+    long waitNanos = loop.nanos() < backoff.untilNanos ? 0 : MAX_ELECTION_WAIT_NANOS;
+    await(
+        settled,
+        loop.nanos() + waitNanos,
+        () -> {
+          if (!settled.getAsBoolean()) {
+            backoff.untilNanos = loop.nanos() + NO_LEADER_BACKOFF_NANOS;
           }
           then.run();
         });

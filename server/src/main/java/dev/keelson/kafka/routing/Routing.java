@@ -125,6 +125,19 @@ public final class Routing {
     return leader != null && leader.node() != cluster.self() && isUp(leader.node()) ? leader : null;
   }
 
+  /**
+   * Whether the leader known here has probably just gone. A client that is given its name finds
+   * that out, and then backs off before it asks again.
+   */
+  public boolean isChangingLeader(long partitionId) {
+    LeaderAndEpoch leader = leaderOf(partitionId);
+    return leader != null
+        && leader.epoch() > 0
+        && (leader.node() == cluster.self()
+            ? partitions.leadership(partitionId) == null
+            : partitions.mayJustHaveFailed(leader.node()));
+  }
+
   /** Whether another node leads the partition because the balancing of load has put it there. */
   public boolean hasMovedForTraffic(long partitionId) {
     Placement placement = metadata().placement(partitionId);

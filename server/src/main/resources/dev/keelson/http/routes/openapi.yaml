@@ -995,7 +995,7 @@ components:
     Disk:
       type: object
       properties:
-        fitness: {enum: [fit, recovering, slow, full, leaving]}
+        fitness: {enum: [fit, recovering, slow, full, leaving, sick]}
         pendingMillis: {type: number, description: The age of the oldest write that still waits.}
         latencyMillis: {type: number, description: "How long a sync has lately taken, or the present one has, if that is more."}
         freeBytes: {type: integer}
@@ -1015,7 +1015,8 @@ components:
         kind:
           enum: [elected, handed_off, handed_back, handed_over, reassigned, lost_quorum, catch_up_began, catch_up_ended,
             conflict, diverged,
-            damage_found, repaired, started, disk_slow, disk_full, disk_recovered, lost_contact]
+            damage_found, repaired, started, disk_slow, disk_full, disk_recovered, sick, well_again,
+            lost_contact]
         node: {type: integer}
         other: {type: integer, description: "The other node concerned, or -1 for several or none."}
         count: {type: integer}
@@ -1041,6 +1042,9 @@ components:
         leadsController: {type: boolean}
         backlogByFollower: {type: object, additionalProperties: {type: integer}}
         traffic: {$ref: "#/components/schemas/Traffic"}
+        sickness: &sickness
+          description: Why most peers find the node late, as it guesses. Null unless it is sick.
+          enum: [stalling, losing_packets, far_away, null]
         certificate: &certificate
           type: [object, "null"]
           description: The certificate in use. Null without `--security`.
@@ -1087,4 +1091,5 @@ components:
               disk: {oneOf: [{$ref: "#/components/schemas/Disk"}, {type: "null"}]}
               traffic: {oneOf: [{$ref: "#/components/schemas/Traffic"}, {type: "null"}]}
               certificate: *certificate
+              sickness: *sickness
         events: *events

@@ -1,0 +1,134 @@
+package dev.keelson.peer.health;
+
+import dev.keelson.loop.Nanos;
+import java.util.ArrayDeque;
+
+/**
+ * How promptly one peer answers pings. They travel with the data, and are answered by the threads
+ * that handle it, so they are late when a publish would be: for lost packets, a long way, or a
+ * process that is not running. A ping that is still unanswered counts as soon as it is late.
+ *
+ * <p>Answers come in the link's lane. Everything else is serial.
+ */
+public final class RoundTrips {
+  /** The latest pings that are kept, one bit each: 1.6 s of them, while they go at every tick. */
+  static final int WINDOW = Long.SIZE;
+
+  private static final int QUARTER = WINDOW / 4;
+  private static final int LONG_WINDOW = 600;
+  private static final int MAX_UNANSWERED = 64;
+  private static final long IDLE_AFTER_NANOS = Nanos.millis(100);
+
+  /** When each unanswered ping was sent, oldest first. */
+  private final ArrayDeque<Long> unanswered = new ArrayDeque<>();
+
+  /** How many of the oldest unanswered pings have been counted already, or are not to be. */
+  private int settled;
+
+  private long lateNanos = Long.MAX_VALUE;
+  private long lateBits;
+  private int samples;
+  private double longTermLateShare;
+  private double longTermNearlyLateShare;
+  private long usualNanos;
+  private long pingedAtNanos = Long.MIN_VALUE / 2;
+
+  /** Records a ping, or returns false if too many are unanswered to send another. */
+  public boolean trySend(long nowNanos) {
+    if (unanswered.size() >= MAX_UNANSWERED) {
+      return false;
+    }
+    unanswered.addLast(nowNanos);
+    pingedAtNanos = nowNanos;
+    return true;
+  }
+
+  public void onAnswer(long nowNanos) {
+    Long sentNanos = unanswered.pollFirst();
+    if (sentNanos == null) {
+      return;
+    }
+    long tookNanos = nowNanos - sentNanos;
+    followUsual(tookNanos);
+    if (settled > 0) {
+      settled--;
+    } else {
+      record(tookNanos);
+    }
+  }
+
+  /** An idle link gets no pings, and its heartbeats stand in for them. */
+  public void onHeartbeat(long tookNanos, long nowNanos) {
+    if (unanswered.isEmpty() && nowNanos - pingedAtNanos > IDLE_AFTER_NANOS) {
+      followUsual(tookNanos);
+      record(tookNanos);
+    }
+  }
+
+  /** Follows the median, which a few very late answers do not move. */
+  private void followUsual(long tookNanos) {
+    long stepNanos = samples == 0 ? Long.MAX_VALUE : Math.max(usualNanos / 8, Nanos.micros(50));
+    usualNanos += Math.clamp(tookNanos - usualNanos, -stepNanos, stepNanos);
+  }
+
+  /** The unanswered pings are behind a large message, so their times say nothing of the peer. */
+  public void excuseUnanswered() {
+    settled = unanswered.size();
+  }
+
+  public void onLinkDown() {
+    unanswered.clear();
+    settled = 0;
+  }
+
+  /** Sets how long a ping may take, and counts those that have waited longer. */
+  void review(long nowNanos, long newLateNanos) {
+    lateNanos = newLateNanos;
+    int overdue = 0;
+    for (long sentNanos : unanswered) {
+      overdue += nowNanos - sentNanos > lateNanos ? 1 : 0;
+    }
+    for (; settled < overdue; settled++) {
+      record(Long.MAX_VALUE);
+    }
+  }
+
+  private void record(long tookNanos) {
+    boolean late = tookNanos > lateNanos;
+    longTermNearlyLateShare +=
+        ((tookNanos > lateNanos / 2 ? 1 : 0) - longTermNearlyLateShare) / LONG_WINDOW;
+    lateBits = lateBits << 1 | (late ? 1 : 0);
+    samples = Math.min(samples + 1, LONG_WINDOW);
+    longTermLateShare += ((late ? 1 : 0) - longTermLateShare) / LONG_WINDOW;
+  }
+
+  boolean isKnown() {
+    return samples >= QUARTER;
+  }
+
+  long usualNanos() {
+    return usualNanos;
+  }
+
+  double recentLateShare() {
+    return Long.bitCount(lateBits) / (double) WINDOW;
+  }
+
+  double longTermLateShare() {
+    return longTermLateShare;
+  }
+
+  /** The share of answers that took at least half the time allowed. */
+  double longTermNearlyLateShare() {
+    return longTermNearlyLateShare;
+  }
+
+  /** See {@link Lateness#lateQuarters}. */
+  int lateQuarters() {
+    int quarters = 0;
+    for (int shift = 0; shift < WINDOW; shift += QUARTER) {
+      quarters = quarters << 1 | ((lateBits >>> shift & (1L << QUARTER) - 1) != 0 ? 1 : 0);
+    }
+    return quarters;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.keelson.peer.health;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a node that is slow for any reason but its disk. A node cannot tell its own fault from its
+ * peers', so each judges the others: it compares every peer's {@link RoundTrips} with the rest, and
+ * says in its heartbeats what it finds. A node is sick if its peers find it late far more often
+ * than they would excuse, leaving out the peer that finds it worst.
+ *
+ * <p>So when all nodes are equally noisy or overloaded, none is sick. Nor is either end of one bad
+ * link, since commits can go by the others.
+ */
+public final class SickNodeDetector {
+  /** A leader whose answers are no later than this can still keep publishes under 20 ms. */
+  private static final long NEVER_LATE_BELOW_NANOS = Nanos.millis(8);
+
+  private static final int LATE_AT_TIMES_USUAL = 4;
+
+  /** How much more often than the other peers a peer must be late. */
+  private static final int TIMES_AS_OFTEN = 6;
+
+  /** On top of that, over a second or two. */
+  private static final double SEVERE_SHARE = 0.05;
+
+  /** Or over a quarter of a minute. */
+  private static final double MILD_SHARE = 0.025;
+
+  private static final long QUIET_BEFORE_RECOVERY_NANOS = Nanos.seconds(3);
+
+  /** A JVM that has just started is slow, and that passes. */
+  private static final long WARM_UP_NANOS = Nanos.seconds(5);
+
+  private static final long OWN_STALLS_AVERAGED_OVER_NANOS = Nanos.seconds(2);
+
+  private final HoldDown holdDown = new HoldDown(false);
+  private @Nullable Sickness sickness;
+  private long unaccusedForNanos;
+  private long runningForNanos;
+  private double ownStallShare;
+
+  /** Counts the pings that have become late. Called each tick, with the peers that are linked. */
+  public static void review(List<RoundTrips> peers, long nowNanos) {
+    for (RoundTrips peer : peers) {
+      double usualNanos = medianOfOthers(peers, peer, RoundTrips::usualNanos);
+      peer.review(
+          nowNanos, Math.max(NEVER_LATE_BELOW_NANOS, (long) (LATE_AT_TIMES_USUAL * usualNanos)));
+    }
+  }
+
+  public static Lateness judge(RoundTrips peer, List<RoundTrips> peers) {
+    if (!peer.isKnown() || peers.stream().noneMatch(other -> other != peer && other.isKnown())) {
+      return Lateness.UNKNOWN;
+    }
+    double longTermShare = medianOfOthers(peers, peer, RoundTrips::longTermLateShare);
+    double recentShare =
+        Math.max(longTermShare, medianOfOthers(peers, peer, RoundTrips::recentLateShare));
+    // Where all peers are nearly late, a peer that is just over the line is not clearly worse.
+    double nearlyShare = 2 * medianOfOthers(peers, peer, RoundTrips::longTermNearlyLateShare);
+    return new Lateness(
+        peer.recentLateShare(),
+        Math.max(excused(recentShare), nearlyShare),
+        peer.longTermLateShare(),
+        Math.max(excused(longTermShare), nearlyShare),
+        peer.lateQuarters());
+  }
+
+  /** Six times a large share could never be reached, though a peer were always late. */
+  private static double excused(double othersShare) {
+    return Math.min(TIMES_AS_OFTEN * othersShare, 2 * othersShare + 0.4);
+  }
+
+  private static boolean isAccused(List<Lateness> all) {
+    List<Lateness> known = all.stream().filter(Lateness::isKnown).toList();
+    int quarters = known.stream().mapToInt(Lateness::lateQuarters).reduce(0, (a, b) -> a | b);
+    // One stall, however long, spans two quarters at most before its links count as down.
+    return known.size() >= 2
+        && Integer.bitCount(quarters) >= 3
+        && (meanWithoutWorst(known, each -> each.recent() - each.recentExcused()) > SEVERE_SHARE
+            || meanWithoutWorst(known, each -> each.longTerm() - each.longTermExcused())
+                > MILD_SHARE);
+  }
+
+  private static double meanWithoutWorst(List<Lateness> all, ToDoubleFunction<Lateness> figure) {
+    DoubleSummaryStatistics figures = all.stream().mapToDouble(figure).summaryStatistics();
+    return (figures.getSum() - figures.getMax()) / (double) (figures.getCount() - 1);
+  }
+
+  /** Of two others, the better: the worse may be sick as well. */
+  private static double medianOfOthers(
+      List<RoundTrips> peers, RoundTrips leftOut, ToDoubleFunction<RoundTrips> figure) {
+    double[] figures = new double[peers.size()];
+    int count = 0;
+    for (RoundTrips peer : peers) {
+      if (peer != leftOut && peer.isKnown()) {
+        figures[count++] = figure.applyAsDouble(peer);
+      }
+    }
+    Arrays.sort(figures, 0, count);
+    return count == 0 ? 0 : figures[(count - 1) / 2];
+  }
+
+  /**
+   * Takes one tick.
+   *
+   * @param stalledNanos how much later than planned the tick is
+   * @param verdicts what each linked peer last said of this node
+   */
+  public void observe(
+      long tickNanos, long stalledNanos, List<Lateness> verdicts, List<RoundTrips> peers) {
+    long elapsedNanos = tickNanos + stalledNanos;
+    double stalledShare =
+        stalledNanos > NEVER_LATE_BELOW_NANOS / 2 ? stalledNanos / (double) elapsedNanos : 0;
+    ownStallShare +=
+        (stalledShare - ownStallShare)
+            * Math.min(1, elapsedNanos / (double) OWN_STALLS_AVERAGED_OVER_NANOS);
+    runningForNanos += tickNanos;
+
+    if (runningForNanos > WARM_UP_NANOS && isAccused(verdicts)) {
+      sickness = guessSickness(peers);
+      unaccusedForNanos = 0;
+      holdDown.onUnwell();
+    } else if ((unaccusedForNanos += tickNanos) > QUIET_BEFORE_RECOVERY_NANOS) {
+      sickness = null;
+      holdDown.onWell(tickNanos);
+    }
+  }
+
+  private Sickness guessSickness(List<RoundTrips> peers) {
+    if (ownStallShare > MILD_SHARE) {
+      return Sickness.STALLING;
+    }
+    boolean alwaysLate =
+        peers.stream()
+            .allMatch(peer -> !peer.isKnown() || peer.usualNanos() > NEVER_LATE_BELOW_NANOS);
+    return alwaysLate ? Sickness.FAR_AWAY : Sickness.LOSING_PACKETS;
+  }
+
+  /** Null unless the node is sick. */
+  public @Nullable Sickness sickness() {
+    return sickness;
+  }
+
+  Fitness fitness() {
+    return sickness != null ? Fitness.SICK : holdDown.holds() ? Fitness.RECOVERING : Fitness.FIT;
+  }
+}

@@ -1,0 +1,19 @@
+package dev.keelson.peer.health;
+
+/** A sick node's own guess at why its peers find it late. The ordinal is sent. */
+public enum Sickness {
+  STALLING("keeps standing still, or is short of CPU"),
+  LOSING_PACKETS("seems to be losing packets"),
+  FAR_AWAY("is further away than its peers");
+
+  private final String words;
+
+  Sickness(String words) {
+    this.words = words;
+  }
+
+  /** Completes a sentence that begins with the node's name. */
+  public String words() {
+    return words;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.keelson.peer.transport;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.peer.health.Lateness;
+import dev.keelson.peer.health.RoundTrips;
+import dev.keelson.peer.health.SickNodeDetector;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Pings the peers to which links are kept, on their data connections. A link that is in use gets a
+ * ping at each tick, which usually shares a packet with the data. An idle one gets none, and is
+ * measured by its heartbeats. Each ping also says when the next will come, so that silence is
+ * noticed sooner on a busy link.
+ */
+public final class Pinger {
+
+  private static final int TICKS_UNTIL_IDLE = 40;
+
+  /** More than pings and their answers take, even when several come at once. */
+  private static final int IDLE_BYTES_PER_TICK = 512;
+
+  private static final long ANSWER = -1;
+
+  private final Loop loop;
+  private final PeerTable table;
+  private final PeerRpc rpc;
+  private final long tickNanos;
+  private Map<Link, Use> uses = new HashMap<>();
+  private List<RoundTrips> measured = List.of();
+  private long ticks;
+
+  private static final class Use {
+    long carriedBytes;
+    long idleFromTick;
+    boolean promisedNextTick;
+  }
+
+  Pinger(Loop loop, PeerTable table, PeerRpc rpc, long tickNanos) {
+    this.loop = loop;
+    this.table = table;
+    this.rpc = rpc;
+    this.tickNanos = tickNanos;
+    rpc.receive(Service.PING, ByteBuffer::getLong, this::receive);
+    rpc.handleInLane(Service.PING);
+  }
+
+  /** The round trips to the peers that are linked and pinged. */
+  public List<RoundTrips> measured() {
+    return measured;
+  }
+
+  /** What each linked peer has last said of this node. */
+  public List<Lateness> verdicts() {
+    return table.up().stream()
+        .map(node -> Objects.requireNonNull(table.link(node)).lastHeartbeat().verdict())
+        .toList();
+  }
+
+  Lateness judge(Peer peer) {
+    return peer.isKept() ? SickNodeDetector.judge(peer.roundTrips(), measured) : Lateness.UNKNOWN;
+  }
+
+  void tick() {
+    ticks++;
+    var trips = new ArrayList<RoundTrips>();
+    var current = new HashMap<Link, Use>();
+    for (int node : table.up()) {
+      Peer peer = table.peer(node);
+      Link link = Objects.requireNonNull(peer.link());
+      Use use = Objects.requireNonNullElseGet(uses.get(link), Use::new);
+      current.put(link, use);
+      if (peer.isKept()) {
+        trips.add(peer.roundTrips());
+      }
+      pingIfDue(peer, link, use);
+    }
+    uses = current;
+    measured = trips;
+    SickNodeDetector.review(measured, loop.nanos());
+  }
+
+  private void pingIfDue(Peer peer, Link link, Use use) {
+    if (link.carriedBytes() - use.carriedBytes > IDLE_BYTES_PER_TICK) {
+      use.idleFromTick = ticks + TICKS_UNTIL_IDLE;
+    }
+    use.carriedBytes = link.carriedBytes();
+    boolean often = peer.isKept() && ticks < use.idleFromTick;
+    if ((often || use.promisedNextTick) && peer.roundTrips().trySend(loop.nanos())) {
+      use.promisedNextTick = often;
+      send(peer.node(), often ? tickNanos : Link.HEARTBEAT_NANOS);
+    }
+  }
+
+  /** A ping is the time within which its sender will be heard again. */
+  private void receive(int from, long gapNanos) {
+    Peer peer = table.peer(from);
+    if (gapNanos < 0) {
+      peer.roundTrips().onAnswer(loop.nanos());
+    } else {
+      Objects.requireNonNull(peer.link()).expectWithin(gapNanos);
+      send(from, ANSWER);
+    }
+  }
+
+  private void send(int node, long value) {
+    rpc.compose(node, Service.PING, Long.BYTES).putLong(value);
+  }
+}
