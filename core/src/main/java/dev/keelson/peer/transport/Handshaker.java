@@ -64,7 +64,8 @@ final class Handshaker {
     final boolean outgoing;
     final FrameChannel control;
     int node;
-    @Nullable Hello theirs;
+    @Nullable Address dialled;
+@Nullable Hello theirs;
     @Nullable FrameChannel data;
     boolean sentTrials;
 
@@ -134,13 +135,23 @@ final class Handshaker {
     stalled.add(node);
   }
 
+  /** A node that has moved may never answer at its old address, and must not be waited for there. */
+  void abandonUnlessAt(int node, Address address) {
+    for (Handshake handshake : List.copyOf(pending)) {
+      if (handshake.node == node && handshake.dialled != null && !handshake.dialled.equals(address)) {
+        handshake.abandon();
+      }
+    }
+  }
+
   boolean isOpening(int node) {
     return pending.stream().anyMatch(handshake -> handshake.node == node);
   }
 
   void dial(int node, Address address) {
     var handshake = new Handshake(true, node, FrameChannel.dial(network, address, warnings));
-    long session = loop.random().nextLong() | 1;
+    handshake.dialled = address;
+long session = loop.random().nextLong() | 1;
     handshake.control.readWith(
         frame -> (Hello) HandshakeMessage.decode(frame),
         hello -> onAnswer(handshake, address, hello),

@@ -177,7 +177,10 @@ public final class LinkManager {
   private void open(Peer peer) {
     if (peer.link() == null && policy.mayDial()) {
       Address address = table.addressOf(peer.node());
-      if (address != null && !handshaker.isOpening(peer.node()) && peer.tryStartDial()) {
+      if (address != null && handshaker.isOpening(peer.node())) {
+ handshaker.abandonUnlessAt(peer.node(), address);
+}
+if (address != null && !handshaker.isOpening(peer.node()) && peer.tryStartDial()) {
         handshaker.dial(peer.node(), address);
       }
     }
