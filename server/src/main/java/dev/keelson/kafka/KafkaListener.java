@@ -36,6 +36,7 @@ import dev.keelson.kafka.produce.ProduceApi;
 import dev.keelson.kafka.produce.PublishListener;
 import dev.keelson.kafka.produce.Recompressor;
 import dev.keelson.kafka.replicas.AlterReassignmentsApi;
+import dev.keelson.kafka.replicas.AlterReplicaLogDirsApi;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.kafka.replicas.DescribeLogDirsApi;
 import dev.keelson.kafka.replicas.DescribeProducersApi;
@@ -166,6 +167,7 @@ public final class KafkaListener implements ApiRegistry {
     register(new AlterReassignmentsApi(cluster, metadataWaiters));
     register(new ListReassignmentsApi(cluster, slowResponses));
     register(new DescribeLogDirsApi(cluster, folder, slowResponses));
+    register(new AlterReplicaLogDirsApi(cluster, folder));
     register(new DescribeProducersApi(loop, routing));
     register(new ElectLeadersApi(loop, cluster, routing));
     var features = new UpdateFeaturesApi(loop, cluster);

@@ -30,6 +30,7 @@ class EveryVersionTest {
       Set.of(
           ApiKeys.ALTER_CLIENT_QUOTAS,
           ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
+          ApiKeys.ALTER_REPLICA_LOG_DIRS,
           ApiKeys.DESCRIBE_CLIENT_QUOTAS,
           ApiKeys.DESCRIBE_LOG_DIRS,
           ApiKeys.ELECT_LEADERS,

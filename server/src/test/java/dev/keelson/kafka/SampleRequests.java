@@ -9,6 +9,9 @@ import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData.AlterReplicaLogDir;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData.AlterReplicaLogDirTopic;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -67,6 +70,14 @@ final class SampleRequests {
       case CREATE_PARTITIONS -> List.of(createPartitions(name));
       case DESCRIBE_CONFIGS -> List.of(describeConfigs(name));
       case INCREMENTAL_ALTER_CONFIGS -> List.of(alterConfigs(name));
+      case ALTER_REPLICA_LOG_DIRS -> {
+        var moved = new AlterReplicaLogDirTopic().setName(name).setPartitions(List.of(0));
+        var directory = new AlterReplicaLogDir().setPath("/data");
+        directory.topics().add(moved);
+        var request = new AlterReplicaLogDirsRequestData();
+        request.dirs().add(directory);
+        yield List.of(request);
+      }
       case DESCRIBE_LOG_DIRS -> List.of(new DescribeLogDirsRequestData().setTopics(null));
       case DESCRIBE_PRODUCERS -> List.of(KafkaRequests.describeProducers(name));
       case ELECT_LEADERS -> List.of(KafkaRequests.electLeader(name));

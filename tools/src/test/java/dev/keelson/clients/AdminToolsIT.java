@@ -47,8 +47,10 @@ class AdminToolsIT {
         Files.writeString(
             folder.resolve("plan.json"),
             """
-        {"version": 1, "partitions": [{"topic": "moved", "partition": 0, "replicas": [4, 3, 2]}]}
-        """);
+        {"version": 1, "partitions": [
+          {"topic": "moved", "partition": 0, "replicas": [4, 3, 2], "log_dirs": ["%s", "any", "any"]}]}
+        """
+                .formatted(cluster.node(4).dataDirectory()));
 
     assertThat(reassign("--execute --additional --reassignment-json-file " + plan))
         .contains("Successfully started");

@@ -11,6 +11,9 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData.AlterReplicaLogDir;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData.AlterReplicaLogDirTopic;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -148,6 +151,14 @@ final class GuardedRequests {
       case LIST_CONFIG_RESOURCES -> new ListConfigResourcesRequestData();
       case ALTER_PARTITION_REASSIGNMENTS -> new AlterPartitionReassignmentsRequestData();
       case LIST_PARTITION_REASSIGNMENTS -> new ListPartitionReassignmentsRequestData();
+      case ALTER_REPLICA_LOG_DIRS -> {
+        var topic = new AlterReplicaLogDirTopic().setName(name).setPartitions(List.of(0));
+        var directory = new AlterReplicaLogDir().setPath("/data");
+        directory.topics().add(topic);
+        var request = new AlterReplicaLogDirsRequestData();
+        request.dirs().add(directory);
+        yield request;
+      }
       case DESCRIBE_LOG_DIRS -> new DescribeLogDirsRequestData().setTopics(null);
       case DESCRIBE_PRODUCERS -> {
         var topic = new DescribeProducersRequestData.TopicRequest().setName(name);
