@@ -73,8 +73,11 @@ public interface Partitions {
     return false;
   }
 
-  /** Whether another node may just have failed, so that its partitions are electing new leaders. */
-  default boolean mayJustHaveFailed(int node) {
+  /**
+   * Whether another node may just have failed, so that its partitions are electing new leaders. A
+   * node that is usually heard from all the time must have been since {@code sinceNanos}.
+   */
+  default boolean mayJustHaveFailed(int node, long sinceNanos) {
     return false;
   }
 

@@ -2,6 +2,7 @@ package dev.keelson.partition.host;
 
 import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
@@ -64,6 +65,13 @@ final class HostedReplicas {
   private static final int TICKS_PER_RECONFIGURATION = 8;
   private static final int TICKS_PER_SETTLED_REPORT = 40;
   private static final int[] NO_NODES = {};
+
+  /**
+   * How long a leader that has lost its quorum keeps its publishes. If the whole node is being cut
+   * off, its clients are dismissed meanwhile. One that got an error first would ask this node who
+   * leads, and would have to back off when it is dismissed after all.
+   */
+  private static final long GIVE_UP_AFTER_NANOS = Nanos.millis(60);
 
   private final Shared node;
   private final List<Hosted> all = new ArrayList<>();
@@ -480,7 +488,7 @@ final class HostedReplicas {
         endLeadership();
         if (!raft.membership().isMajority(m -> m == raft.self() || replica.isReachable(m))) {
           emit(NodeEvent.Kind.LOST_QUORUM);
-          appender.giveUpAfter(0);
+          node.loop.schedule(GIVE_UP_AFTER_NANOS, this::giveUpUnlessLed);
         }
       }
       if (leadership == null && raft.isEstablished()) {
@@ -492,6 +500,12 @@ final class HostedReplicas {
       }
       handedLeadership &= leadership == null && (raft.isLeader() || raft.isCandidate());
       appender.drain();
+    }
+
+    private void giveUpUnlessLed() {
+      if (!replica.isDeleted() && replica.leaderNode() < 0) {
+        appender.giveUpAfter(0);
+      }
     }
 
     private void emit(NodeEvent.Kind kind) {

@@ -215,8 +215,8 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
-  public boolean mayJustHaveFailed(int node) {
-    return links.mayJustHaveFailed(node);
+  public boolean mayJustHaveFailed(int node, long sinceNanos) {
+    return links.mayJustHaveFailed(node, sinceNanos);
   }
 
   @Override

@@ -76,6 +76,10 @@ public final class RoundTrips {
     settled = unanswered.size();
   }
 
+  public boolean hasUnansweredSince(long nanos) {
+    return !unanswered.isEmpty() && unanswered.getFirst() < nanos;
+  }
+
   public void onLinkDown() {
     unanswered.clear();
     settled = 0;

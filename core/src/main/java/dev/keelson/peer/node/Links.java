@@ -158,8 +158,8 @@ public final class Links implements Peers {
   }
 
   /** See {@link PeerTable#mayJustHaveFailed}. */
-  public boolean mayJustHaveFailed(int node) {
-    return table.mayJustHaveFailed(node);
+  public boolean mayJustHaveFailed(int node, long sinceNanos) {
+    return table.mayJustHaveFailed(node, sinceNanos);
   }
 
   public DiskHealth health() {

@@ -65,7 +65,7 @@ final class Handshaker {
     final FrameChannel control;
     int node;
     @Nullable Address dialled;
-@Nullable Hello theirs;
+    @Nullable Hello theirs;
     @Nullable FrameChannel data;
     boolean sentTrials;
 
@@ -135,10 +135,14 @@ final class Handshaker {
     stalled.add(node);
   }
 
-  /** A node that has moved may never answer at its old address, and must not be waited for there. */
+  /**
+   * A node that has moved may never answer at its old address, and must not be waited for there.
+   */
   void abandonUnlessAt(int node, Address address) {
     for (Handshake handshake : List.copyOf(pending)) {
-      if (handshake.node == node && handshake.dialled != null && !handshake.dialled.equals(address)) {
+      if (handshake.node == node
+          && handshake.dialled != null
+          && !handshake.dialled.equals(address)) {
         handshake.abandon();
       }
     }
@@ -151,7 +155,7 @@ final class Handshaker {
   void dial(int node, Address address) {
     var handshake = new Handshake(true, node, FrameChannel.dial(network, address, warnings));
     handshake.dialled = address;
-long session = loop.random().nextLong() | 1;
+    long session = loop.random().nextLong() | 1;
     handshake.control.readWith(
         frame -> (Hello) HandshakeMessage.decode(frame),
         hello -> onAnswer(handshake, address, hello),

@@ -49,7 +49,7 @@ final class Link implements FrameBuilder.Reader {
   private static final int LARGE_FRAME_BYTES = 1 << 20;
 
   /** A peer that is this much overdue may have failed, though it is too soon to act on that. */
-  private static final long SUSPICIOUS_NANOS = Nanos.millis(50);
+  static final long SUSPICIOUS_NANOS = Nanos.millis(50);
 
   /** TCP sends a lost packet again after 200 ms, so this is more than one unlucky packet. */
   private static final long STALL_NANOS = Nanos.millis(500);
@@ -183,6 +183,10 @@ final class Link implements FrameBuilder.Reader {
    */
   long echoNanos() {
     return latest.sentAtNanos() < 0 ? -1 : loop.nanos() + echoOffsetNanos;
+  }
+
+  boolean isBusyButUnheardSince(long sinceNanos) {
+    return promisedGapNanos < HEARTBEAT_NANOS && heardAtNanos <= sinceNanos;
   }
 
   boolean isOverdue(long nowNanos) {

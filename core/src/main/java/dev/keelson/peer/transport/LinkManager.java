@@ -178,9 +178,9 @@ public final class LinkManager {
     if (peer.link() == null && policy.mayDial()) {
       Address address = table.addressOf(peer.node());
       if (address != null && handshaker.isOpening(peer.node())) {
- handshaker.abandonUnlessAt(peer.node(), address);
-}
-if (address != null && !handshaker.isOpening(peer.node()) && peer.tryStartDial()) {
+        handshaker.abandonUnlessAt(peer.node(), address);
+      }
+      if (address != null && !handshaker.isOpening(peer.node()) && peer.tryStartDial()) {
         handshaker.dial(peer.node(), address);
       }
     }

@@ -96,9 +96,10 @@ public final class PeerTable {
 
   /**
    * Whether the node may just have failed, so that its partitions are about to elect other leaders:
-   * it is overdue, or its link has ended a moment ago.
+   * its link has ended a moment ago, it is overdue, or it is heard from all the time but not since
+   * {@code sinceNanos}.
    */
-  public boolean mayJustHaveFailed(int node) {
+  public boolean mayJustHaveFailed(int node, long sinceNanos) {
     Peer peer = peers.get(node);
     if (peer == null || !peer.isKept()) {
       return false;
@@ -106,7 +107,9 @@ public final class PeerTable {
     Link link = peer.link();
     return link == null
         ? loop.nanos() - peer.lostAtNanos() < ELECTION_NANOS
-        : link.isOverdue(loop.nanos());
+        : link.isOverdue(loop.nanos())
+            || link.isBusyButUnheardSince(sinceNanos)
+            || peer.roundTrips().hasUnansweredSince(loop.nanos() - Link.SUSPICIOUS_NANOS);
   }
 
   /** The most bytes that wait for any one link's socket. */

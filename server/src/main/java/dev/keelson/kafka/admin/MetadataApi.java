@@ -98,7 +98,7 @@ public final class MetadataApi implements Api<MetadataRequestData> {
         () ->
             metadataWaiters.awaitLeaders(
                 call,
-                () -> hasSettledLeaders(wanted),
+                askedAtNanos -> hasSettledLeaders(wanted, askedAtNanos),
                 () ->
                     answers.answer(
                         call,
@@ -112,14 +112,14 @@ public final class MetadataApi implements Api<MetadataRequestData> {
   }
 
   /** A long list is not looked through, since that is done again at each change of a leader. */
-  private boolean hasSettledLeaders(Set<Wanted> wanted) {
+  private boolean hasSettledLeaders(Set<Wanted> wanted, long askedAtNanos) {
     return sizeOf(wanted) > SlowResponses.ITEMS_PER_CYCLE
         || wanted.stream()
             .map(topic -> routing.topic(topic.name(), topic.id()))
             .filter(Objects::nonNull)
             .flatMapToLong(
                 topic -> IntStream.range(0, topic.partitions()).mapToLong(topic::partitionId))
-            .noneMatch(routing::isChangingLeader);
+            .noneMatch(id -> routing.isChangingLeader(id, askedAtNanos));
   }
 
   private Set<String> creatableAmong(Set<Wanted> wanted) {

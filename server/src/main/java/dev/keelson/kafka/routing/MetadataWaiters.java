@@ -10,6 +10,7 @@ import io.netty.util.AttributeKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
  * Lets a request wait until this node learns of a new topic or leader. A client may hear of one a
@@ -17,6 +18,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class MetadataWaiters {
   private static final long GATHER_NANOS = Nanos.millis(1);
+  private static final long FIRST_LOOK_NANOS = Nanos.millis(3);
   private static final long QUIET_NANOS = Nanos.millis(25);
   private static final long MAX_TOPIC_WAIT_NANOS = Nanos.millis(250);
   private static final long MAX_ELECTION_WAIT_NANOS = Nanos.millis(400);
@@ -75,10 +77,17 @@ public final class MetadataWaiters {
   }
 
   /**
-   * Runs {@code then} once {@code settled}, or after a short wait. A client whose partition stays
-   * without a leader is not held up each time.
+   * Runs {@code then} once the leaders are known to be settled as of now, or after a short wait. A
+   * client whose partition stays without a leader is not held up each time.
    */
-  public void awaitLeaders(Call call, BooleanSupplier settled, Runnable then) {
+  public void awaitLeaders(Call call, LongPredicate settledSince, Runnable then) {
+    long askedAtNanos = loop.nanos();
+    BooleanSupplier settled = () -> settledSince.test(askedAtNanos);
+    if (settled.getAsBoolean()) {
+      then.run();
+      return;
+    }
+    alarm.ringBy(askedAtNanos + FIRST_LOOK_NANOS);
     var backoff = call.client().state(NO_LEADER_BACKOFF, Backoff::new);
     long waitNanos = loop.nanos() < backoff.untilNanos ? 0 : MAX_ELECTION_WAIT_NANOS;
     await(

@@ -127,15 +127,16 @@ public final class Routing {
 
   /**
    * Whether the leader known here has probably just gone. A client that is given its name finds
-   * that out, and then backs off before it asks again.
+   * that out, and then backs off before it asks again. The client may be asking because it has
+   * noticed first.
    */
-  public boolean isChangingLeader(long partitionId) {
+  public boolean isChangingLeader(long partitionId, long askedAtNanos) {
     LeaderAndEpoch leader = leaderOf(partitionId);
     return leader != null
         && leader.epoch() > 0
         && (leader.node() == cluster.self()
             ? partitions.leadership(partitionId) == null
-            : partitions.mayJustHaveFailed(leader.node()));
+            : partitions.mayJustHaveFailed(leader.node(), askedAtNanos));
   }
 
   /** Whether another node leads the partition because the balancing of load has put it there. */
