@@ -6,24 +6,36 @@ import dev.keelson.bench.result.Workload;
 import dev.keelson.http.client.ApiClient;
 import dev.keelson.local.LocalCluster;
 import dev.keelson.local.LocalNode;
+import dev.keelson.security.client.ClientAccess;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a load on a local cluster, while injecting faults into it and metering its nodes. */
 public final class Testbed {
   private final LocalCluster cluster;
+  private final @Nullable ClientAccess access;
   private final List<Fault> faults;
   private final Consumer<String> announce;
 
-  public Testbed(LocalCluster cluster, List<Fault> faults, Consumer<String> announce) {
+  /** {@code access} is null unless the nodes are secured. */
+  public Testbed(
+      LocalCluster cluster,
+      @Nullable ClientAccess access,
+      List<Fault> faults,
+      Consumer<String> announce) {
+    this.access = access;
     this.cluster = cluster;
     this.faults = faults;
     this.announce = announce;
@@ -108,8 +120,13 @@ public final class Testbed {
     return true;
   }
 
-  private static ApiClient api(LocalNode node) {
-    return new ApiClient(node.httpUri("/"));
+  private ApiClient api(LocalNode node) throws IOException {
+    return access == null
+        ? new ApiClient(node.httpUri("/"))
+        : new ApiClient(
+            List.of(URI.create("https://" + node.http())),
+            HttpClient.newBuilder().sslContext(access.sslContext()),
+            Map.of("Authorization", access.basicAuthorization()));
   }
 
   private void roll(Duration gap, Instant end) throws IOException, InterruptedException {

@@ -72,7 +72,7 @@ public final class Demo {
         var watcher = Thread.startVirtualThread(() -> pollStatuses(cluster, start));
         try {
           result =
-              new Testbed(cluster, faults(victim), _ -> {})
+              new Testbed(cluster, null, faults(victim), _ -> {})
                   .run(generator, workload, start, tick -> show(tick, victim));
         } finally {
           watcher.interrupt();

@@ -13,6 +13,7 @@ import dev.keelson.bench.result.ResultReport;
 import dev.keelson.bench.result.Workload;
 import dev.keelson.bench.result.Workload.Bursts;
 import dev.keelson.bench.result.Workload.Sizes;
+import dev.keelson.cli.Ran;
 import dev.keelson.local.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -75,6 +76,27 @@ class BenchIT {
     assertThat(output)
         .as("the delay is added four times")
         .containsPattern("fault1_p99_ms=([6-9]\\d|\\d{3})");
+  }
+
+  @Test
+  void securedNodesLoseNothingWhenADiskFreezesAndANodeIsKilled(@TempDir Path secrets)
+      throws Exception {
+    Ran.keelson("secure", "--out", secrets.toString(), "127.0.0.1").output();
+
+    String output =
+        bench(
+            "--local=3",
+            "--streams=9",
+            "--producers=30",
+            "--rate=300",
+            "--warmup=1",
+            "--seconds=4",
+            "--faults=0 freeze 1; 1 heal 1; 2 kill 2",
+            "--config=" + secrets.resolve("admin.conf"),
+            "--",
+            "--security=" + secrets.resolve("nodes/127.0.0.1"));
+
+    assertThat(output).contains("check=PASS");
   }
 
   @Test

@@ -165,7 +165,8 @@ public final class BenchCommand implements Callable<Integer> {
         create = true;
         Job job = prepare(workload, watches);
         try (var generator = new Generator(job)) {
-          return new Testbed(cluster, faults, fault -> run.say("      > " + fault))
+          return new Testbed(
+                  cluster, streams.server.access(), faults, fault -> run.say("      > " + fault))
               .run(generator, workload, run.start(job), run.progress(job));
         }
       } finally {
