@@ -144,6 +144,7 @@ final class Link implements FrameBuilder.Reader {
    * Every frame carries this node's durable position. So whoever receives an acknowledgment has
    * also learned how far the log was durable, and can later prove that the disk was rolled back.
    */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the peer's lane sends. Others only read.
   void send(FrameBuilder frame) {
     if (frame.sizeBytes() >= LARGE_FRAME_BYTES) {
       owner.onLargeFrame();

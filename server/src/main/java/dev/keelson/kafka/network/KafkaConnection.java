@@ -79,7 +79,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
   private final ConnectionLanes lanes;
 
   private final Runnable flush = this::flush;
-  private final Runnable flushInLane = () -> execute(flush);
+  private final Runnable flushInLane = this::flushInLane;
   private final RequestHeap heap;
   private final RequestThrottle throttle;
   private final IntFunction<ByteBuf> answerAllocator = this::allocateAnswer;
@@ -577,6 +577,10 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
         own.postForNextRound(flushInLane);
       }
     }
+  }
+
+  private void flushInLane() {
+    execute(flush);
   }
 
   /** Sends every response that is next in order, in one system call. */

@@ -38,7 +38,7 @@ final class EpollSet {
   private boolean waitsInNanos = WAIT_NANOS != null;
   private final FileDescriptor epoll = Native.newEpollCreate();
   private final FileDescriptor wakeUp = Native.newEventFd();
-  private final MemorySegment events = Arena.ofAuto().allocate(EVENT_BYTES * MAX_EVENTS, 8);
+  private final MemorySegment events = Arena.ofAuto().allocate((long) EVENT_BYTES * MAX_EVENTS, 8);
 
   EpollSet() {
     try {

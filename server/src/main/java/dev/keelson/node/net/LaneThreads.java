@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,7 @@ final class LaneThreads implements Lanes.Runner, DirectSocket.Poller {
   private volatile Worker[] workerOfLane;
 
   /** By file descriptor. */
-  private @Nullable SocketWatch[] watches = new SocketWatch[256];
+  private final Int2ObjectHashMap<SocketWatch> watches = new Int2ObjectHashMap<>();
 
   private long gatherNanos;
   private long reviewedAtNanos;
@@ -173,11 +174,8 @@ final class LaneThreads implements Lanes.Runner, DirectSocket.Poller {
     if (!Epoll.isAvailable()) {
       return null;
     }
-    if (socket.intValue() >= watches.length) {
-      watches = Arrays.copyOf(watches, 2 * socket.intValue());
-    }
     var watch = new SocketWatch(socket, lane, onReadable);
-    watches[socket.intValue()] = watch;
+    watches.put(socket.intValue(), watch);
     watch.setReading(true);
     return watch;
   }
@@ -229,8 +227,8 @@ final class LaneThreads implements Lanes.Runner, DirectSocket.Poller {
     @Override
     public void cancel() {
       setReading(false);
-      if (watches[socket.intValue()] == this) {
-        watches[socket.intValue()] = null;
+      if (watches.get(socket.intValue()) == this) {
+        watches.remove(socket.intValue());
       }
     }
   }
@@ -254,7 +252,7 @@ final class LaneThreads implements Lanes.Runner, DirectSocket.Poller {
     volatile boolean stopped = true;
 
     volatile boolean awaitsResume;
-    private final BooleanSupplier mustEndRound = () -> stopped;
+    private final BooleanSupplier mustEndRound = this::isStopped;
     private volatile Sleep sleep = Sleep.NONE;
     private volatile boolean woken;
     private volatile boolean wokenAtOnce;
@@ -265,8 +263,12 @@ final class LaneThreads implements Lanes.Runner, DirectSocket.Poller {
       thread.setDaemon(true);
     }
 
+    private boolean isStopped() {
+      return stopped;
+    }
+
     void wake(boolean atOnce) {
-      if (Thread.currentThread() == thread || (woken && (wokenAtOnce || !atOnce))) {
+      if (thread.equals(Thread.currentThread()) || (woken && (wokenAtOnce || !atOnce))) {
         return;
       }
       if (atOnce) {
@@ -322,8 +324,7 @@ final class LaneThreads implements Lanes.Runner, DirectSocket.Poller {
 
     private void postReads(int events) {
       for (int i = 0; sockets != null && i < events; i++) {
-        int descriptor = sockets.descriptor(i);
-        SocketWatch watch = descriptor < watches.length ? watches[descriptor] : null;
+        SocketWatch watch = watches.get(sockets.descriptor(i));
         if (watch != null) {
           Lane lane = watch.lane;
           lane.post(watch.onReadable);
