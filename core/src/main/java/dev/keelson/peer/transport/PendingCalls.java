@@ -23,7 +23,9 @@ final class PendingCalls {
       Function<ByteBuffer, T> decoder,
       Consumer<@Nullable T> done) {}
 
+  /** By the rest of the ID: the low bits are all equal, and would put every call in one bucket. */
   private final Map<Integer, Call<?>> waiting = new LinkedHashMap<>();
+
   private int lastId;
 
   /** No call's deadline is before this. */
@@ -37,17 +39,21 @@ final class PendingCalls {
     return id & (CALLERS - 1);
   }
 
+  private static int keyOf(int id) {
+    return Integer.divideUnsigned(id, CALLERS);
+  }
+
   <T> int add(
       int node, long deadlineNanos, Function<ByteBuffer, T> decoder, Consumer<@Nullable T> done) {
     lastId += CALLERS;
     earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadlineNanos);
-    waiting.put(lastId, new Call<>(lastId, node, deadlineNanos, decoder, done));
+    waiting.put(keyOf(lastId), new Call<>(lastId, node, deadlineNanos, decoder, done));
     return lastId;
   }
 
   void answer(int id, @Nullable ByteBuffer reply) {
-    Call<?> call = waiting.get(id);
-    if (call != null) {
+    Call<?> call = waiting.get(keyOf(id));
+    if (call != null && call.id == id) {
       finish(call, reply);
     }
   }
@@ -55,7 +61,7 @@ final class PendingCalls {
   /** A malformed reply leaves the call waiting, so that it fails as its link is closed. */
   private <T> void finish(Call<T> call, @Nullable ByteBuffer reply) {
     T decoded = reply == null ? null : MalformedException.decode(call.decoder, reply);
-    waiting.remove(call.id);
+    waiting.remove(keyOf(call.id));
     call.done.accept(decoded);
   }
 
