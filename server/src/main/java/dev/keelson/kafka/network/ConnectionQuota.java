@@ -40,7 +40,7 @@ final class ConnectionQuota {
    * debt, so that a client gains nothing by connecting again.
    */
   boolean isMuted(ApiKeys api) {
-    if (!isLimited(api)) {
+    if (!isLimited(api.id)) {
       return false;
     }
     hasAsked = awaitDebtOnce(Quota.REQUEST_PERCENTAGE, hasAsked);
@@ -67,7 +67,7 @@ final class ConnectionQuota {
 
   /** {@code weightBytes} is the heap that the decoded request takes, without its batches. */
   void started(short apiKey, int frameBytes, long weightBytes) {
-    if (isLimited(ApiKeys.forId(apiKey))) {
+    if (isLimited(apiKey)) {
       meter.chargeRequest(apiKey == ApiKeys.PRODUCE.id ? frameBytes : weightBytes);
       if (apiKey == ApiKeys.PRODUCE.id) {
         meter.chargePublished(frameBytes);
@@ -115,13 +115,13 @@ final class ConnectionQuota {
   }
 
   /** Those who are still signing in are nobody's to pay for. */
-  private boolean isLimited(ApiKeys api) {
+  private boolean isLimited(short apiKey) {
     boolean anonymous = client.user().equals(ClientContext.ANONYMOUS);
     boolean exempt =
         anonymous
-            && (api == ApiKeys.API_VERSIONS
-                || api == ApiKeys.SASL_HANDSHAKE
-                || api == ApiKeys.SASL_AUTHENTICATE);
+            && (apiKey == ApiKeys.API_VERSIONS.id
+                || apiKey == ApiKeys.SASL_HANDSHAKE.id
+                || apiKey == ApiKeys.SASL_AUTHENTICATE.id);
     return !exempt && meter.limits(anonymous ? Quotas.ANONYMOUS : client.user());
   }
 }

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes requests, and hands each to its API. */
 public final class Dispatcher {
@@ -55,6 +56,10 @@ public final class Dispatcher {
   }
 
   private final Map<ApiKeys, Served<?>> apis = new EnumMap<>(ApiKeys.class);
+
+  /** The APIs that are served. {@link ApiKeys#forId} looks in a hash table. */
+  private final @Nullable ApiKeys[] keysById = new ApiKeys[Byte.MAX_VALUE + 1];
+
   private final ApiVersionsApi versions;
   private KafkaAuthorizer authorizer = KafkaAuthorizer.OPEN;
   private long failures;
@@ -72,6 +77,7 @@ public final class Dispatcher {
     if (apis.put(signature.key(), new Served<>(signature, api)) != null) {
       throw new IllegalArgumentException(signature.key() + " is registered twice");
     }
+    keysById[signature.key().id] = signature.key();
   }
 
   KafkaAuthorizer authorizer() {
@@ -100,10 +106,11 @@ public final class Dispatcher {
     if (length < 8 || length > Frames.MAX_REQUEST_BYTES) {
       throw new BadRequestException("a request of " + length + " bytes; is this TLS or HTTP?");
     }
-    if (!ApiKeys.hasId(apiKey) || !apis.containsKey(ApiKeys.forId(apiKey))) {
+    ApiKeys api = apiKey >= 0 && apiKey < keysById.length ? keysById[apiKey] : null;
+    if (api == null) {
       throw new BadRequestException("API " + apiKey + " is not supported");
     }
-    ApiKeys api = ApiKeys.forId(apiKey);
+
     if (!authorizer.admits(client, api, length)) {
       throw new BadRequestException(api.name + " is not admitted");
     }

@@ -2,6 +2,7 @@ package dev.keelson.kafka.network;
 
 import io.netty.buffer.ByteBuf;
 import java.util.function.IntFunction;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -30,9 +31,18 @@ public final class Frames {
     table.clear(entries + 1);
   }
 
-  /** {@code allocator} is given the frame's length, and may throw if there is no room for it. */
+  /**
+   * {@code allocator} is given the room that the frame needs, and may throw if there is no room for
+   * it.
+   */
   static ByteBuf encode(
       IntFunction<ByteBuf> allocator, int correlationId, ApiMessage response, short version) {
+    if (response instanceof ProduceResponseData produce) {
+      ByteBuf frame = ProduceFrames.tryEncode(allocator, correlationId, produce, version);
+      if (frame != null) {
+        return frame;
+      }
+    }
     short headerVersion = ApiKeys.forId(response.apiKey()).responseHeaderVersion(version);
     var header = new ResponseHeaderData().setCorrelationId(correlationId);
     var sizes = new ObjectSerializationCache();
