@@ -6,6 +6,7 @@ import dev.keelson.fault.FaultyCpu;
 import dev.keelson.logging.LogQueue;
 import dev.keelson.loop.Nanos;
 import dev.keelson.node.memory.HeapDivision;
+import dev.keelson.node.memory.MemoryAdvice;
 import dev.keelson.node.net.ClientPorts;
 import dev.keelson.node.net.ConnectionBudget;
 import dev.keelson.node.net.EventLoop;
@@ -97,6 +98,10 @@ public final class Server {
             Server::quit);
     core = new Core(loop, faults == null ? network : faults.network(), store, coreSettings);
     loop.every(Links.TICK_NANOS, this::tick);
+    var advice =
+        new MemoryAdvice(settings.memory(), loop.nanos(), store.appendedPosition(), LOG::warn);
+    loop.every(
+        MemoryAdvice.PERIOD_NANOS, () -> advice.review(loop.nanos(), store.appendedPosition()));
     var accounts = secrets == null ? null : new Accounts(core.cluster(), secrets.administrator());
     var listeners =
         new Listeners(
@@ -140,10 +145,11 @@ public final class Server {
   }
 
   private void tick() {
-    // A node with a slow disk forwards its publishes. They wait for no disk here, so spacing out
-    // the cycles would only add latency.
+    // A node with a slow disk forwards its publishes, which wait for no disk here. Spacing out its
+    // cycles would only add latency, unless it is so busy that it needs the batches.
     DiskReport disk = core.replicaManager().disk();
-    loop.paceFor(disk.fitness() == DiskReport.Fitness.SLOW ? 0 : disk.typicalSyncNanos());
+    boolean onlyForwards = disk.fitness() == DiskReport.Fitness.SLOW && loop.laneThreads() == 1;
+    loop.paceFor(onlyForwards ? 0 : disk.typicalSyncNanos());
     long lateNanos = loop.nanos() - Links.TICK_NANOS - tickedAtNanos;
     if (tickedAtNanos > 0 && lateNanos > NOTABLE_STALL_NANOS) {
       LOG.info("This node stood still for {} ms", Nanos.toMillis(lateNanos));

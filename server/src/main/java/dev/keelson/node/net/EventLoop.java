@@ -40,6 +40,10 @@ public final class EventLoop implements Loop, Executor {
   private static final long MAX_WAIT_NANOS = Nanos.seconds(1);
   private static final long MAX_GATHER_NANOS = Nanos.micros(500);
   private static final int CYCLES_PER_SYNC = 5;
+
+  /** After a pause, lanes that it held up run this many times as long before the next. */
+  private static final int RESPITE_FACTOR = 4;
+
   private static final long MAX_RESPITE_NANOS = Nanos.millis(2);
 
   private final Thread thread = Thread.currentThread();
@@ -55,6 +59,7 @@ public final class EventLoop implements Loop, Executor {
   private final AtomicLong nowNanos = new AtomicLong();
   private final AtomicBoolean pauseAsked = new AtomicBoolean();
   private boolean paused = true;
+  private long stoppingAtNanos;
   private long pausedAtNanos;
   private long timersMade;
   private long longestCycleNanos;
@@ -111,7 +116,8 @@ public final class EventLoop implements Loop, Executor {
     paused = false;
     if (laneThreads.resume()) {
       // However much serial work there is, the lanes get their share of the time.
-      sleepUntil(endedNanos + Math.min(tookNanos, MAX_RESPITE_NANOS), false);
+      long stoodNanos = endedNanos - stoppingAtNanos;
+      sleepUntil(endedNanos + Math.min(RESPITE_FACTOR * stoodNanos, MAX_RESPITE_NANOS), false);
     }
     if (cycleEnd.isEmpty()) {
       sleepUntil(pausedAtNanos + gatherNanos, laneThreads() == 1);
@@ -139,6 +145,7 @@ public final class EventLoop implements Loop, Executor {
   private void pause() {
     if (!paused) {
       paused = true;
+      stoppingAtNanos = clock();
       laneThreads.pause();
       pausedAtNanos = advanceClock();
       pauseAsked.set(false);

@@ -12,8 +12,7 @@ import java.util.stream.IntStream;
  */
 final class LanePlacement {
   /** Queues are short up to about this share of a thread's time. */
-  private static final double TARGET_LOAD =
-      Double.parseDouble(System.getProperty("keelson.threadLoad", "0.55"));
+  private static final double TARGET_LOAD = 0.55;
 
   /** Threads are given up only when the rest would have this much room, and only after a while. */
   private static final double SHRINK_MARGIN = 1.25;
