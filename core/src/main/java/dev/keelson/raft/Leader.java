@@ -203,6 +203,17 @@ final class Leader implements Role {
   }
 
   private long durableOnMajority() {
+    Membership membership = raft.membership();
+    if (followers.size() == 2
+        && membership.voters().size() == 3
+        && !membership.swapping()
+        && followers.get(0).voter
+        && followers.get(1).voter) {
+      // The usual case, which comes up several times for each entry: the median of three.
+      long first = followers.get(0).durable;
+      long second = followers.get(1).durable;
+      return Math.clamp(log.durableIndex(), Math.min(first, second), Math.max(first, second));
+    }
     return reachedByMajority(log.durableIndex(), follower -> follower.durable);
   }
 

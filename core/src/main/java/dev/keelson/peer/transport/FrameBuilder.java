@@ -2,6 +2,7 @@ package dev.keelson.peer.transport;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,17 +21,6 @@ final class FrameBuilder {
   private static final int RETAINED_CAPACITY = 1 << 20;
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final List<Service> SERVICES = List.of(Service.values());
-
-  private static final Reader IGNORING =
-      new Reader() {
-        @Override
-        public void header(long durablePosition, long creditLimit) {}
-
-        @Override
-        public boolean message(Kind kind, Service service, int call, ByteBuffer bytes) {
-          return true;
-        }
-      };
 
   /** The ordinal is sent. */
   enum Kind {
@@ -87,7 +77,14 @@ final class FrameBuilder {
     if (frame.getInt() != checksum(frame)) {
       throw new IllegalArgumentException("a frame failed its checksum");
     }
-    read(frame.position(start), IGNORING);
+    frame.position(start + FRAME_HEADER_BYTES);
+    while (frame.hasRemaining()) {
+      Objects.checkIndex(frame.get(), KINDS.size());
+      Objects.checkIndex(frame.get(), SERVICES.size());
+      int length = frame.position(frame.position() + Integer.BYTES).getInt();
+      Objects.checkFromIndexSize(frame.position(), length, frame.limit());
+      frame.position(frame.position() + length);
+    }
     return frame.position(start);
   }
 

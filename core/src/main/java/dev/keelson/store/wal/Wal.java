@@ -114,12 +114,12 @@ public final class Wal {
 
   /** Returns the position of the entry's body. Lanes may append side by side. */
   public long append(long log, long commitIndex, Entry entry, long offset) {
-    ByteBuffer header = ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
+    Shard shard = shardOf(log);
+    shard.beginAppend();
+    ByteBuffer header = shard.header.clear();
     int bodyBytes = EntryBody.length(entry);
     WalRecord.Append.putPrefix(header, log, commitIndex, bodyBytes);
     EntryBody.putHeader(header, entry, offset).flip();
-    Shard shard = shardOf(log);
-    shard.beginAppend();
     long position = memory.reserve(WalRecord.APPEND_PREFIX_BYTES + bodyBytes);
     memory.put(position, header);
     memory.put(position + header.limit(), entry.payload());
@@ -268,6 +268,8 @@ public final class Wal {
   /** One shard's part in the log. Its last two fields are read by the log's lane. */
   private final class Shard {
     private final Lane lane;
+    private final ByteBuffer header =
+        ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
     private final List<Watcher> watchers = new ArrayList<>();
     private final Runnable advance = this::advance;
     private final Runnable endRound = this::endRound;
