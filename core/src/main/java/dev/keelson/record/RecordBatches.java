@@ -36,7 +36,12 @@ public final class RecordBatches {
 
   /** A view of a batch whose length and magic are known to be right. */
   public static DefaultRecordBatch view(ByteBuffer batch) {
-    return (DefaultRecordBatch) MemoryRecords.readableRecords(batch).batchIterator().next();
+    return view(MemoryRecords.readableRecords(batch));
+  }
+
+  /** As {@link #view(ByteBuffer)}, for bytes that have been wrapped already. */
+  public static DefaultRecordBatch view(MemoryRecords batch) {
+    return (DefaultRecordBatch) batch.batchIterator().next();
   }
 
   /** The time that the leader gave all the batch's records, or null if they have their own. */

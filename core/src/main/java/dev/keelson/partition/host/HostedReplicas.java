@@ -172,14 +172,26 @@ final class HostedReplicas {
   }
 
   void receive(int from, RaftCodec.Envelope envelope) {
-    shardOf(envelope.partitionId()).lane().post(() -> receiveInLane(from, envelope));
+    shardOf(envelope.partitionId()).lane().post(new Delivery(from, envelope));
     replication.onHeardFrom(from);
   }
 
-  private void receiveInLane(int from, RaftCodec.Envelope envelope) {
-    Hosted hosted = byPartition.get(envelope.partitionId());
-    if (hosted != null) {
-      hosted.receiveInLane(from, envelope);
+  /** A message on its way to its partition's lane. */
+  private final class Delivery implements Runnable {
+    private final int from;
+    private final RaftCodec.Envelope envelope;
+
+    Delivery(int from, RaftCodec.Envelope envelope) {
+      this.from = from;
+      this.envelope = envelope;
+    }
+
+    @Override
+    public void run() {
+      Hosted hosted = byPartition.get(envelope.partitionId());
+      if (hosted != null) {
+        hosted.receiveInLane(from, envelope);
+      }
     }
   }
 
@@ -270,7 +282,11 @@ final class HostedReplicas {
 
     private void tickInLane(boolean wakeLeaders, boolean isCutOff) {
       if (wakeLeaders) {
-        replicas.stream().filter(hosted -> hosted.replica.raft().isLeader()).forEach(active::wake);
+        for (Hosted hosted : replicas) {
+          if (hosted.replica.raft().isLeader()) {
+            active.wake(hosted);
+          }
+        }
       }
       var others = new ArrayList<Hosted>(0);
       for (int i = 0; i < active.due().size(); i++) {
@@ -361,8 +377,12 @@ final class HostedReplicas {
           && linkChangeSeen == latestLinkChange
           && replica.isRoutine(from, envelope)) {
         replica.receive(from, envelope);
-        return;
+      } else {
+        receiveSerially(from, envelope);
       }
+    }
+
+    private void receiveSerially(int from, RaftCodec.Envelope envelope) {
       deferredMessages++;
       RaftCodec.Envelope kept = envelope.copy();
       Lane.serially(
@@ -408,9 +428,13 @@ final class HostedReplicas {
           }
         }
         if (node.balancer.mayAct(replica)) {
-          Lane.atNextPause(() -> toBalance.add(replica));
+          offerToBalancer();
         }
       }
+    }
+
+    private void offerToBalancer() {
+      Lane.atNextPause(() -> toBalance.add(replica));
     }
 
     /**
@@ -486,9 +510,9 @@ final class HostedReplicas {
       }
       if (leadership != null && !leadership.continues()) {
         endLeadership();
-        if (!raft.membership().isMajority(m -> m == raft.self() || replica.isReachable(m))) {
+        if (!reachesMajority()) {
           emit(NodeEvent.Kind.LOST_QUORUM);
-          node.loop.schedule(GIVE_UP_AFTER_NANOS, this::giveUpUnlessLed);
+          giveUpLater();
         }
       }
       if (leadership == null && raft.isEstablished()) {
@@ -502,10 +526,19 @@ final class HostedReplicas {
       appender.drain();
     }
 
+    private void giveUpLater() {
+      node.loop.schedule(GIVE_UP_AFTER_NANOS, this::giveUpUnlessLed);
+    }
+
     private void giveUpUnlessLed() {
       if (!replica.isDeleted() && replica.leaderNode() < 0) {
         appender.giveUpAfter(0);
       }
+    }
+
+    private boolean reachesMajority() {
+      Raft raft = replica.raft();
+      return raft.membership().isMajority(m -> m == raft.self() || replica.isReachable(m));
     }
 
     private void emit(NodeEvent.Kind kind) {

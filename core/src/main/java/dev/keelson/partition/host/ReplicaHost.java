@@ -174,7 +174,13 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   public void publishInLane(
       long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
     ByteBuffer payload = Payload.of(producerKey, batch);
-    loop.runOrFail(() -> produce(partitionId).publishInLane(partitionId, payload, done));
+    // As Loop.runOrFail, without its lambda.
+    try {
+      produce(partitionId).publishInLane(partitionId, payload, done);
+    } catch (RuntimeException | Error failure) {
+      loop.fail(failure);
+      throw failure;
+    }
   }
 
   private ProduceService produce(long partitionId) {

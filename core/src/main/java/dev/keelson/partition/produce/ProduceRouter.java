@@ -202,16 +202,22 @@ final class ProduceRouter implements PendingProduce.Owner {
 
   private void forward(int leader, PendingProduce publish) {
     publish.onForwarded();
-    forwarder.send(
-        leader,
-        partitionId,
-        publish.payload(),
-        forwarded == 1,
-        (outcome, nextLeader) -> {
-          publish.onForwardEnded(outcome, nextLeader);
-          forwarded--;
-          drain();
-        });
+    forwarder.send(leader, partitionId, publish.payload(), forwarded == 1, new Forwarded(publish));
+  }
+
+  private final class Forwarded implements ProduceForwarder.Callback {
+    private final PendingProduce publish;
+
+    Forwarded(PendingProduce publish) {
+      this.publish = publish;
+    }
+
+    @Override
+    public void accept(@Nullable Outcome outcome, int nextLeader) {
+      publish.onForwardEnded(outcome, nextLeader);
+      forwarded--;
+      drain();
+    }
   }
 
   private @Nullable Replica replica() {
@@ -225,9 +231,7 @@ final class ProduceRouter implements PendingProduce.Owner {
     }
     draining = true;
     if (forwarded == 0 && !sentBack.isEmpty()) {
-      sentBack.sort(Comparator.comparingLong(publish -> -publish.arrival));
-      sentBack.forEach(queue::addFirst);
-      sentBack.clear();
+      requeueSentBack();
     }
     while (!queue.isEmpty() && sentBack.isEmpty() && dispatchFirst()) {
       routableAtNanos = loop.nanos();
@@ -235,10 +239,28 @@ final class ProduceRouter implements PendingProduce.Owner {
     draining = false;
   }
 
+  private void requeueSentBack() {
+    sentBack.sort(Comparator.comparingLong(publish -> -publish.arrival));
+    sentBack.forEach(queue::addFirst);
+    sentBack.clear();
+  }
+
   /** Whether the local replica names a leader. If not, the router must run as serial code. */
   boolean knowsLeader() {
     Replica replica = replica();
     return replica != null && replica.leaderNode() >= 0;
+  }
+
+  /** Looking for the leader may open links, which only serial code can do. */
+  private void drainSerially() {
+    if (!serialDrainDue) {
+      serialDrainDue = true;
+      Lane.serially(
+          () -> {
+            serialDrainDue = false;
+            drain();
+          });
+    }
   }
 
   private boolean dispatchFirst() {
@@ -248,15 +270,7 @@ final class ProduceRouter implements PendingProduce.Owner {
     }
     LeaderAppender appender = appenders.apply(partitionId);
     if (Lane.current() != null && !knowsLeader()) {
-      // Looking for the leader may open links.
-      if (!serialDrainDue) {
-        serialDrainDue = true;
-        Lane.serially(
-            () -> {
-              serialDrainDue = false;
-              drain();
-            });
-      }
+      drainSerially();
       return false;
     }
     int leader = leader(appender == null ? null : appender.replica());
@@ -341,7 +355,9 @@ final class ProduceRouter implements PendingProduce.Owner {
     } else if (nowNanos - routableAtNanos > PATIENCE_FOR_LEADER_NANOS || isCutOff || isDeleted()) {
       List<PendingProduce> stranded = List.copyOf(queue);
       queue.clear();
-      stranded.forEach(publish -> publish.refuse(Outcome.Reason.NO_LEADER));
+      for (PendingProduce publish : stranded) {
+        publish.refuse(Outcome.Reason.NO_LEADER);
+      }
     }
     return true;
   }

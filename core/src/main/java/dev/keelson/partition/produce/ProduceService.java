@@ -74,18 +74,33 @@ public final class ProduceService {
       publish(partitionId, payload, done);
       return;
     }
-    int bytes = payload.remaining();
-    budget.charge(bytes);
+    budget.charge(payload.remaining());
     int counted = from == null || from == lane ? 1 : 0; // Other lanes may not touch the count.
     if (counted > 0) {
       queuedPublishes++;
     }
-    lane.post(
-        () -> {
-          queuedPublishes -= counted;
-          budget.charge(-bytes);
-          publish(partitionId, payload, done);
-        });
+    lane.post(new PostedPublish(partitionId, payload, done, counted));
+  }
+
+  private final class PostedPublish implements Runnable {
+    private final long partitionId;
+    private final ByteBuffer payload;
+    private final Consumer<Outcome> done;
+    private final int counted;
+
+    PostedPublish(long partitionId, ByteBuffer payload, Consumer<Outcome> done, int counted) {
+      this.partitionId = partitionId;
+      this.payload = payload;
+      this.done = done;
+      this.counted = counted;
+    }
+
+    @Override
+    public void run() {
+      queuedPublishes -= counted;
+      budget.charge(-payload.remaining());
+      publish(partitionId, payload, done);
+    }
   }
 
   /** Saves a client's batch, here or wherever the leader is. */
@@ -169,8 +184,12 @@ public final class ProduceService {
   private void tickInLane(ProduceRouter router, boolean isCutOff) {
     if (router.knowsLeader()) {
       router.tick(isCutOff);
-      return;
+    } else {
+      tickSerially(router, isCutOff);
     }
+  }
+
+  private void tickSerially(ProduceRouter router, boolean isCutOff) {
     Lane.serially(
         () -> {
           if (!router.tick(isCutOff) && appenders.apply(router.partitionId()) == null) {

@@ -111,8 +111,9 @@ public final class LiveSender {
     private void sendAll() {
       DiskReport disk = links.diskOf(peer);
       if (disk == null || disk.fitness() == DiskReport.Fitness.FULL) {
-        due.forEach(this::restOrPassOn);
-        due.clear();
+        while (!due.isEmpty()) {
+          restOrPassOn(due.removeFirst());
+        }
         return;
       }
       boolean isFit = disk.fitness() == DiskReport.Fitness.FIT;
@@ -168,8 +169,12 @@ public final class LiveSender {
 
     private void restOrPassOn(FollowerCursor cursor) {
       if (!cursor.tryRest()) {
-        Lane.serially(() -> replication.replicatorOf(peer).add(cursor));
+        passOn(cursor);
       }
+    }
+
+    private void passOn(FollowerCursor cursor) {
+      Lane.serially(() -> replication.replicatorOf(peer).add(cursor));
     }
   }
 }

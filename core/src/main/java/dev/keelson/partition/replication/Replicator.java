@@ -167,12 +167,16 @@ final class Replicator {
   void onHeardFrom() {
     if (hasBacklog() && !heardFrom) {
       heardFrom = true;
-      Lane.serially(
-          () -> {
-            heardFrom = false;
-            drain.ask();
-          });
+      drainSerially();
     }
+  }
+
+  private void drainSerially() {
+    Lane.serially(
+        () -> {
+          heardFrom = false;
+          drain.ask();
+        });
   }
 
   boolean hasUrgentCatchUp() {

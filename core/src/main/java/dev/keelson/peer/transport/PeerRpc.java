@@ -221,23 +221,41 @@ public final class PeerRpc {
     if (kind == Kind.REPLY && PendingCalls.callerOf(call) < loop.lanes().count()) {
       loop.lanes()
           .get(PendingCalls.callerOf(call))
-          .post(() -> handleIfUp(peer, link, kind, service, call, bytes));
+          .post(new Delivery(peer, link, kind, service, call, bytes));
     } else if (kind != Kind.REPLY && handledInLane.contains(service)) {
       handle(peer, link, kind, service, call, bytes);
     } else {
-      ByteBuffer copy = copyOf(bytes);
-      Lane.serially(() -> handleIfUp(peer, link, kind, service, call, copy));
+      Lane.serially(new Delivery(peer, link, kind, service, call, copyOf(bytes)));
     }
   }
 
-  private void handleIfUp(
-      Peer peer, Link link, Kind kind, Service service, int call, ByteBuffer bytes) {
-    try {
-      if (link.equals(peer.link())) {
-        handle(peer, link, kind, service, call, bytes);
+  /** A message on its way to another lane, or to serial code. Its link may go down meanwhile. */
+  private final class Delivery implements Runnable {
+    private final Peer peer;
+    private final Link link;
+    private final Kind kind;
+    private final Service service;
+    private final int call;
+    private final ByteBuffer bytes;
+
+    Delivery(Peer peer, Link link, Kind kind, Service service, int call, ByteBuffer bytes) {
+      this.peer = peer;
+      this.link = link;
+      this.kind = kind;
+      this.service = service;
+      this.call = call;
+      this.bytes = bytes;
+    }
+
+    @Override
+    public void run() {
+      try {
+        if (link.equals(peer.link())) {
+          handle(peer, link, kind, service, call, bytes);
+        }
+      } catch (MalformedException e) {
+        link.closeFor(e);
       }
-    } catch (MalformedException e) {
-      link.closeFor(e);
     }
   }
 
@@ -247,16 +265,16 @@ public final class PeerRpc {
       case MESSAGE -> receivers.getOrDefault(service, (_, _) -> {}).received(peer.node(), bytes);
       case REPLY ->
           calls.get(Math.min(PendingCalls.callerOf(call), calls.size() - 1)).answer(call, bytes);
-      case CALL -> {
-        Consumer<ByteBuffer> reply =
-            answer -> {
-              if (link.equals(peer.link())) {
-                add(peer, Kind.REPLY, service, call, answer);
-              }
-            };
-        respond(peer.node(), service, bytes, reply);
-      }
+      case CALL -> respond(peer.node(), service, bytes, replyOn(peer, link, service, call));
     }
+  }
+
+  private static Consumer<ByteBuffer> replyOn(Peer peer, Link link, Service service, int call) {
+    return answer -> {
+      if (link.equals(peer.link())) {
+        add(peer, Kind.REPLY, service, call, answer);
+      }
+    };
   }
 
   private void respond(int from, Service service, ByteBuffer request, Consumer<ByteBuffer> reply) {

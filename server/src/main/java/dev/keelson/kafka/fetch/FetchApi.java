@@ -50,6 +50,6 @@ public final class FetchApi implements Api<FetchRequest> {
     // The session keeps what it needs of the request, and has a budget of its own.
     call.forgetRequest();
     ClientContext client = call.client();
-    client.state(SESSION, () -> FetchSession.open(context, client)).fetch(call, request);
+    client.state(SESSION, _ -> FetchSession.open(context, client)).fetch(call, request);
   }
 }

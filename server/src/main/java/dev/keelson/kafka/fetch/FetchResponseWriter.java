@@ -138,7 +138,11 @@ final class FetchResponseWriter {
     if (hint == null) {
       return 0;
     }
-    Node node = context.routing().node(hint.node());
+    addAddress(context.routing().node(hint.node()));
+    return 2 + LEADER_HINT_BYTES;
+  }
+
+  private void addAddress(@Nullable Node node) {
     if (version >= FetchVersions.LEADER_ADDRESSES
         && node != null
         && addresses.stream().noneMatch(address -> address.nodeId() == node.id())) {
@@ -149,7 +153,6 @@ final class FetchResponseWriter {
               .setPort(node.kafka().port())
               .setRack(Routing.rackOf(node)));
     }
-    return 2 + LEADER_HINT_BYTES;
   }
 
   private @Nullable LeaderAndEpoch hintOf(FetchCursor cursor) {
@@ -158,9 +161,10 @@ final class FetchResponseWriter {
 
   /** The response's own tagged fields: the addresses of the leaders that it hints at. */
   private ByteBuffer ending() {
-    if (addresses.isEmpty()) {
-      return ByteBuffer.allocate(flexible ? 1 : 0);
-    }
+    return addresses.isEmpty() ? ByteBuffer.allocate(flexible ? 1 : 0) : taggedAddresses();
+  }
+
+  private ByteBuffer taggedAddresses() {
     var sizes = new ObjectSerializationCache();
     int bytes = lengthBytes(addresses.size());
     for (NodeEndpoint address : addresses) {

@@ -132,7 +132,11 @@ final class FetchSession {
       }
     }
     if (full && cursors.size() > listed.size()) {
-      cursors.toList().stream().filter(c -> !c.isListedIn(fetches)).forEach(this::forget);
+      for (FetchCursor cursor : cursors.toList()) {
+        if (!cursor.isListedIn(fetches)) {
+          forget(cursor);
+        }
+      }
       anyClosed = true;
     }
     if (anyClosed) {

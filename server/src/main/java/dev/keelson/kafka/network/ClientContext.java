@@ -5,7 +5,7 @@ import dev.keelson.loop.Lane;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** What the APIs know of the client at the other end of one connection. */
 public final class ClientContext {
@@ -47,10 +47,10 @@ public final class ClientContext {
   }
 
   /** What an API remembers of this connection, made on first use. */
-  public <T> T state(AttributeKey<T> key, Supplier<T> initial) {
+  public <T> T state(AttributeKey<T> key, Function<ClientContext, T> initial) {
     T state = channel.attr(key).get();
     if (state == null) {
-      state = initial.get();
+      state = initial.apply(this);
       channel.attr(key).set(state);
     }
     return state;

@@ -8,7 +8,6 @@ import dev.keelson.cluster.metadata.Topic;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.kafka.network.Countdown;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
@@ -114,7 +113,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
   }
 
   /** One request. Its parts are published in order, and all before any of the next request. */
-  private final class Publication {
+  private final class Publication implements Runnable {
     private final Call call;
     private final short acks;
     private final boolean transactional;
@@ -122,7 +121,12 @@ public final class ProduceApi implements Api<ProduceRequestData> {
     private final long startNanos = loop.nanos();
     private ProduceResponseData response = new ProduceResponseData();
     private List<Part> parts = new ArrayList<>(1);
-    private final Countdown outcomes = new Countdown(this::reply);
+
+    /**
+     * The outcomes that are awaited, and one more until every part has been published or refused.
+     */
+    private int open = 1;
+
     private int nextPart;
     private boolean ownsBatches;
     private boolean failed;
@@ -148,14 +152,18 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       if (acks == 0) {
         call.expectHangUp();
       }
-      call.onInterrupt(this::interrupt);
+      call.onInterrupt(this);
       if (findPartitions()) {
         publishRest();
       } else {
-        keepRest();
-        Lane.serially(
-            () -> metadataWaiters.awaitTopics(call, this::findPartitions, this::publishRest));
+        awaitTopics();
       }
+    }
+
+    private void awaitTopics() {
+      keepRest();
+      Lane.serially(
+          () -> metadataWaiters.awaitTopics(call, this::findPartitions, this::publishRest));
     }
 
     private boolean findPartitions() {
@@ -182,8 +190,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       for (; nextPart < parts.size() && !call.isAnswered(); nextPart++) {
         Part part = parts.get(nextPart);
         if (!part.tryToPublish()) {
-          keepRest();
-          abandonScan = part.scanLater(this::scanned);
+          awaitScan(part);
           return;
         }
       }
@@ -192,7 +199,12 @@ public final class ProduceApi implements Api<ProduceRequestData> {
         call.finishSilently();
         forgetParts();
       }
-      outcomes.seal();
+      countDown();
+    }
+
+    private void awaitScan(Part part) {
+      keepRest();
+      abandonScan = part.scanLater(this::scanned);
     }
 
     private void scanned(RecordScan.Result result) {
@@ -203,7 +215,15 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       publishRest();
     }
 
-    private void interrupt() {
+    private void countDown() {
+      if (--open == 0) {
+        reply();
+      }
+    }
+
+    /** The connection is ending: see {@link Call#onInterrupt}. */
+    @Override
+    public void run() {
       abandonScan.run();
       reply();
       forgetParts();
@@ -249,24 +269,29 @@ public final class ProduceApi implements Api<ProduceRequestData> {
     }
 
     /** One partition's batch. */
-    private final class Part implements Consumer<Outcome> {
+    private final class Part implements Consumer<Outcome>, Runnable {
       private final String topicName;
       private final Uuid topicId;
       private final PartitionProduceResponse answer;
       private final int sizeBytes;
       private ByteBuffer bytes;
+
+      /** The same bytes, for as long as they lie in the request. */
+      private @Nullable MemoryRecords records;
+
       private @Nullable Topic topic;
       private long partitionId = -1;
       private int messages;
       private long position;
       private boolean isResent;
+      private @Nullable Outcome outcome;
 
       Part(TopicProduceData named, PartitionProduceData partition) {
         this.topicName = named.name();
         this.topicId = named.topicId();
-        this.bytes =
-            (partition.records() instanceof MemoryRecords records ? records : MemoryRecords.EMPTY)
-                .buffer();
+        this.records =
+            partition.records() instanceof MemoryRecords sent ? sent : MemoryRecords.EMPTY;
+        this.bytes = records.buffer();
         this.sizeBytes = bytes.remaining();
         // This error stands if the connection is dismissed before the outcome is known.
         this.answer =
@@ -285,16 +310,20 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
       void keepBatch() {
         bytes = RecordBatches.copy(bytes);
+        records = null;
       }
 
       /** False if the records must first be scanned off the loop. */
       boolean tryToPublish() {
+        MemoryRecords sent = records;
+        records = null;
         Refusal refusal = checkRequest();
         if (refusal != null) {
           refuse(refusal);
           return true;
         }
-        DefaultRecordBatch batch = RecordBatches.view(bytes);
+        DefaultRecordBatch batch =
+            sent == null ? RecordBatches.view(bytes) : RecordBatches.view(sent);
         refusal = RecordBatches.checkHeader(batch);
         if (refusal == null && settings().recordRules().conversionOf(batch) != null) {
           return false;
@@ -369,7 +398,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             messages = batch.countOrNull();
             position = RetryDetector.position(batch.producerEpoch(), batch.baseSequence());
             isResent = producer.arrived(partitionId, position);
-            outcomes.begin();
+            open++;
             call.publishedTo(partitionId);
             partitions.publishInLane(
                 partitionId, producer.keyOf(batch.producerId(), sha256), bytes, this);
@@ -402,7 +431,14 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
       @Override
       public void accept(Outcome outcome) {
-        call.execute(() -> end(outcome));
+        this.outcome = outcome;
+        call.execute(this);
+      }
+
+      /** Takes the outcome, in the connection's lane. */
+      @Override
+      public void run() {
+        end(requireNonNull(outcome));
       }
 
       private void end(Outcome outcome) {
@@ -421,7 +457,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
               "The partition's disks are full. Shorten retention, or add a node.");
         }
         reports.get().add(outcome, messages, sizeBytes, loop.nanos() - startNanos);
-        outcomes.end();
+        countDown();
       }
     }
   }

@@ -31,7 +31,7 @@ public final class ProducerSession {
   }
 
   static ProducerSession of(ClientContext client) {
-    return client.state(KEY, () -> new ProducerSession(client));
+    return client.state(KEY, ProducerSession::new);
   }
 
   /**

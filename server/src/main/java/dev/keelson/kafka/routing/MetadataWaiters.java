@@ -62,7 +62,7 @@ public final class MetadataWaiters {
       then.run();
       return;
     }
-    var backoff = call.client().state(UNKNOWN_TOPIC_BACKOFF, Backoff::new);
+    var backoff = call.client().state(UNKNOWN_TOPIC_BACKOFF, _ -> new Backoff());
     long waitNanos = loop.nanos() < backoff.untilNanos ? 0 : MAX_TOPIC_WAIT_NANOS;
     call.holdLaterRequests();
     await(
@@ -88,7 +88,7 @@ public final class MetadataWaiters {
       return;
     }
     alarm.ringBy(askedAtNanos + FIRST_LOOK_NANOS);
-    var backoff = call.client().state(NO_LEADER_BACKOFF, Backoff::new);
+    var backoff = call.client().state(NO_LEADER_BACKOFF, _ -> new Backoff());
     long waitNanos = loop.nanos() < backoff.untilNanos ? 0 : MAX_ELECTION_WAIT_NANOS;
     await(
         settled,

@@ -26,7 +26,7 @@ final class SaslSession {
   }
 
   static SaslSession of(ClientContext client) {
-    return client.state(KEY, () -> new SaslSession(() -> {}));
+    return client.state(KEY, _ -> new SaslSession(() -> {}));
   }
 
   Stage stage() {
