@@ -1,5 +1,7 @@
 # More than one core: lanes in rounds
 
+This design lost to [lanes that run freely](lanes-free-running.md), and was removed.
+
 **The problem.** One thread served a node. With 2,000 streams, 30,000 producers and one message a request, three nodes on a 32-core machine
 saturated near 50,000 publishes a second with most cores idle. The goal is 350,000 at a p99 under 20 ms, and 30,000 messages a CPU-second.
 **That goal is not met.** This page says how far lanes got, and where the time goes now.

@@ -21,7 +21,10 @@ class SickNodeTest {
   enum Fault {
     LOSS,
     MILD_LOSS,
-    STUTTER,
+ HEAVY_LOSS,
+ LONG_STUTTER,
+ GREAT_DISTANCE,
+ STUTTER,
     MILD_STUTTER,
     DISTANCE,
     STARVED_CPU;
@@ -30,7 +33,10 @@ class SickNodeTest {
       switch (this) {
         case LOSS -> node.host().setLossShare(0.05);
         case MILD_LOSS -> node.host().setLossShare(0.01);
-        case STUTTER -> node.cpu().stutter(millis(80));
+        case HEAVY_LOSS -> node.host().setLossShare(0.3);
+ case LONG_STUTTER -> node.cpu().stutter(millis(400));
+ case GREAT_DISTANCE -> node.host().setLagNanos(millis(120));
+ case STUTTER -> node.cpu().stutter(millis(80));
         case MILD_STUTTER -> node.cpu().stutter(millis(25));
         case DISTANCE -> node.host().setLagNanos(millis(15));
         case STARVED_CPU -> node.cpu().starve(250);
@@ -96,6 +102,21 @@ class SickNodeTest {
     load.runFor(seconds(20));
     assertThat(load.partitionsLedBy(sick)).containsExactlyInAnyOrderElementsOf(led);
     load.finish();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HEAVY_LOSS", "LONG_STUTTER", "GREAT_DISTANCE"})
+  void severelySickNodeLosesItsPartitionsAndDoesNotGetThemBack(Fault fault) {
+    OpenLoad load = warmLoad(6, 1_500);
+    SimNode sick = load.cluster.node(2);
+
+    fault.begin(sick);
+    load.runFor(seconds(5));
+    OpenLoad.Span span = load.runFor(seconds(40));
+
+    assertThat(load.partitionsLedBy(sick)).isEmpty();
+    assertThat(span.mostLeaderChanges()).isZero();
+    assertThat(span.acks(load.partitionsOn(sick)).p99Nanos()).isLessThan(millis(20));
   }
 
   @Test
