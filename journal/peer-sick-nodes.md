@@ -15,7 +15,7 @@ A ping is late after 8 ms, or four times the other links' usual time. Shares of 
 
 ## The versions
 
-All figures are from `SickNodeTest`, in the simulator. "Starved" is an hour of five nodes with 50 partitions, all on CPUs 150 or 250 times slower.
+All figures are from `SickNodeTest`, in the simulator. "Starved" is an hour of five nodes with 50 partitions, at 10 messages a second, all on CPUs 250 times slower.
 
 | version | 5% loss | leaders moved when all are starved |
 |---|---|---|
