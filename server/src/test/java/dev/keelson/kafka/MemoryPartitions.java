@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ final class MemoryPartitions implements Partitions {
   final List<Publish> publishes = new ArrayList<>();
   boolean savesAtOnce = true;
   boolean cutOff;
+  boolean sick;
+  final Set<Integer> justFailed = new HashSet<>();
   int congestedAt = Integer.MAX_VALUE;
 
   private final Map<Long, Led> leaderships = new HashMap<>();
@@ -62,6 +65,16 @@ final class MemoryPartitions implements Partitions {
   @Override
   public void findByTime(long partitionId, long timeMillis, Consumer<OptionalLong> done) {
     throw new UnsupportedOperationException("the Kafka listener reads only where it leads");
+  }
+
+  @Override
+  public boolean isSick() {
+    return sick;
+  }
+
+  @Override
+  public boolean mayJustHaveFailed(int node, long sinceNanos) {
+    return justFailed.contains(node);
   }
 
   @Override

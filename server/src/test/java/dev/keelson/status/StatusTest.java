@@ -21,6 +21,17 @@ class StatusTest {
   private final SimHttp http = new SimHttp(cluster);
 
   @Test
+  void aSickNodeIsNamedWithTheReason() {
+    cluster.runFor(seconds(10));
+
+    cluster.node(2).host().setLagNanos(millis(15));
+    cluster.runFor(seconds(8));
+
+    assertThat(verdict())
+        .startsWith("healthy: node 2 is further away than its peers; its 2 partitions moved");
+  }
+
+  @Test
   void aSlowDiskIsNamedAndTheClusterIsStillHealthy() {
     cluster.runFor(seconds(5));
     assertThat(verdict()).isEqualTo("healthy: 3 nodes, 6 partitions, all is well");

@@ -21,10 +21,10 @@ class SickNodeTest {
   enum Fault {
     LOSS,
     MILD_LOSS,
- HEAVY_LOSS,
- LONG_STUTTER,
- GREAT_DISTANCE,
- STUTTER,
+    HEAVY_LOSS,
+    LONG_STUTTER,
+    GREAT_DISTANCE,
+    STUTTER,
     MILD_STUTTER,
     DISTANCE,
     STARVED_CPU;
@@ -34,9 +34,9 @@ class SickNodeTest {
         case LOSS -> node.host().setLossShare(0.05);
         case MILD_LOSS -> node.host().setLossShare(0.01);
         case HEAVY_LOSS -> node.host().setLossShare(0.3);
- case LONG_STUTTER -> node.cpu().stutter(millis(400));
- case GREAT_DISTANCE -> node.host().setLagNanos(millis(120));
- case STUTTER -> node.cpu().stutter(millis(80));
+        case LONG_STUTTER -> node.cpu().stutter(millis(400));
+        case GREAT_DISTANCE -> node.host().setLagNanos(millis(120));
+        case STUTTER -> node.cpu().stutter(millis(80));
         case MILD_STUTTER -> node.cpu().stutter(millis(25));
         case DISTANCE -> node.host().setLagNanos(millis(15));
         case STARVED_CPU -> node.cpu().starve(250);

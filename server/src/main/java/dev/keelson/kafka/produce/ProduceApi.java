@@ -411,11 +411,12 @@ public final class ProduceApi implements Api<ProduceRequestData> {
        * Whether to send the producer to the leader rather than forward the batch, because this node
        * is sick, is stopping or was to be relieved of the partition. Only an idempotent producer is
        * sure to retry, and in order. With a leader hint it retries at once, whereas a closed
-       * connection would make it back off. A sick node cannot serve anyone well, so it sends on every producer that
- * reads its answers.
+       * connection would make it back off. A sick node cannot serve anyone well, so it sends on
+       * every producer that reads its answers.
        */
       private boolean shouldGoElsewhere(DefaultRecordBatch batch) {
-        return (batch.hasProducerId() || (partitions.isSick() && acks != 0)) && partitions.leadership(partitionId) == null
+        return (batch.hasProducerId() || (partitions.isSick() && acks != 0))
+            && partitions.leadership(partitionId) == null
             && (redirecting || partitions.isSick()
                 ? routing.otherLeaderOf(partitionId) != null
                 : call.version() >= FIRST_VERSION_WITH_HINTS
