@@ -1,5 +1,7 @@
 package dev.keelson.schema;
 
+import java.util.Arrays;
+
 /**
  * Something that earlier releases could not read, on disk or from a peer. It stays off until the
  * cluster's feature level has reached the feature's own. Ask {@code Metadata.isOn}.
@@ -10,8 +12,9 @@ public enum Feature {
   /** The level of a cluster that uses none of these. */
   public static final int FIRST_LEVEL = 1;
 
-  /** The levels at which this build can run. Level 2 is reserved: nothing compacts yet. */
-  public static final Range LEVELS = new Range(FIRST_LEVEL, FIRST_LEVEL);
+  /** The levels at which this build can run. */
+  public static final Range LEVELS =
+      new Range(FIRST_LEVEL, Arrays.stream(values()).mapToInt(Feature::level).max().orElseThrow());
 
   private final int level;
   private final String description;

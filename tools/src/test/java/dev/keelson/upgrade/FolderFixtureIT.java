@@ -37,7 +37,7 @@ class FolderFixtureIT {
 
   @Test
   void thisReleaseHasLeftAFolder() throws IOException {
-    if (!Version.current().startsWith("0.1.")) {
+    if (!Version.current().endsWith("-SNAPSHOT")) {
       assertThat(kept())
           .as("the kept folders; bin/make-fixture makes one")
           .contains(FolderFixture.KEPT.resolve(Version.current() + ".tar.gz"));
