@@ -63,7 +63,7 @@ class ArchitectureTest {
       partition.host partition.fetch partition.leadership partition.produce
         partition.replication partition.replica partition.state partition
       peer.node peer.identity peer.transport peer.fault peer peer.health
-      store.engine store.checkpoint store.log store.wal store.segment store.disk store
+      store.engine store.compaction store.checkpoint store.log store.wal store.segment store.disk store
       raft
       schema
       loop

@@ -8,7 +8,8 @@ import java.util.Comparator;
  * survivor.
  *
  * @param member its present member id in Raft. It need not be in {@code membership}.
- * @param complete false while its state is ahead of its log, which is still being filled
+ * @param complete false while its state is ahead of its log, which is still being filled, or while
+ *     it lacks its retained data
  * @param endOffset the end of its log, committed or not
  * @param savedOffset how far it knows the partition to have been committed
  */

@@ -49,7 +49,7 @@ public record RecoveryPoint(
    */
   public long keptIndex(StoredLog log, long stateIndex, boolean isSurvivor) {
     long end = Math.min(log.lastIndex(), lastIndex);
-    if (log.generation() < previousVersion) {
+    if (log.generation() < previousVersion || log.lacksRetainedData()) {
       return NOTHING;
     } else if (isSurvivor && stateIndex <= log.lastIndex()) {
       return log.lastIndex();

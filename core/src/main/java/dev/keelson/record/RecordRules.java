@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a topic's settings ask of each batch that is published to it.
  *
+ * @param requiresKeys whether each record must have a key, as in a compacted topic
  * @param usesAppendTime whether the leader's clock replaces the producer's timestamps
  * @param maxBeforeMillis how far a producer's timestamp may be behind this node's clock
  * @param maxAfterMillis how far it may be ahead
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param codec how batches are stored, or null for as they come
  */
 public record RecordRules(
+    boolean requiresKeys,
     boolean usesAppendTime,
     long maxBeforeMillis,
     long maxAfterMillis,
@@ -44,6 +46,10 @@ public record RecordRules(
   /** Checks a batch's records, and if they may be stored, sets the time in its header. */
   public @Nullable Refusal admit(
       DefaultRecordBatch batch, RecordScan.Sound records, LongSupplier wallMillis) {
+    if (requiresKeys && !records.allHaveKeys()) {
+      return new Refusal(
+          Errors.INVALID_RECORD, "A compacted topic cannot accept a message without a key.");
+    }
     if (records.maxRecordBytes() > maxRecordBytes) {
       return new Refusal(
           Errors.INVALID_RECORD,

@@ -44,16 +44,18 @@ public final class RecordScan extends InputStream {
   public sealed interface Result {}
 
   /**
-   * The records are well formed, and numbered from 0 without a gap.
+   * The records are well formed, and numbered in order. There are only as many gaps as the header
+   * admits, which for a batch that is published is none.
    *
    * @param minTimeMillis leaves out records that have no timestamp
    * @param maxRecordBytes the length of the longest record, unpacked
-   * @param foundIndex that of the record sought, or -1
+   * @param foundIndex the offset delta of the record sought, or -1
    */
   public record Sound(
       long minTimeMillis,
       long maxTimeMillis,
       int maxRecordBytes,
+      boolean allHaveKeys,
       int foundIndex,
       long foundTimeMillis)
       implements Result {}
@@ -110,17 +112,22 @@ public final class RecordScan extends InputStream {
     long minTimeMillis = Long.MAX_VALUE;
     long maxTimeMillis = Long.MIN_VALUE;
     int maxRecordBytes = 0;
+    boolean allHaveKeys = true;
     int foundIndex = -1;
     long foundTimeMillis = -1;
-    long count = batch.lastOffset() - batch.baseOffset() + 1;
-    for (int index = 0; index < count; index++) {
+    int count = batch.countOrNull();
+    long removed = batch.lastOffset() - batch.baseOffset() + 1 - count;
+    long index = -1;
+    for (int read = 0; read < count; read++) {
       long start = position;
       Record record =
           DefaultRecord.readPartiallyFrom(
               this, 0, batch.baseTimestamp(), -1, appendMillis, Integer.MAX_VALUE);
-      if (record.offset() != index) {
-        throw new IOException("record " + index + " has the offset delta " + record.offset());
+      if (record.offset() <= index || record.offset() > read + removed) {
+        throw new IOException("record " + read + " has the offset delta " + record.offset());
       }
+      index = record.offset();
+      allHaveKeys &= record.hasKey();
       if (record.sizeInBytes() != position - start
           || record.keySize() < -1
           || record.valueSize() < -1) {
@@ -134,14 +141,15 @@ public final class RecordScan extends InputStream {
       if (foundIndex < 0
           && index >= sought.fromIndex()
           && record.timestamp() >= sought.timeMillis()) {
-        foundIndex = index;
+        foundIndex = (int) index;
         foundTimeMillis = record.timestamp();
       }
     }
     if (records.read() >= 0) {
       throw new IOException("there is more after the last record");
     }
-    return new Sound(minTimeMillis, maxTimeMillis, maxRecordBytes, foundIndex, foundTimeMillis);
+    return new Sound(
+        minTimeMillis, maxTimeMillis, maxRecordBytes, allHaveKeys, foundIndex, foundTimeMillis);
   }
 
   private InputStream open(BufferSupplier buffers) throws IOException {

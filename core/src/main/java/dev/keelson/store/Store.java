@@ -41,6 +41,13 @@ public interface Store {
   /** Makes an empty log. The id may be that of one just deleted. */
   StoredLog create(long id, long generation);
 
+  /**
+   * Begins to copy retained data from peers: all of it if the log lacks it, and otherwise what is
+   * needed to get past the damage that the log's owner was told of. Null if there is nothing to
+   * copy, or it cannot be begun yet.
+   */
+  @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format);
+
   /** The newest value put under {@code key}, durable or not. */
   byte @Nullable [] note(String key);
 

@@ -41,6 +41,11 @@ public record StoreSettings(
     return Math.clamp(Long.highestOneBit(memoryBytes / 64), chunkBytes, 8 * chunkBytes);
   }
 
+  /** The memory for the cleaner's map of keys, beside {@code memoryBytes}. */
+  public int cleanerMapBytes() {
+    return (int) Math.min(memoryBytes / 4, 128 << 20);
+  }
+
   /** The settings for a real disk. */
   public static StoreSettings of(int nodeId, long memoryBytes) {
     return new StoreSettings(

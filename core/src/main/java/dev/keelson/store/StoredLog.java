@@ -4,11 +4,15 @@ import dev.keelson.raft.Entry;
 import dev.keelson.raft.Log;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's log. An entry is in memory at least until it is committed, durable and written to a
  * segment. An entry's records take the offsets that follow those of the entries before it.
+ *
+ * <p>The Raft log begins at the base. A log that is compacted also has <i>retained data</i> before
+ * the base: the records that compaction has kept, which have offsets but no Raft index or term.
  */
 public interface StoredLog extends Log {
   /** The state machine after the entries up to {@code index}, in the owner's encoding. */
@@ -18,6 +22,13 @@ public interface StoredLog extends Log {
 
   /** The point just before a log's first entry. */
   record Base(long index, long term, long offset) {}
+
+  /**
+   * How a log is compacted.
+   *
+   * @param replicatedIndex the last entry that no follower still needs from this log
+   */
+  record Compaction(CompactionPolicy policy, RecordFormat format, LongSupplier replicatedIndex) {}
 
   /** The replica that the log belongs to. */
   interface Owner {
@@ -30,7 +41,10 @@ public interface StoredLog extends Log {
     /** The durable index has risen. */
     void onDurable();
 
-    /** Committed entries from {@code index} on fail their checksum, and need {@link #repair}. */
+    /**
+     * Committed entries from {@code index} on fail their checksum, and need {@link #repair}. The
+     * base's index stands for the retained data, which needs a {@link Store#rebuild}.
+     */
     void onDamage(long index);
   }
 
@@ -73,6 +87,15 @@ public interface StoredLog extends Log {
 
   Base base();
 
+  /** The first offset that the log covers: that of its retained data, or else of its base. */
+  long startOffset();
+
+  /**
+   * Whether the retained data has yet to be copied from a peer and made durable. Until then the
+   * durable index is 0, so that no commit and no change of membership counts on this replica.
+   */
+  boolean lacksRetainedData();
+
   /** The offset that the next record appended will get. */
   long endOffset();
 
@@ -88,8 +111,14 @@ public interface StoredLog extends Log {
   /** Reads committed entries from {@code index} on: one at least, then up to {@code maxBytes}. */
   void readFromIndex(long index, int maxBytes, Priority priority, Consumer<Read> done);
 
-  /** As {@link #readFromIndex}, from the entry that holds a committed {@code offset}. */
+  /**
+   * As {@link #readFromIndex}, from the entry that holds a committed {@code offset}. If compaction
+   * has removed that record, from the next entry that is left.
+   */
   void readFromOffset(long offset, int maxBytes, Priority priority, Consumer<Read> done);
+
+  /** Reads for a peer's {@link Rebuild}. */
+  void readPiece(long offset, int maxBytes, Consumer<Rebuild.Piece> done);
 
   /**
    * Finds the first committed entry, on disk or in memory, that holds an offset from {@code
@@ -101,7 +130,14 @@ public interface StoredLog extends Log {
    * Drops everything and starts again at {@code base}, which becomes the commit index. The durable
    * index is 0 until this is durable. The snapshot may be ahead of the base.
    */
-  void reset(Base base, Snapshot snapshot);
+  default void reset(Base base, Snapshot snapshot) {
+    reset(base, base.offset(), snapshot);
+  }
+
+  /**
+   * As the other reset. The log then lacks the retained data from {@code startOffset} to the base.
+   */
+  void reset(Base base, long startOffset, Snapshot snapshot);
 
   /**
    * Sets the retention. Whole segments are deleted once they are older than {@code ageMillis},
@@ -109,6 +145,9 @@ public interface StoredLog extends Log {
    * a full disk too. Until the first call nothing is deleted.
    */
   void retain(long ageMillis, long bytes, long startOffset);
+
+  /** Has the log compacted from now on, or with null no longer. Until the first call it is not. */
+  void compact(@Nullable Compaction compaction);
 
   /** Writes a peer's copies of consecutive committed entries over the damaged ones. */
   void repair(List<Entry> entries, Runnable whenWritten);

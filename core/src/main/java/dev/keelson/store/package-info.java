@@ -8,6 +8,7 @@
  *
  * <ul>
  *   <li>{@code engine} opens the store, recovers it, and flushes entries from memory to segments.
+ *   <li>{@code compaction} makes the retained data of compacted logs.
  *   <li>{@code checkpoint} records the whole store, so that old write-ahead log files can be
  *       reused.
  *   <li>{@code log} holds one partition's log, reads it, and finds and repairs damage in it.

@@ -8,6 +8,9 @@ import static dev.keelson.loop.Nanos.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.cluster.metadata.Change.FeatureLevel;
+import dev.keelson.cluster.metadata.SettingEdit;
+import dev.keelson.cluster.metadata.TopicSetting;
+import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
@@ -20,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Clusters whose nodes run different releases. */
@@ -121,6 +125,26 @@ class UpgradeTest {
     stopAndExpectAllSaved(cluster, producers);
     assertThat(cluster.submit(new Command.SetFeatureLevel(1)))
         .isEqualTo(refusal(Verdict.LEVEL_CANNOT_FALL));
+  }
+
+  @Test
+  void noTopicIsCompactedUntilTheLevelIsRaised() {
+    Simulation cluster = upgraded();
+    var compact = List.of(SettingEdit.set(TopicSetting.CLEANUP_POLICY, "compact"));
+    var create =
+        new Command.CreateTopics(
+            List.of(new Command.NewTopic("parcels", 1, 3, TopicSettings.DEFAULT.with(compact))));
+    var alter =
+        new Command.AlterSettings(
+            Objects.requireNonNull(cluster.metadata().topic("scans")).id(), compact);
+    assertThat(cluster.submit(create)).isEqualTo(refusal(Verdict.FEATURE_OFF));
+    assertThat(cluster.submit(alter)).isEqualTo(refusal(Verdict.FEATURE_OFF));
+
+    cluster.submit(RAISE);
+    awaitLevel(cluster, 2);
+
+    assertThat(cluster.submit(create)).isEqualTo(DONE);
+    assertThat(cluster.submit(alter)).isEqualTo(DONE);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.List;
  * @param messageGapNanos the mean time between messages, over all partitions
  * @param changesNodes whether nodes are added, drained and removed
  * @param losesMajorities whether folders are copied back even where that leaves no majority
+ * @param keys how many keys each partition's messages have; 0 in a run with no compacted topics
  */
 public record RunSettings(
     int nodes,
@@ -38,7 +39,8 @@ public record RunSettings(
     long messageGapNanos,
     int longestMessageBytes,
     boolean changesNodes,
-    boolean losesMajorities) {
+    boolean losesMajorities,
+    int keys) {
 
   static RunSettings draw(Dice dice) {
     int nodes = dice.pick(List.of(3, 3, 3, 3, 4, 4, 5, 5, 6, 7));
@@ -71,7 +73,8 @@ public record RunSettings(
         dice.scaled(millis(lengthy ? 20 : 2), millis(lengthy ? 200 : 40)),
         (int) dice.scaled(20, 12_000),
         dice.chance(lengthy ? 0.8 : 0.4),
-        faults.contains(FaultKind.COPIED_FOLDER) && dice.chance(0.2));
+        faults.contains(FaultKind.COPIED_FOLDER) && dice.chance(0.2),
+        dice.chance(0.5) ? 0 : (int) dice.scaled(2, 1_000));
   }
 
   private static StoreSettings drawStore(Dice dice) {
@@ -86,6 +89,10 @@ public record RunSettings(
         dice.scaled(8 << 10, 128 << 10),
         2 * memoryBytes + (128 << 10),
         dice.scaled(millis(80), millis(600)));
+  }
+
+  public boolean compacts() {
+    return keys > 0;
   }
 
   public boolean disksLie() {

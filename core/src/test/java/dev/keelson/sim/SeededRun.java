@@ -26,6 +26,7 @@ final class SeededRun {
       boolean excusedAnOverloadedDisk) {}
 
   private static final int AUDITS_AT_COMMITS = 6;
+  private static final long AUDIT_GAP_NANOS = millis(700);
 
   private SeededRun() {}
 
@@ -40,6 +41,9 @@ final class SeededRun {
     var administrator = new SimAdmin(simulation, settings, workload::attach);
     var liveness = new Liveness(simulation, settings, nemesis, administrator);
     auditAtSomeCommits(simulation, settings, dice);
+    if (settings.compacts()) {
+      auditNowAndThen(simulation);
+    }
 
     if (dice.chance(0.85)) {
       simulation.awaitReady();
@@ -69,6 +73,23 @@ final class SeededRun {
         partitions.stream().mapToLong(partition -> partition.lastCommitted().index).sum(),
         liveness.tally(),
         nemesis.faults.hasExcusedAnOverloadedDisk());
+  }
+
+  /**
+   * Replicas compact and are rebuilt while nothing commits, too. Each audit reads what they kept.
+   */
+  private static void auditNowAndThen(Simulation simulation) {
+    var dice = new Dice(simulation.scheduler.newRandom());
+    simulation.world.every(
+        AUDIT_GAP_NANOS,
+        () -> {
+          SimNode node = dice.pick(simulation.nodes());
+          if (node.isRunning()
+              && node.store().logs().stream()
+                  .anyMatch(log -> log.startOffset() < log.base().offset())) {
+            node.audit();
+          }
+        });
   }
 
   /**

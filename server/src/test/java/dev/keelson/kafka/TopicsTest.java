@@ -69,6 +69,7 @@ class TopicsTest {
     request.topics().add(topic("kept", "retention.ms", "60000"));
     request.topics().add(topic("safe", "min.insync.replicas", "2"));
     request.topics().add(topic("compacted", "cleanup.policy", "compact"));
+    request.topics().add(topic("unclean", "unclean.leader.election.enable", "true"));
     request.topics().add(topic("huge", "max.message.bytes", "100000000"));
 
     client.send(7, request);
@@ -77,9 +78,12 @@ class TopicsTest {
 
     assertThat(response.topics())
         .extracting(topic -> Errors.forCode(topic.errorCode()))
-        .containsExactly(Errors.NONE, Errors.NONE, Errors.INVALID_CONFIG, Errors.INVALID_CONFIG);
+        .containsExactly(
+            Errors.NONE, Errors.NONE, Errors.NONE, Errors.INVALID_CONFIG, Errors.INVALID_CONFIG);
     var created = ((Command.CreateTopics) node.cluster.commands.getFirst()).topics();
-    assertThat(created).extracting(Command.NewTopic::name).containsExactly("kept", "safe");
+    assertThat(created)
+        .extracting(Command.NewTopic::name)
+        .containsExactly("kept", "safe", "compacted");
     assertThat(created.getFirst().settings().retentionMillis()).isEqualTo(60_000);
   }
 

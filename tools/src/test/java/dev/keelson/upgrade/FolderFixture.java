@@ -101,6 +101,7 @@ public final class FolderFixture {
       cluster.keelson("stream create scans --partitions 2 --retention-size 1G");
       cluster.keelson("stream create devices --max-message-size 16K");
       cluster.keelson("stream create gone");
+      fillCompacted(cluster);
       Files.writeString(
           work.resolve(PASSWORD_FILE),
           cluster.addUser(USER, "--read scans --group night-*").password());
@@ -154,6 +155,28 @@ public final class FolderFixture {
     }
     for (Future<RecordMetadata> each : sent) {
       each.get();
+    }
+  }
+
+  /** Returns once it has been compacted, so that the folder holds retained data. */
+  private static void fillCompacted(SecureCluster cluster) throws Exception {
+    cluster.keelson("stream create parcels --set cleanup.policy=compact --set segment.ms=100");
+    Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
+    var parcels = List.of(new TopicPartition("parcels", 0));
+    try (var producer =
+            new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+        var reader = consumer(settings)) {
+      for (int n = 0; n < 50; n++) {
+        producer.send(
+            new ProducerRecord<>("parcels", "parcel " + n % 7, n % 5 == 0 ? null : "" + n));
+      }
+      producer.flush();
+      reader.assign(parcels);
+      for (long first = 0; first == 0; Thread.sleep(POLL)) {
+        reader.seekToBeginning(parcels);
+        var read = reader.poll(POLL.multipliedBy(10)).iterator();
+        first = read.hasNext() ? read.next().offset() : 0;
+      }
     }
   }
 

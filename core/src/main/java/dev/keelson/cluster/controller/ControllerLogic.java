@@ -22,6 +22,7 @@ import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.placement.Capacity;
 import dev.keelson.cluster.placement.Placer;
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.schema.Feature;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -192,6 +193,8 @@ final class ControllerLogic {
       return Verdict.BEING_DELETED;
     } else if (replicas > 0 && topic.settings().objection(replicas) != null) {
       return Verdict.INVALID_SETTINGS;
+    } else if (!isAtLevelFor(topic.settings())) {
+      return Verdict.FEATURE_OFF;
     } else if (!fits(Metadata.sizeBytesOfTopic(topic.name(), topic.settings()))) {
       return Verdict.TOO_LARGE;
     }
@@ -327,6 +330,10 @@ final class ControllerLogic {
     return delta.topic(id) == null ? Verdict.NOT_FOUND : done(new Change.TopicDeleted(id));
   }
 
+  private boolean isAtLevelFor(TopicSettings settings) {
+    return !settings.compacts() || delta.committed().isOn(Feature.COMPACTION);
+  }
+
   private Verdict alter(Command.AlterSettings alter) {
     Topic topic = delta.topic(alter.topic());
     if (topic == null) {
@@ -336,6 +343,8 @@ final class ControllerLogic {
     long growthBytes = settings.sizeBytes() - topic.settings().sizeBytes();
     if (settings.objection(topic.fewestReplicas(delta::placement)) != null) {
       return Verdict.INVALID_SETTINGS;
+    } else if (!isAtLevelFor(settings)) {
+      return Verdict.FEATURE_OFF;
     } else if (growthBytes > 0 && !fits(growthBytes)) {
       return Verdict.TOO_LARGE;
     }

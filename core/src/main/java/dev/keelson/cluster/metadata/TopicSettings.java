@@ -108,9 +108,7 @@ public final class TopicSettings {
         return objection;
       }
     }
-    if (compacts()) {
-      return "cleanup.policy cannot include compact: Keelson has no compacted topics.";
-    } else if (number(MIN_COMPACTION_LAG_MS) > number(MAX_COMPACTION_LAG_MS)) {
+    if (number(MIN_COMPACTION_LAG_MS) > number(MAX_COMPACTION_LAG_MS)) {
       return "min.compaction.lag.ms cannot be more than max.compaction.lag.ms.";
     } else if (value(UNCLEAN_LEADER_ELECTION_ENABLE).equals(true)) {
       return "unclean.leader.election.enable cannot be true: such a leader could lose saved messages.";
@@ -217,6 +215,7 @@ public final class TopicSettings {
           default -> null;
         };
     return new RecordRules(
+        compacts(),
         value(MESSAGE_TIMESTAMP_TYPE).equals(TimestampType.LOG_APPEND_TIME.name),
         number(MESSAGE_TIMESTAMP_BEFORE_MAX_MS),
         number(MESSAGE_TIMESTAMP_AFTER_MAX_MS),

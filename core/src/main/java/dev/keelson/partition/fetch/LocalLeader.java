@@ -100,7 +100,7 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public long startOffset() {
-    return Math.max(startOffset, replica.log().base().offset());
+    return Math.max(startOffset, replica.log().startOffset());
   }
 
   @Override

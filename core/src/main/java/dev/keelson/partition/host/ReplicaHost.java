@@ -83,7 +83,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     budget = new ProduceBudget(links, quorum, account, unansweredBudgetBytes);
     fetchRouter = new FetchRouter(loop, links, directory, this::replica, this::leadership);
     balancer = new LeaderBalancer(loop, links, directory, this::emit);
-    repairs = new DamageRepair(loop, links, this::replica, this::emit);
+    repairs = new DamageRepair(loop, store, links, this::replica, this::emit);
     conflicts = new CommitConflicts(loop, this::emit);
     eviction = new ProducerEviction(loop, links, all, maxProducers);
     hosted =

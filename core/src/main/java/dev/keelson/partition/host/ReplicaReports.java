@@ -69,7 +69,7 @@ final class ReplicaReports {
         replica.log().generation(),
         replica.member(),
         replica.leaderNode() >= 0,
-        replica.stateIndex() <= lastIndex,
+        replica.stateIndex() <= lastIndex && !replica.log().lacksRetainedData(),
         replica.log().commitIndex(),
         lastIndex,
         replica.log().termAt(lastIndex),

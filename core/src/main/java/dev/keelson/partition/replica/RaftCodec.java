@@ -123,8 +123,9 @@ public final class RaftCodec {
             term, natural(in), natural(in), natural(in), Membership.decode(in), in.slice());
     require(
         install.stateIndex() >= install.baseIndex(), "a snapshot is older than its log's start");
-    natural(in);
+    long baseOffset = natural(in);
     PartitionState.decode(install.stateIndex(), in);
+    require(!in.hasRemaining() || natural(in) < baseOffset, "retained data starts after the base");
     return install;
   }
 

@@ -3,12 +3,14 @@ package dev.keelson.partition.replica;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.CleanupPolicy;
 import dev.keelson.partition.RecoveryPoint;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.identity.RestartWait;
 import dev.keelson.peer.node.Links;
@@ -20,6 +22,7 @@ import dev.keelson.raft.Message;
 import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
 import dev.keelson.raft.StateMachine;
+import dev.keelson.store.CompactionPolicy;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Snapshot;
 import java.nio.ByteBuffer;
@@ -57,7 +60,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     /** See {@link Host#readIndexConfirmed}. */
     void onReadIndex(long round);
 
-    /** Committed entries from {@code index} on have failed their checksum. */
+    /** See {@link StoredLog.Owner#onDamage}. Retained data that is missing counts too. */
     void onDamage(long index);
 
     /** See {@link Host#conflicted}. */
@@ -74,6 +77,9 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private static final int ENVELOPE_BYTES = 16;
 
   private static final byte SNAPSHOT_VERSION = 2;
+
+  /** A replica that lacks its retained data could not serve it, so the others campaign first. */
+  private static final long INCOMPLETE_DELAY_NANOS = Nanos.millis(300);
 
   private final Loop loop;
   private final Links links;
@@ -180,7 +186,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   }
 
   public long startOffset() {
-    return Math.max(state.startOffset(), log.base().offset());
+    return Math.max(state.startOffset(), log.startOffset());
   }
 
   public void assign(Assignment next) {
@@ -198,6 +204,14 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       raft.forceSoleVoter(recovery.version());
     }
     retain();
+    log.compact(compactionFor(next.policy()));
+    copyRetainedDataIfLacking();
+  }
+
+  private void copyRetainedDataIfLacking() {
+    if (log.lacksRetainedData()) {
+      listener.onDamage(log.baseIndex());
+    }
   }
 
   /** Takes no further part under the present member id. The log is then either kept or deleted. */
@@ -238,6 +252,31 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       CleanupPolicy policy = assignment.policy();
       log.retain(policy.retentionMillis(), policy.retentionBytes(), state.startOffset());
     }
+  }
+
+  private StoredLog.@Nullable Compaction compactionFor(CleanupPolicy policy) {
+    if (!policy.compacts()) {
+      return null;
+    }
+    return new StoredLog.Compaction(
+        new CompactionPolicy(
+            policy.deleteRetentionMillis(),
+            policy.minCompactionLagMillis(),
+            policy.maxCompactionLagMillis(),
+            policy.minDirtyRatio(),
+            policy.segmentMillis(),
+            policy.segmentBytes()),
+        BatchFilter.INSTANCE,
+        this::replicatedIndex);
+  }
+
+  /** A follower that is copying the retained data acknowledges nothing, but is sent entries. */
+  private long replicatedIndex() {
+    return raft.followers().stream()
+        .mapToLong(
+            follower -> follower.isStreaming() ? follower.nextIndex() - 1 : follower.durableIndex())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Whether a message is for this replica under its present member id, and may be acted on. */
@@ -400,7 +439,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public long electionDelayNanos() {
-    return listener.electionDelayNanos();
+    return listener.electionDelayNanos() + (log.lacksRetainedData() ? INCOMPLETE_DELAY_NANOS : 0);
   }
 
   @Override
@@ -443,8 +482,12 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public ByteBuffer encodeState() {
-    var out = ByteBuffer.allocate(8 + state.encodedBytes()).putLong(log.base().offset());
-    return state.encode(out).flip();
+    var out = ByteBuffer.allocate(16 + state.encodedBytes()).putLong(log.base().offset());
+    state.encode(out);
+    if (log.startOffset() < log.base().offset()) {
+      out.putLong(log.startOffset()); // The follower must copy the retained data from there.
+    }
+    return out.flip();
   }
 
   @Override
@@ -452,9 +495,10 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
     ByteBuffer in = install.state().duplicate();
     var base = new StoredLog.Base(install.baseIndex(), install.baseTerm(), in.getLong());
     state = PartitionState.decode(install.stateIndex(), in);
-    log.reset(base, snapshot());
+    log.reset(base, in.hasRemaining() ? in.getLong() : base.offset(), snapshot());
     listener.onEntriesLost(0);
     retain();
+    copyRetainedDataIfLacking();
   }
 
   @Override

@@ -9,13 +9,13 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Replaces entries that have failed their checksum on this disk. They are committed, so any
  * replica's copy is the right one, and two replicas that are damaged in different places can mend
- * each other.
+ * each other. Entries that compaction has taken out of the Raft log, here or on the peers, are not
+ * the same bytes everywhere. The {@link RetainedDataCopier} replaces those.
  */
 public final class DamageRepair {
   private static final Logger LOG = LoggerFactory.getLogger(DamageRepair.class);
@@ -34,19 +35,32 @@ public final class DamageRepair {
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(3);
   private static final long RETRY_NANOS = Nanos.seconds(1);
 
+  /** A reply of this length is {@link Compacted}. */
+  private static final int COMPACTED_BYTES = 1;
+
   private record Request(long partitionId, long index) {}
 
+  /** What a peer answers. */
+  private sealed interface Reply {}
+
+  private record NoReplica() implements Reply {}
+
+  /** The entry that was asked for is in the peer's retained data. */
+  private record Compacted() implements Reply {}
+
   /** Where a peer's log starts, and some of its committed entries. */
-  private record PeerCopy(Base base, List<Entry> entries) {}
+  private record PeerCopy(Base base, List<Entry> entries) implements Reply {}
 
   private final Loop loop;
   private final Links links;
   private final LongFunction<@Nullable Replica> replicas;
   private final Consumer<NodeEvent> events;
+  private final RetainedDataCopier copier;
   private final Set<Long> underWay = new HashSet<>();
 
   public DamageRepair(
       Loop loop,
+      Store store,
       Links links,
       LongFunction<@Nullable Replica> replicas,
       Consumer<NodeEvent> events) {
@@ -54,6 +68,7 @@ public final class DamageRepair {
     this.links = links;
     this.replicas = replicas;
     this.events = events;
+    this.copier = new RetainedDataCopier(loop, store, links, replicas);
     links
         .rpc()
         .respond(
@@ -66,13 +81,24 @@ public final class DamageRepair {
     return underWay.size();
   }
 
+  /** Also copies the retained data, if the replica lacks it. */
   public void begin(Replica replica, long index) {
-    if (underWay.add(replica.partitionId())) {
-      LOG.warn(
-          "partition {} is damaged on this disk at entry {}; asking peers",
-          replica.partitionId(),
-          index);
-      events.accept(new NodeEvent(NodeEvent.Kind.DAMAGE_FOUND, replica.partitionId(), -1));
+    if (!underWay.add(replica.partitionId())) {
+      return;
+    }
+    if (replica.log().lacksRetainedData()) {
+      LOG.info("partition {} is copying its compacted data from peers", replica.partitionId());
+      copier.copy(replica, index, _ -> checkLater(replica, index));
+      return;
+    }
+    LOG.warn(
+        "partition {} is damaged on this disk at entry {}; asking peers",
+        replica.partitionId(),
+        index);
+    events.accept(new NodeEvent(NodeEvent.Kind.DAMAGE_FOUND, replica.partitionId(), -1));
+    if (index <= replica.log().baseIndex()) {
+      rebuild(replica, index);
+    } else {
       List<Integer> peers =
           replica.raft().membership().members().stream()
               .map(ReplicaSlot::nodeOf)
@@ -80,6 +106,18 @@ public final class DamageRepair {
               .toList();
       ask(replica, index, index, peers);
     }
+  }
+
+  private void rebuild(Replica replica, long damaged) {
+    copier.copy(
+        replica,
+        damaged,
+        source -> {
+          if (source >= 0) {
+            events.accept(new NodeEvent(NodeEvent.Kind.REPAIRED, replica.partitionId(), source));
+          }
+          checkLater(replica, damaged);
+        });
   }
 
   /** Asks for the entries from {@code index} on, to deal with the damage at {@code damaged}. */
@@ -98,10 +136,11 @@ public final class DamageRepair {
             REPLY_WITHIN_NANOS,
             DamageRepair::decode,
             reply -> {
-              if (reply == null
-                  || reply.isEmpty()
+              if (reply instanceof Compacted) {
+                rebuild(replica, damaged);
+              } else if (!(reply instanceof PeerCopy copy)
                   || replica.isDeleted()
-                  || !take(replica, damaged, peers, reply.get())) {
+                  || !take(replica, damaged, peers, copy)) {
                 ask(replica, damaged, damaged, peers.subList(1, peers.size()));
               }
             });
@@ -111,7 +150,9 @@ public final class DamageRepair {
   private boolean take(Replica replica, long damaged, List<Integer> peers, PeerCopy copy) {
     Base base = copy.base;
     List<Entry> entries = copy.entries;
-    if (base.index() >= damaged) {
+    if (base.index() >= damaged && hasRetainedData(replica)) {
+      rebuild(replica, damaged);
+    } else if (base.index() >= damaged) {
       long needed = replica.log().startAt(base, entries);
       if (needed == 0) {
         checkLater(replica, damaged);
@@ -145,7 +186,11 @@ public final class DamageRepair {
   /** If the damage goes on, the read reports it, and the next repair begins. */
   private void checkFrom(Replica replica, long index) {
     underWay.remove(replica.partitionId());
-    if (holdsCommitted(replica, index) && replica.log().cached(index) == null) {
+    // The partition may have left this node and come back meanwhile, as another replica.
+    Replica present = replicas.apply(replica.partitionId());
+    if (present != null && present.log().lacksRetainedData()) {
+      begin(present, present.log().baseIndex());
+    } else if (holdsCommitted(replica, index) && replica.log().cached(index) == null) {
       replica.log().readFromIndex(index, 1, Priority.BACKGROUND, _ -> {});
     }
   }
@@ -158,6 +203,10 @@ public final class DamageRepair {
     Replica replica = replicas.apply(partitionId);
     if (replica == null || replica.isFenced()) {
       reply.accept(ByteBuffer.allocate(0));
+      return;
+    }
+    if (wanted <= replica.log().baseIndex() && hasRetainedData(replica)) {
+      reply.accept(ByteBuffer.allocate(COMPACTED_BYTES));
       return;
     }
     Base base = replica.log().base();
@@ -179,21 +228,28 @@ public final class DamageRepair {
     }
   }
 
+  private static boolean hasRetainedData(Replica replica) {
+    return replica.log().startOffset() < replica.log().base().offset();
+  }
+
   private static boolean holdsCommitted(Replica replica, long index) {
     return !replica.isDeleted()
         && index > replica.log().baseIndex()
         && index <= replica.log().commitIndex();
   }
 
-  /** Empty if the peer has no replica. The entries are copies, since they are written later. */
-  private static Optional<PeerCopy> decode(ByteBuffer in) {
+  /** The entries are copies, since they are written later. */
+  private static Reply decode(ByteBuffer in) {
     if (!in.hasRemaining()) {
-      return Optional.empty();
+      return new NoReplica();
+    } else if (in.remaining() == COMPACTED_BYTES) {
+      in.get();
+      return new Compacted();
     }
     var base = new Base(RaftCodec.natural(in), RaftCodec.natural(in), RaftCodec.natural(in));
     long first = RaftCodec.natural(in);
     var copy = ByteBuffer.allocate(in.remaining()).put(in).flip();
-    return Optional.of(new PeerCopy(base, RaftCodec.entries(first, copy)));
+    return new PeerCopy(base, RaftCodec.entries(first, copy));
   }
 
   private static ByteBuffer encode(Base base, long first, List<Entry> entries) {

@@ -19,5 +19,6 @@ public enum Service {
   RECOVERY,
   FIND_BY_TIME,
   LOAD,
-  PING
+  PING,
+  RETAINED_DATA
 }

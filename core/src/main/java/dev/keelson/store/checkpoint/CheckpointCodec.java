@@ -1,9 +1,11 @@
 package dev.keelson.store.checkpoint;
 
+import dev.keelson.store.CleanerMarks;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.log.LogState;
+import dev.keelson.store.log.Retained;
 import dev.keelson.store.log.Terms;
 import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.Segment;
@@ -31,6 +33,12 @@ public final class CheckpointCodec {
    * logs}, ready for the write-ahead log to be replayed on them.
    */
   public record Loaded(Checkpoint checkpoint, FolderFingerprint fingerprint, List<LogState> logs) {}
+
+  /**
+   * Comes where a log's number of terms would, if the log has retained data. So the layout of all
+   * other logs is that of the releases before compaction.
+   */
+  private static final int HAS_RETAINED_DATA = -1;
 
   private CheckpointCodec() {}
 
@@ -62,16 +70,15 @@ public final class CheckpointCodec {
     write(out, log.id(), log.generation(), base.index(), base.term(), base.offset());
     write(out, log.commitIndex(), log.snapshot().index());
     write(out, log.snapshot().state());
+    if (log.retained().exists()) {
+      out.writeInt(HAS_RETAINED_DATA);
+      write(out, log.retained());
+    }
     out.writeInt(log.terms().size());
     for (Terms.Run run : log.terms()) {
       write(out, run.firstIndex(), run.term());
     }
-    out.writeInt(log.segments().size());
-    for (Segment segment : log.segments()) {
-      Point end = segment.end();
-      write(out, segment.serial(), end.position(), end.index(), end.offset(), end.maxTimeMillis());
-      write(out, segment.start().position(), segment.createdMillis(), segment.writtenMillis());
-    }
+    write(out, log.segments());
     Bodies tail = log.tail();
     out.writeInt(tail.count());
     ByteBuffer body = ByteBuffer.allocate(0);
@@ -80,6 +87,25 @@ public final class CheckpointCodec {
       tail.copy(i, body);
       out.writeInt(tail.length(i));
       out.write(body.array(), 0, tail.length(i));
+    }
+  }
+
+  private static void write(DataOutputStream out, Retained retained) throws IOException {
+    List<Segment> segments = retained.segments();
+    write(
+        out,
+        retained.isMissing() ? retained.missingFromOffset() : segments.getFirst().firstOffset());
+    write(out, segments);
+    write(out, retained.marks().cleanedOffset(), retained.marks().purgedOffset());
+    write(out, retained.agingOffset(), retained.agingSinceMillis());
+  }
+
+  private static void write(DataOutputStream out, List<Segment> segments) throws IOException {
+    out.writeInt(segments.size());
+    for (Segment segment : segments) {
+      Point end = segment.end();
+      write(out, segment.serial(), end.position(), end.index(), end.offset(), end.maxTimeMillis());
+      write(out, segment.start().position(), segment.createdMillis(), segment.writtenMillis());
     }
   }
 
@@ -114,7 +140,8 @@ public final class CheckpointCodec {
     for (int left = in.readInt(); left > 0; left--) {
       LogState log = readLog(in);
       require(
-          log.segments().stream().allMatch(each -> each.serial() < checkpoint.nextSegmentSerial()));
+          log.allSegments().stream()
+              .allMatch(each -> each.serial() < checkpoint.nextSegmentSerial()));
       logs.add(log);
     }
     require((int) crc.getValue() == in.readInt());
@@ -139,16 +166,23 @@ public final class CheckpointCodec {
     Base base = new Base(in.readLong(), in.readLong(), in.readLong());
     long commitIndex = in.readLong();
     Snapshot snapshot = new Snapshot(in.readLong(), readBytes(in));
+    int runCount = in.readInt();
+    Retained retained = Retained.NONE;
+    if (runCount == HAS_RETAINED_DATA) {
+      retained = readRetained(in, id, base);
+      runCount = in.readInt();
+    }
     List<Terms.Run> runs = new ArrayList<>();
-    for (int left = in.readInt(); left > 0; left--) {
+    for (int left = runCount; left > 0; left--) {
       Terms.Run run = new Terms.Run(in.readLong(), in.readLong());
       require(runs.isEmpty() || run.firstIndex() > runs.getLast().firstIndex());
       runs.add(run);
     }
     require(Checksum.arePlausible(base.index(), base.offset(), snapshot.index()));
     require(!runs.isEmpty() && runs.getFirst().firstIndex() <= base.index());
-    List<Segment> segments = readSegments(in, id, base);
+    List<Segment> segments = readSegments(in, id, base.index() + 1, base.offset(), false);
     LogState log = new LogState(id, generation, base, snapshot, new Terms(runs), segments);
+    log.setRetained(retained);
     for (int left = in.readInt(); left > 0; left--) {
       require(log.appendRecovered(ByteBuffer.wrap(readBytes(in))));
     }
@@ -157,11 +191,28 @@ public final class CheckpointCodec {
     return log;
   }
 
-  private static List<Segment> readSegments(DataInputStream in, long log, Base base)
+  private static Retained readRetained(DataInputStream in, long log, Base base) throws IOException {
+    long startOffset = in.readLong();
+    require(startOffset >= 0 && startOffset < base.offset());
+    List<Segment> segments = readSegments(in, log, 1, startOffset, true);
+    require(segments.isEmpty() || segments.getLast().end().offset() == base.offset());
+    var marks = new CleanerMarks(in.readLong(), in.readLong());
+    require(marks.areSafe() && marks.cleanedOffset() <= base.offset());
+    return new Retained(
+        List.copyOf(segments),
+        segments.isEmpty() ? startOffset : -1,
+        marks,
+        in.readLong(),
+        in.readLong());
+  }
+
+  /** Each segment of retained data begins at the first index again. */
+  private static List<Segment> readSegments(
+      DataInputStream in, long log, long firstIndex, long firstOffset, boolean areRetained)
       throws IOException {
     List<Segment> segments = new ArrayList<>();
-    long index = base.index() + 1;
-    long offset = base.offset();
+    long index = firstIndex;
+    long offset = firstOffset;
     for (int left = in.readInt(); left > 0; left--) {
       long serial = in.readLong();
       Point end = new Point(in.readLong(), in.readLong(), in.readLong(), in.readLong());
@@ -170,7 +221,7 @@ public final class CheckpointCodec {
       require(start.position() >= 0 && end.position() > start.position());
       require(end.index() > index && end.offset() >= offset);
       segments.add(new Segment(log, serial, start, end, in.readLong(), in.readLong()));
-      index = end.index();
+      index = areRetained ? firstIndex : end.index();
       offset = end.offset();
     }
     return segments;

@@ -78,7 +78,7 @@ public final class CheckpointFiles {
     for (DiskLog log : contents.logs()) {
       LogState state = log.state();
       bytes += state.unflushedBytes() + 2L * state.snapshot().state().length;
-      bytes += 64L * (2 + state.segments().size());
+      bytes += 64L * (2 + state.allSegments().size());
     }
     return DRAFTS.size() * bytes;
   }

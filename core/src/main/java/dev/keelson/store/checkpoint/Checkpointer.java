@@ -309,7 +309,9 @@ public final class Checkpointer {
       List<Segment> segments = state.segments();
       long covered = state.snapshot().index();
       int droppable =
-          BinarySearch.last(segments.size(), i -> segments.get(i).lastIndex() <= covered) + 1;
+          state.retained().segments().size()
+              + BinarySearch.last(segments.size(), i -> segments.get(i).lastIndex() <= covered)
+              + 1;
       int expired = log.retention().expired(state, contents.serviceMillis());
       contents.discard(state.dropOldest(Math.min(expired, droppable)));
       images.add(state.image(wal.memory().view()));

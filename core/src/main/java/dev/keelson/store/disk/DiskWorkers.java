@@ -51,6 +51,9 @@ public final class DiskWorkers {
    */
   public final Worker memory;
 
+  /** Compacts logs, and writes the retained data that is copied from peers. */
+  public final Worker cleaner;
+
   public final Worker urgentReads;
   public final Worker backgroundReads;
 
@@ -70,6 +73,7 @@ public final class DiskWorkers {
     this.memory = new Worker(queues.open("memory"));
     this.urgentReads = new Worker(queues.open("urgent"));
     this.backgroundReads = new Worker(queues.open("read"));
+    this.cleaner = new Worker(queues.open("cleaner"));
   }
 
   /** No further job starts or completes. */

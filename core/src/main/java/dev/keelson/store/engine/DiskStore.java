@@ -4,12 +4,15 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.ServiceClock;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
+import dev.keelson.store.Rebuild;
+import dev.keelson.store.RecordFormat;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.checkpoint.Checkpoint;
 import dev.keelson.store.checkpoint.CheckpointFiles;
 import dev.keelson.store.checkpoint.Checkpointer;
+import dev.keelson.store.compaction.Cleaner;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskQueue;
 import dev.keelson.store.disk.DiskWorkers;
@@ -44,6 +47,7 @@ public final class DiskStore implements Store {
   private final SegmentFlusher flusher;
   private final Scrubber scrubber;
   private final LogReader reader;
+  private final Cleaner cleaner;
   private final boolean hasNewIncarnation;
   private final long mountId;
   private int incarnation;
@@ -75,6 +79,8 @@ public final class DiskStore implements Store {
     SegmentFiles files = new SegmentFiles(disk, settings);
     this.scrubber = new Scrubber(loop, settings, workers.maintenance, files, contents);
     this.reader = new LogReader(loop, workers, files, wal.memory(), scrubber);
+    this.cleaner =
+        new Cleaner(loop, disk, settings, workers.cleaner, contents, space, flusher::checkpointNow);
   }
 
   /** Opens a folder at any feature level that this build supports. */
@@ -111,6 +117,7 @@ public final class DiskStore implements Store {
     start.logs().forEach(store::add);
     store.flusher.start();
     store.scrubber.start();
+    store.cleaner.start();
     return store;
   }
 
@@ -165,6 +172,12 @@ public final class DiskStore implements Store {
     }
     wal.write(new WalRecord.Create(id, generation));
     return add(LogState.created(id, generation));
+  }
+
+  @Override
+  public @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format) {
+    DiskLog log = contents.log(logId);
+    return log == null ? null : cleaner.rebuild(log, damagedIndex, format);
   }
 
   private DiskLog add(LogState state) {

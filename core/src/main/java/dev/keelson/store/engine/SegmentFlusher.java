@@ -200,6 +200,7 @@ final class SegmentFlusher {
     } else if (writes.isEmpty()) {
       loop.schedule(0, () -> step(chain));
     } else {
+      writes.forEach(write -> write.state().beginFlush());
       long nowMillis = contents.serviceMillis();
       chain.worker.call(
           () -> chain.write(writes, nowMillis), grown -> onWritten(chain, writes, grown));
@@ -276,6 +277,7 @@ final class SegmentFlusher {
     Segment last = state.segmentAt(state.flushedIndex());
     if (last != null
         && contents.isAppendable(last)
+        && !state.isSealed()
         && log.retention().roomIn(last, settings.segmentBytes(), nowMillis) > 0) {
       return last;
     }

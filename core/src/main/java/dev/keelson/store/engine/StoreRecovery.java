@@ -171,7 +171,7 @@ final class StoreRecovery {
           disk);
       drawIncarnation();
       // Whatever made the copy may have left it in the page cache.
-      logs.values().forEach(log -> log.segments().forEach(old -> unsynced.add(old.fileName())));
+      logs.values().forEach(log -> log.allSegments().forEach(old -> unsynced.add(old.fileName())));
     }
   }
 
@@ -254,10 +254,10 @@ final class StoreRecovery {
       }
       case WalRecord.Create(long id, long generation) ->
           logs.putIfAbsent(id, LogState.created(id, generation)) == null;
-      case WalRecord.Reset(long id, Base base, Snapshot snapshot) ->
-          Checksum.arePlausible(base.index(), base.offset(), snapshot.index())
+      case WalRecord.Reset(long id, Base base, long startOffset, Snapshot snapshot) ->
+          Checksum.arePlausible(base.index(), base.offset(), startOffset, snapshot.index())
               && logs.computeIfPresent(
-                      id, (_, old) -> new LogState(id, old.generation(), base, snapshot))
+                      id, (_, old) -> LogState.reset(old, base, startOffset, snapshot))
                   != null;
       case WalRecord.Generation(long id, long generation) -> {
         LogState log = logs.get(id);
@@ -381,7 +381,7 @@ final class StoreRecovery {
   private void discardStraySegments() throws IOException {
     Set<String> wanted = new HashSet<>();
     for (LogState log : logs.values()) {
-      for (Segment segment : log.segments()) {
+      for (Segment segment : log.allSegments()) {
         wanted.add(segment.fileName());
         wanted.add(segment.indexName());
       }

@@ -1,6 +1,8 @@
 package dev.keelson.store.log;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.Rebuild;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Owner;
@@ -8,6 +10,7 @@ import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.store.segment.EntryBody;
+import dev.keelson.store.segment.Segment;
 import dev.keelson.store.wal.Wal;
 import dev.keelson.store.wal.WalRecord;
 import java.util.List;
@@ -23,6 +26,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private LogState state;
   private @Nullable Owner owner;
   private Retention retention = Retention.KEEP_ALL;
+  private @Nullable Compaction compaction;
   private long durableIndex;
   private long resetEndPosition;
 
@@ -32,6 +36,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private boolean tracked;
   private boolean durableIndexRose;
   private boolean deleted;
+  private boolean lacksRetainedData;
 
   /** All that {@code state} holds is durable. */
   public DiskLog(
@@ -42,6 +47,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     this.reader = reader;
     this.scrubber = scrubber;
     this.durableIndex = state.lastIndex();
+    this.lacksRetainedData = state.retained().isMissing();
   }
 
   /**
@@ -73,7 +79,49 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     return state.snapshot().state().length;
   }
 
-  void reportDamage(long index) {
+  public @Nullable Compaction compaction() {
+    return compaction;
+  }
+
+  /**
+   * Puts new retained data, which has been synced, in the place of some segments. The next
+   * checkpoint makes that durable, and only then are the old files deleted. That checkpoint also
+   * takes a snapshot from the owner, so nothing before the new base is ever replayed. False if the
+   * log no longer has those segments.
+   */
+  public boolean replace(List<Segment> old, Retained replacement) {
+    Lane.requireSerial();
+    if (owner == null || !state.holds(old)) {
+      return false;
+    }
+
+    contents.discard(old);
+    state.replace(old, replacement);
+    return true;
+  }
+
+  /** A checkpoint that has the retained data of {@code rebuilt} is durable. */
+  public void onRetainedDurable(LogState rebuilt) {
+    if (state == rebuilt && lacksRetainedData) {
+      lacksRetainedData = false;
+      durableIndexRose = true;
+      announce();
+    }
+  }
+
+  /** Takes a report from background work that has read the segment. */
+  public void foundDamage(Segment segment, Segment.Point at) {
+    if (state.latest(segment) != null) {
+      scrubber.foundDamage(this, segment, at);
+    }
+  }
+
+  void reportDamage(Segment segment, long indexInSegment) {
+    long index = indexInSegment;
+    if (state.isRetained(segment)) {
+      state.setDamagedRetained(segment);
+      index = baseIndex();
+    }
     if (owner != null) {
       owner.onDamage(index);
     }
@@ -155,6 +203,16 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
+  public long startOffset() {
+    return state.startOffset();
+  }
+
+  @Override
+  public boolean lacksRetainedData() {
+    return lacksRetainedData;
+  }
+
+  @Override
   public long baseIndex() {
     return state.base().index();
   }
@@ -171,7 +229,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public long durableIndex() {
-    return durableIndex;
+    return lacksRetainedData ? 0 : durableIndex;
   }
 
   @Override
@@ -245,22 +303,41 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
+  public void readPiece(long offset, int maxBytes, Consumer<Rebuild.Piece> done) {
+    Lane.requireSerial();
+    state.setCopiedMillis(contents.serviceMillis());
+    reader.piece(this, offset, maxBytes, done);
+  }
+
+  @Override
   public void findByTime(long timeMillis, long fromOffset, Consumer<Read> done) {
     reader.byTime(this, timeMillis, fromOffset, done);
   }
 
   @Override
-  public void reset(Base base, Snapshot snapshot) {
+  public void reset(Base base, long startOffset, Snapshot snapshot) {
     requireLive();
-    wal.write(new WalRecord.Reset(state.id(), base, snapshot));
-    replaceState(base, snapshot);
+    wal.write(new WalRecord.Reset(state.id(), base, startOffset, snapshot));
+    replaceState(base, startOffset, snapshot);
     resetEndPosition = wal.end();
     track(resetEndPosition - 1);
   }
 
   @Override
   public void retain(long ageMillis, long bytes, long startOffset) {
-    retention = new Retention(ageMillis, bytes, startOffset);
+    retention = new Retention(ageMillis, bytes, startOffset, retention.compaction());
+  }
+
+  @Override
+  public void compact(@Nullable Compaction value) {
+    compaction = deleted ? null : value;
+    retention =
+        new Retention(
+            retention.ageMillis(),
+            retention.bytes(),
+            retention.startOffset(),
+            value == null ? null : value.policy());
+    contents.setCompacted(this, compaction != null);
   }
 
   @Override
@@ -279,9 +356,10 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
       deleted = true;
       owner = null;
       wal.write(new WalRecord.Delete(state.id()));
+      compact(null);
       contents.removeLog(state.id());
       Base end = new Base(lastIndex(), termAt(lastIndex()), endOffset());
-      replaceState(end, Snapshot.EMPTY);
+      replaceState(end, end.offset(), Snapshot.EMPTY);
     }
   }
 
@@ -289,9 +367,10 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     return deleted;
   }
 
-  private void replaceState(Base base, Snapshot snapshot) {
-    contents.discard(state.segments());
-    state = new LogState(state.id(), state.generation(), base, snapshot);
+  private void replaceState(Base base, long startOffset, Snapshot snapshot) {
+    contents.discard(state.allSegments());
+    state = LogState.reset(state, base, startOffset, snapshot);
+    lacksRetainedData = state.retained().isMissing();
     durableIndex = 0;
     durableIndexRose = false;
   }

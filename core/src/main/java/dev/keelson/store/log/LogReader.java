@@ -2,6 +2,8 @@ package dev.keelson.store.log;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.raft.Entry;
+import dev.keelson.store.CleanerMarks;
+import dev.keelson.store.Rebuild;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import dev.keelson.store.disk.BinarySearch;
@@ -15,8 +17,10 @@ import dev.keelson.store.segment.SegmentFiles.Target;
 import dev.keelson.store.wal.WalMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Reads committed entries: from memory if they are there, and otherwise on a read disk queue. */
@@ -78,30 +82,65 @@ public final class LogReader {
   void fromOffset(DiskLog log, long offset, int maxBytes, Priority priority, Consumer<Read> done) {
     LogState state = log.state();
     long index = offset < state.endOffset() ? log.cachedIndexOf(offset) : state.lastIndex() + 1;
-    if (log.isDeleted() || offset < state.base().offset()) {
+    if (log.isDeleted() || offset < state.startOffset()) {
       loop.schedule(0, () -> done.accept(new Read.Gone()));
+    } else if (offset < state.base().offset() && state.retained().isMissing()) {
+      loop.schedule(0, () -> done.accept(new Read.Damaged()));
     } else if (index >= 0) {
       fromMemory(log, index, maxBytes, done);
     } else {
       List<Segment> segments = state.segments();
       Segment segment =
-          segments.get(
-              BinarySearch.last(segments.size(), i -> segments.get(i).firstOffset() <= offset));
-      fromDisk(log, segment, new AtRecord(offset, Long.MIN_VALUE), maxBytes, priority, done);
+          offset < state.base().offset()
+              ? Objects.requireNonNull(state.retainedAt(offset))
+              : segments.get(
+                  BinarySearch.last(segments.size(), i -> segments.get(i).firstOffset() <= offset));
+      Consumer<Read> orAgain =
+          read -> {
+            if (read instanceof Read.Gone
+                && log.state() == state
+                && offset >= state.startOffset()) {
+              fromOffset(log, offset, maxBytes, priority, done); // Compaction replaced the segment.
+            } else {
+              done.accept(read);
+            }
+          };
+      fromDisk(log, segment, new AtRecord(offset, Long.MIN_VALUE), maxBytes, priority, orAgain);
     }
+  }
+
+  /** The log may be compacted during the read, so the piece gets the marks of before and after. */
+  void piece(DiskLog log, long offset, int maxBytes, Consumer<Rebuild.Piece> done) {
+    LogState state = log.state();
+    CleanerMarks before = state.marks();
+    fromOffset(
+        log,
+        offset,
+        maxBytes,
+        Priority.BACKGROUND,
+        read -> {
+          List<Entry> entries = read instanceof Read.Entries found ? found.entries() : List.of();
+          List<ByteBuffer> payloads =
+              entries.stream().filter(entry -> entry.records() > 0).map(Entry::payload).toList();
+          done.accept(new Rebuild.Piece(state.startOffset(), before.join(state.marks()), payloads));
+        });
   }
 
   void byTime(DiskLog log, long timeMillis, long fromOffset, Consumer<Read> done) {
     LogState state = log.state();
+    if (state.retained().isMissing() && fromOffset < state.base().offset()) {
+      loop.schedule(0, () -> done.accept(new Read.Damaged()));
+      return;
+    }
     Target target = new AtRecord(fromOffset, timeMillis);
-    for (Segment segment : state.segments()) {
+    for (Segment segment : state.allSegments()) {
       long endOffset = segment.end().offset();
       if (!target.isAtOrAfter(segment.end())) {
         Consumer<Read> orFurther =
             read -> {
               boolean none = read instanceof Read.Entries found && found.entries().isEmpty();
               if (log.state() == state && (none || read instanceof Read.Gone)) {
-                byTime(log, timeMillis, endOffset, done);
+                byTime(log, timeMillis, none ? endOffset : fromOffset, done);
               } else {
                 done.accept(read);
               }

@@ -1,6 +1,7 @@
 package dev.keelson.store.log;
 
 import dev.keelson.raft.Entry;
+import dev.keelson.store.CleanerMarks;
 import dev.keelson.store.StoredLog.Base;
 import dev.keelson.store.StoredLog.Snapshot;
 import dev.keelson.store.disk.BinarySearch;
@@ -12,12 +13,15 @@ import dev.keelson.store.wal.WalMemory;
 import dev.keelson.store.wal.WalRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one log holds: segments up to {@link #flushedIndex()}, then a tail in memory, which may
- * overlap them. Recovery and the running store make the same changes to it. It does no I/O.
+ * What one log holds: any {@link Retained} data, segments up to {@link #flushedIndex()}, then a
+ * tail in memory, which may overlap them. Recovery and the running store make the same changes to
+ * it. It does no I/O.
  */
 public final class LogState {
   /** The state at one moment, as a checkpoint stores it. {@code tail} follows the segments. */
@@ -28,6 +32,7 @@ public final class LogState {
       long commitIndex,
       Snapshot snapshot,
       List<Terms.Run> terms,
+      Retained retained,
       List<Segment> segments,
       Bodies tail) {}
 
@@ -44,6 +49,16 @@ public final class LogState {
   private long endOffset;
   private long segmentBytes;
   private long unflushedBytes;
+  private Retained retained = Retained.NONE;
+  private long retainedBytes;
+  private @Nullable Segment damagedRetained;
+  private long copiedMillis = Long.MIN_VALUE;
+
+  /** Counts each beginning and each end of a rebuild, so it is odd while one is under way. */
+  private int rebuilds;
+
+  private boolean flushing;
+  private boolean sealed;
 
   /** An empty log. */
   public LogState(long id, long generation, Base base, Snapshot snapshot) {
@@ -65,6 +80,15 @@ public final class LogState {
 
   public static LogState created(long id, long generation) {
     return new LogState(id, generation, new Base(0, 0, 0), Snapshot.EMPTY);
+  }
+
+  /** What is left of a log after {@link dev.keelson.store.StoredLog#reset}. */
+  public static LogState reset(LogState old, Base base, long startOffset, Snapshot snapshot) {
+    var state = new LogState(old.id, old.generation, base, snapshot);
+    if (startOffset < base.offset()) {
+      state.setRetained(Retained.missingFrom(startOffset));
+    }
+    return state;
   }
 
   public long id() {
@@ -96,6 +120,111 @@ public final class LogState {
     return segments;
   }
 
+  public Retained retained() {
+    return retained;
+  }
+
+  public void setRetained(Retained value) {
+    retained = value;
+    retainedBytes = value.segments().stream().mapToLong(Segment::bytes).sum();
+  }
+
+  /** The segments of the retained data, and then those of the Raft log. */
+  public List<Segment> allSegments() {
+    return retained.segments().isEmpty()
+        ? segments
+        : Stream.concat(retained.segments().stream(), segments.stream()).toList();
+  }
+
+  public long startOffset() {
+    if (retained.isMissing()) {
+      return retained.missingFromOffset();
+    }
+    return retained.exists() ? retained.segments().getFirst().firstOffset() : base.offset();
+  }
+
+  /** What retention has deleted counts as cleaned, since none of it is left. */
+  public CleanerMarks marks() {
+    CleanerMarks marks = retained.marks();
+    return new CleanerMarks(Math.max(marks.cleanedOffset(), startOffset()), marks.purgedOffset());
+  }
+
+  /** The segment of retained data that covers an offset below the base, if one does. */
+  @Nullable Segment retainedAt(long offset) {
+    List<Segment> all = retained.segments();
+    int found = BinarySearch.last(all.size(), i -> all.get(i).firstOffset() <= offset);
+    return found < 0 ? null : all.get(found);
+  }
+
+  public boolean isRetained(Segment segment) {
+    return segment.equals(retainedAt(segment.firstOffset()));
+  }
+
+  /** The segment of retained data that was last found damaged, if the log still has it. */
+  public @Nullable Segment damagedRetained() {
+    return damagedRetained != null && isRetained(damagedRetained) ? damagedRetained : null;
+  }
+
+  void setDamagedRetained(Segment segment) {
+    damagedRetained = segment;
+  }
+
+  /** When a peer last read this log for a rebuild. */
+  public long copiedMillis() {
+    return copiedMillis;
+  }
+
+  void setCopiedMillis(long nowMillis) {
+    copiedMillis = nowMillis;
+  }
+
+  public boolean isRebuilding() {
+    return rebuilds % 2 == 1;
+  }
+
+  /** A number that changes whenever a rebuild begins or ends. */
+  public int rebuilds() {
+    return rebuilds;
+  }
+
+  public void setRebuilding(boolean value) {
+    rebuilds += value == isRebuilding() ? 0 : 1;
+  }
+
+  /** Says that entries are on their way to a segment, until {@link #flushed}. */
+  public void beginFlush() {
+    flushing = true;
+  }
+
+  /** Has later flushes begin a new segment. False while the last segment may still grow. */
+  public boolean seal() {
+    sealed = true;
+    return !flushing;
+  }
+
+  public boolean isSealed() {
+    return sealed;
+  }
+
+  /** Whether the log has these segments, in a row and unchanged. */
+  public boolean holds(List<Segment> run) {
+    return Collections.indexOfSubList(allSegments(), run) >= 0;
+  }
+
+  /**
+   * Puts new retained data in the place of segments that it {@link #holds}. Those of the Raft log
+   * among them must be its first, and the base moves past them.
+   */
+  void replace(List<Segment> old, Retained replacement) {
+    var kept = new ArrayList<>(retained.segments());
+    int retainedCount = (int) old.stream().filter(this::isRetained).count();
+    int at = retainedCount == 0 ? kept.size() : kept.indexOf(old.getFirst());
+    kept.subList(at, at + retainedCount).clear();
+    kept.addAll(at, replacement.segments());
+    dropFromRaftLog(old.size() - retainedCount);
+    setRetained(replacement.with(kept));
+  }
+
   public long commitIndex() {
     return commitIndex;
   }
@@ -121,7 +250,7 @@ public final class LogState {
   }
 
   long sizeBytes() {
-    return segmentBytes + unflushedBytes;
+    return retainedBytes + segmentBytes + unflushedBytes;
   }
 
   long termAt(long index) {
@@ -146,7 +275,10 @@ public final class LogState {
   /** {@code segment} as it is now, which may be longer; null if it has been dropped. */
   @Nullable Segment latest(Segment segment) {
     Segment now = segmentAt(segment.firstIndex());
-    return now != null && now.serial() == segment.serial() ? now : null;
+    if (now != null && now.serial() == segment.serial()) {
+      return now;
+    }
+    return isRetained(segment) ? segment : null;
   }
 
   /** Adds an entry whose body is at {@code position} in memory, or else in {@code copy}. */
@@ -194,21 +326,35 @@ public final class LogState {
     long added = segment.bytes();
     if (!segments.isEmpty() && segments.getLast().serial() == segment.serial()) {
       added -= segments.removeLast().bytes();
+    } else {
+      sealed = false;
     }
+    flushing = false;
     segments.add(segment);
     segmentBytes += added;
     unflushedBytes -= added;
   }
 
-  /** Drops the oldest {@code count} segments, and returns them. */
+  /** Drops the oldest {@code count} of {@link #allSegments}, and returns them. */
   public List<Segment> dropOldest(int count) {
+    if (count == 0) {
+      return List.of();
+    }
+    List<Segment> dropped = List.copyOf(allSegments().subList(0, count));
+    List<Segment> before = retained.segments();
+    int retainedCount = Math.min(count, before.size());
+    setRetained(retained.with(before.subList(retainedCount, before.size())));
+    dropFromRaftLog(count - retainedCount);
+    return dropped;
+  }
+
+  private void dropFromRaftLog(int count) {
     List<Segment> dropped = List.copyOf(segments.subList(0, count));
     if (count > 0) {
       moveBaseTo(dropped.getLast().end());
       segments.subList(0, count).clear();
       segmentBytes -= dropped.stream().mapToLong(Segment::bytes).sum();
     }
-    return dropped;
   }
 
   /** See {@link StoredLog#startAt}. */
@@ -236,6 +382,9 @@ public final class LogState {
       return List.of();
     }
     baseSearch = null;
+    if (retained.exists()) {
+      return List.of(); // Compaction has begun since. A rebuild will get past the damage.
+    }
     List<Segment> dropped =
         dropOldest((int) segments.stream().filter(s -> s.lastIndex() < point.index()).count());
     if (point.index() - 1 > base.index()) {
@@ -277,6 +426,7 @@ public final class LogState {
         commitIndex,
         snapshot,
         terms.runs(),
+        retained,
         List.copyOf(segments),
         tail.bodies(flushedIndex() + 1, lastIndex(), view));
   }

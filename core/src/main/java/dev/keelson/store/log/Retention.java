@@ -1,21 +1,28 @@
 package dev.keelson.store.log;
 
+import dev.keelson.store.CompactionPolicy;
 import dev.keelson.store.segment.Segment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a log must keep; see {@link StoredLog#retain}. -1 means no limit. */
-public record Retention(long ageMillis, long bytes, long startOffset) {
-  static final Retention KEEP_ALL = new Retention(-1, -1, -1);
+public record Retention(
+    long ageMillis, long bytes, long startOffset, @Nullable CompactionPolicy compaction) {
+  static final Retention KEEP_ALL = new Retention(-1, -1, -1, null);
 
   /**
    * Only whole segments are deleted, so a segment is kept to a quarter of the age or size limit.
    */
   private static final int SEGMENTS_PER_LIMIT = 4;
 
+  /** An open segment is never compacted, so a compacted log's are kept this many times smaller. */
+  private static final int COMPACTED_SEGMENTS_PER_SEGMENT = 8;
+
   /** How many of the oldest segments may go. */
   public int expired(LogState log, long nowMillis) {
     long keptBytes = log.sizeBytes();
     int count = 0;
-    for (Segment segment : log.segments()) {
+    for (Segment segment : log.retained().isMissing() ? List.<Segment>of() : log.allSegments()) {
       keptBytes -= segment.bytes();
       boolean tooOld = ageMillis >= 0 && nowMillis - segment.writtenMillis() > ageMillis;
       boolean tooMuch = bytes >= 0 && keptBytes >= bytes;
@@ -42,6 +49,23 @@ public record Retention(long ageMillis, long bytes, long startOffset) {
     if (bytes >= 0) {
       limit = Math.min(limit, Math.max(maxBytes / 1024, bytes / SEGMENTS_PER_LIMIT));
     }
+    if (compaction != null) {
+      long openMillis = Math.min(compaction.segmentMillis(), compaction.maxLagMillis());
+      if (segment.bytes() > 0 && nowMillis - segment.createdMillis() > openMillis) {
+        return 0;
+      }
+      limit =
+          Math.min(
+              limit,
+              Math.clamp(compaction.segmentBytes(), 1, maxBytes / COMPACTED_SEGMENTS_PER_SEGMENT));
+    }
     return limit - segment.bytes();
+  }
+
+  /** Whether a segment of retained data may take in more, and so come to span that much time. */
+  public boolean mayMerge(long segmentBytes, long maxBytes, long spanMillis) {
+    return segmentBytes < maxBytes
+        && (bytes < 0 || segmentBytes < bytes / SEGMENTS_PER_LIMIT)
+        && (ageMillis < 0 || spanMillis <= ageMillis / SEGMENTS_PER_LIMIT);
   }
 }

@@ -84,7 +84,7 @@ public final class Scrubber {
   private List<LogSegment> allSegments() {
     List<LogSegment> items = new ArrayList<>();
     for (DiskLog log : contents.logs()) {
-      log.state().segments().forEach(segment -> items.add(new LogSegment(log, segment)));
+      log.state().allSegments().forEach(segment -> items.add(new LogSegment(log, segment)));
     }
     return items;
   }
@@ -126,7 +126,7 @@ public final class Scrubber {
             checkUrgently(log, segment, at, () -> {});
           });
     }
-    log.reportDamage(at.index());
+    log.reportDamage(segment, at.index());
   }
 
   /** Entries that are in no segment, or are not the ones that belong there, are ignored. */

@@ -1,5 +1,6 @@
 package dev.keelson.store.log;
 
+import dev.keelson.loop.Lane;
 import dev.keelson.loop.ServiceClock;
 import dev.keelson.store.segment.Segment;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the running store holds apart from the write-ahead log, which is all that a checkpoint must
@@ -16,6 +18,7 @@ import java.util.TreeMap;
  */
 public final class StoreContents {
   private final NavigableMap<Long, DiskLog> logs = new TreeMap<>();
+  private final NavigableMap<Long, DiskLog> compactedLogs = new TreeMap<>();
   private final Map<String, byte[]> notes;
   private final List<Segment> discarded = new ArrayList<>();
   private final ServiceClock clock;
@@ -40,6 +43,24 @@ public final class StoreContents {
   /** A live view, in order of ID. */
   public Collection<DiskLog> logs() {
     return Collections.unmodifiableCollection(logs.values());
+  }
+
+  /** A live view of those that have a compaction policy, in order of ID. */
+  public Collection<DiskLog> compactedLogs() {
+    return Collections.unmodifiableCollection(compactedLogs.values());
+  }
+
+  void setCompacted(DiskLog log, boolean isCompacted) {
+    Lane.requireSerial();
+    if (isCompacted) {
+      compactedLogs.put(log.id(), log);
+    } else {
+      compactedLogs.remove(log.id(), log);
+    }
+  }
+
+  public @Nullable DiskLog log(long id) {
+    return logs.get(id);
   }
 
   public boolean hasLog(long id) {

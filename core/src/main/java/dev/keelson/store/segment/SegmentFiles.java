@@ -132,6 +132,20 @@ public final class SegmentFiles {
     }
   }
 
+  /**
+   * Visits about {@code bytes} of entries, or those up to the segment's end or the first damage.
+   */
+  public Checked visit(Segment segment, Point from, long bytes, Consumer<Entry> visitor)
+      throws IOException {
+    try (var scanner = new SegmentScanner(disk, segment, from, chunkBytes / 2)) {
+      ByteBuffer body;
+      while (scanner.at().position() - from.position() < bytes && (body = scanner.next()) != null) {
+        visitor.accept(EntryBody.decode(body));
+      }
+      return new Checked(scanner.at(), scanner.isDamaged());
+    }
+  }
+
   public boolean isShort(Segment segment) {
     try (Disk.File file = disk.open(segment.fileName())) {
       return file.size() < segment.bytes();

@@ -26,7 +26,8 @@ public sealed interface WalRecord {
     NOTE,
     INCARNATION,
     PROBE,
-    GENERATION
+    GENERATION,
+    RESET_WITH_RETAINED_DATA
   }
 
   /**
@@ -49,7 +50,8 @@ public sealed interface WalRecord {
 
   record Create(long log, long generation) implements Control {}
 
-  record Reset(long log, Base base, Snapshot snapshot) implements Control {}
+  /** Retained data lies from {@code startOffset} to the base, and has yet to be copied. */
+  record Reset(long log, Base base, long startOffset, Snapshot snapshot) implements Control {}
 
   record Delete(long log) implements Control {}
 
@@ -68,14 +70,7 @@ public sealed interface WalRecord {
               allocate(Type.TRUNCATE, 16).putLong(log).putLong(index);
           case Create(long log, long generation) ->
               allocate(Type.CREATE, 16).putLong(log).putLong(generation);
-          case Reset(long log, Base base, Snapshot snapshot) ->
-              allocate(Type.RESET, 40 + snapshot.state().length)
-                  .putLong(log)
-                  .putLong(base.index())
-                  .putLong(base.term())
-                  .putLong(base.offset())
-                  .putLong(snapshot.index())
-                  .put(snapshot.state());
+          case Reset reset -> encodeReset(reset);
           case Generation(long log, long generation) ->
               allocate(Type.GENERATION, 16).putLong(log).putLong(generation);
           case Delete(long log) -> allocate(Type.DELETE, 8).putLong(log);
@@ -118,11 +113,8 @@ public sealed interface WalRecord {
         case APPEND -> new Append(in.getLong(), in.getLong(), in.slice());
         case TRUNCATE -> new Truncate(in.getLong(), in.getLong());
         case CREATE -> new Create(in.getLong(), in.getLong());
-        case RESET ->
-            new Reset(
-                in.getLong(),
-                new Base(in.getLong(), in.getLong(), in.getLong()),
-                new Snapshot(in.getLong(), copy(in)));
+        case RESET -> decodeReset(in, false);
+        case RESET_WITH_RETAINED_DATA -> decodeReset(in, true);
         case GENERATION -> new Generation(in.getLong(), in.getLong());
         case DELETE -> new Delete(in.getLong());
         case NOTE ->
@@ -140,6 +132,28 @@ public sealed interface WalRecord {
     byte[] copy = new byte[bytes.remaining()];
     bytes.get(bytes.position(), copy);
     return copy;
+  }
+
+  private static ByteBuffer encodeReset(Reset reset) {
+    Base base = reset.base();
+    byte[] state = reset.snapshot().state();
+    boolean hasRetainedData = reset.startOffset() < base.offset();
+    ByteBuffer out =
+        hasRetainedData
+            ? allocate(Type.RESET_WITH_RETAINED_DATA, 48 + state.length)
+            : allocate(Type.RESET, 40 + state.length);
+    out.putLong(reset.log()).putLong(base.index()).putLong(base.term()).putLong(base.offset());
+    if (hasRetainedData) {
+      out.putLong(reset.startOffset());
+    }
+    return out.putLong(reset.snapshot().index()).put(state);
+  }
+
+  private static Reset decodeReset(ByteBuffer in, boolean hasRetainedData) {
+    long log = in.getLong();
+    Base base = new Base(in.getLong(), in.getLong(), in.getLong());
+    long startOffset = hasRetainedData ? in.getLong() : base.offset();
+    return new Reset(log, base, startOffset, new Snapshot(in.getLong(), copy(in)));
   }
 
   private static ByteBuffer take(ByteBuffer from, int length) {

@@ -7,6 +7,7 @@ import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
 import dev.keelson.sim.SimNode;
 import dev.keelson.store.Store;
+import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.SimDisk;
 import dev.keelson.store.engine.DiskStore;
 import java.io.IOException;
@@ -44,16 +45,20 @@ public final class DurabilityChecker {
 
   /**
    * Recovers a copy of what the disk has synced, and checks that it has all that the store called
-   * durable.
+   * durable, and that its compacted logs are right.
    */
   public void audit(WatchedStore store) {
-    var elsewhere = new SimLoop(new Scheduler(0));
+    var scheduler = new Scheduler(0);
+    var elsewhere = new SimLoop(scheduler);
     var copy = new SimDisk(elsewhere);
     copy.revertTo(node.disk().syncedOnly());
     try {
       var settings = node.simulation.setup.store.apply(node.id());
-      requireKept(
-          store, DiskStore.open(elsewhere, copy, copy.queues(elsewhere), settings, _ -> {}));
+      Store recovered = DiskStore.open(elsewhere, copy, copy.queues(elsewhere), settings, _ -> {});
+      requireKept(store, recovered);
+      for (StoredLog log : recovered.logs()) {
+        node.simulation.history.of(log.id()).compaction.audit(log, scheduler, node);
+      }
     } catch (IOException e) {
       throw DURABLE_SURVIVES_POWER_CUT.broken(node + " could not start again: " + e);
     }

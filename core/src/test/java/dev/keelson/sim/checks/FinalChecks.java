@@ -11,6 +11,7 @@ import dev.keelson.cluster.metadata.Node;
 import dev.keelson.cluster.metadata.Placement;
 import dev.keelson.cluster.placement.Racks;
 import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.raft.Entry;
 import dev.keelson.sim.Dice;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
@@ -143,7 +144,11 @@ public final class FinalChecks {
       reader.stop();
       placement
           .replicas()
-          .forEach(id -> readEveryEntry(simulation.node(id), placement.partitionId()));
+          .forEach(
+              id -> {
+                readRetainedData(simulation.node(id), placement.partitionId());
+                readEveryEntry(simulation.node(id), placement.partitionId());
+              });
     }
   }
 
@@ -284,6 +289,39 @@ public final class FinalChecks {
                 });
           }
           return "%s cannot read entry %d of s%d".formatted(node, scan.next, partitionId);
+        },
+        millis(2));
+  }
+
+  private void readRetainedData(SimNode node, long partitionId) {
+    var scan =
+        new Object() {
+          long offset;
+          boolean reading;
+        };
+    demand(
+        CONVERGENCE,
+        CONVERGE_WITHIN_NANOS,
+        () -> {
+          WatchedLog log = node.log(partitionId);
+          scan.offset = Math.max(scan.offset, log == null ? 0 : log.startOffset());
+          if (log == null || scan.offset >= log.base().offset()) {
+            return null;
+          }
+          if (!scan.reading) {
+            scan.reading = true;
+            node.<StoredLog.Read>request(
+                (_, reply) ->
+                    log.readFromOffset(scan.offset, 1 << 20, StoredLog.Priority.URGENT, reply),
+                new StoredLog.Read.Gone(),
+                read -> {
+                  scan.reading = false;
+                  if (read instanceof StoredLog.Read.Entries(long first, var entries)) {
+                    scan.offset = first + entries.stream().mapToLong(Entry::records).sum();
+                  }
+                });
+          }
+          return "%s cannot read offset %d of s%d".formatted(node, scan.offset, partitionId);
         },
         millis(2));
   }

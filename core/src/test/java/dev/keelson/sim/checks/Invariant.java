@@ -48,10 +48,16 @@ public enum Invariant {
   /** An append within a leadership is saved only after every earlier one that was not refused. */
   LEADERSHIP_LEAVES_NO_GAP,
   ANSWERED_ONCE_IN_TIME,
-  /** Readers get consecutive committed batches, exactly as they were published. */
+  /**
+   * Readers get consecutive committed batches, exactly as they were published, but for compaction.
+   */
   GAP_FREE_PREFIX,
   /** Nothing is out of range unless it is beyond the end, trimmed, or let go by retention. */
   NOTHING_VANISHES,
+  /** Compaction removes only tombstones, and records that a later one of their key has replaced. */
+  LATEST_VALUE_SURVIVES,
+  /** No replica holds a value without the tombstone that deleted it. */
+  DELETED_KEY_STAYS_DELETED,
   CONFIRMED_END_IS_CURRENT,
   /** An epoch has one leader, and epochs never fall along a partition. */
   EPOCHS_NEVER_FALL,

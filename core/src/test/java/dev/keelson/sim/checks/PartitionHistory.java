@@ -39,6 +39,7 @@ public final class PartitionHistory {
 
   public final long partitionId;
   public final ResponseChecker answers = new ResponseChecker(this);
+  public final CompactionChecker compaction = new CompactionChecker(this);
   private final RunHistory history;
   private final List<WrittenEntry> byIndex = new ArrayList<>();
   private final List<WrittenEntry> committed = new ArrayList<>();
@@ -197,6 +198,7 @@ public final class PartitionHistory {
     opening.recoveryVersion = version;
     opening.membership = Membership.initial(placement.initialVoters());
     while (version > recoveryVersion && !opening.includes(lastCommitted())) {
+      compaction.givenUp(lastCommitted());
       answers.givenUp(committed.removeLast());
     }
     recoveryVersion = version;
@@ -308,6 +310,7 @@ public final class PartitionHistory {
       committed.add(next);
       highestCommittedIndex = Math.max(highestCommittedIndex, next.index);
       answers.committed(next);
+      compaction.committed(next);
     }
     history.reached(first ? Moment.FIRST_COMMIT : Moment.COMMIT, node, partitionId);
   }

@@ -24,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what clients are told about one partition against what is committed at that instant. */
@@ -245,7 +246,9 @@ public final class ResponseChecker {
       for (long offset = startOffset;
           offset < found;
           offset = partition.holding(offset).endOffset) {
-        if (partition.holding(offset).timeMillis >= timeMillis) {
+        if (partition.holding(offset).timeMillis >= timeMillis
+            && !LongStream.range(offset, partition.holding(offset).endOffset)
+                .allMatch(partition.compaction::isRemovable)) {
           throw NOTHING_VANISHES.broken(
               "a search of %s by time finds %d, and skips %d".formatted(partition, found, offset));
         }
@@ -254,6 +257,13 @@ public final class ResponseChecker {
   }
 
   private long checkBatch(long offset, ByteBuffer batch) {
+    if (partition.compaction.mayBeCompacted()) {
+      long endOffset = partition.compaction.checkBatch(offset, batch);
+      if (!SimBatches.messages(batch).isEmpty()) {
+        checkEpoch(partition.holding(endOffset - 1).term, SimBatches.epochOf(batch));
+      }
+      return endOffset;
+    }
     WrittenEntry entry = partition.holding(offset);
     if (offset >= endOffset()
         || SimBatches.offsetOf(batch) != entry.firstOffset()

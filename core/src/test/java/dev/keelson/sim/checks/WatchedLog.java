@@ -5,10 +5,12 @@ import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
 import static dev.keelson.sim.checks.Invariant.RECOVERY_YIELDS_A_PREFIX;
 
 import dev.keelson.partition.Assignment.ReplicaSlot;
+import dev.keelson.partition.state.Payload;
 import dev.keelson.raft.Entry;
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.store.Rebuild;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
 import java.util.ArrayDeque;
@@ -40,7 +42,12 @@ public final class WatchedLog implements StoredLog {
     this.onDelete = onDelete;
     this.history = node.simulation.history.of(log.id());
     last = endOfRecovered(log, history, node);
-    durable = last;
+    durable = log.lacksRetainedData() ? last.upTo(0) : last;
+    for (WrittenEntry at = last;
+        log.lacksRetainedData() && at.index >= log.baseIndex();
+        at = at.previous()) {
+      unsynced.addFirst(new Unsynced(0, at));
+    }
     history.recovered(member(), durable, node.previousProcessId());
   }
 
@@ -73,10 +80,12 @@ public final class WatchedLog implements StoredLog {
     return last;
   }
 
-  /** The last entry that must survive a power cut now. */
+  /** The last entry that must survive a power cut now, with all the retained data before it. */
   public WrittenEntry durable() {
     WrittenEntry before = durable;
-    while (!unsynced.isEmpty() && unsynced.getFirst().endPosition <= store.durablePosition()) {
+    while (!unsynced.isEmpty()
+        && !log.lacksRetainedData()
+        && unsynced.getFirst().endPosition <= store.durablePosition()) {
       durable = unsynced.remove().entry;
     }
     if (!durable.equals(before)) {
@@ -113,14 +122,14 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
-  public void reset(Base base, Snapshot snapshot) {
+  public void reset(Base base, long startOffset, Snapshot snapshot) {
     node.trace(() -> history + " starts again at " + base + " with state " + snapshot.index());
     WrittenEntry start = history.committedAt(base.index());
     if (start == null || start.term != base.term() || start.endOffset != base.offset()) {
       throw Invariant.COMMITTED_NEVER_CHANGES.broken(
           "%s starts %s at %s, where %s is committed".formatted(node, history, base, start));
     }
-    log.reset(base, snapshot);
+    log.reset(base, startOffset, snapshot);
     last = start;
     durable = start.upTo(0);
     unsynced.clear();
@@ -190,8 +199,15 @@ public final class WatchedLog implements StoredLog {
 
   private Consumer<Read> checked(Consumer<Read> done) {
     return read -> {
-      if (read instanceof Read.Entries(_, List<Entry> entries)) {
-        entries.forEach(entry -> requireSound(entry, history.committedAt(entry.index())));
+      if (read instanceof Read.Entries(long firstOffset, List<Entry> entries)) {
+        long offset = firstOffset;
+        for (Entry entry : entries) {
+          if (entry.term() == 0) {
+            offset = history.compaction.checkBatch(offset, Payload.batch(entry.payload()));
+          } else {
+            requireSound(entry, history.committedAt(entry.index()));
+          }
+        }
       }
       done.accept(read);
     };
@@ -229,6 +245,38 @@ public final class WatchedLog implements StoredLog {
   @Override
   public Base base() {
     return log.base();
+  }
+
+  @Override
+  public long startOffset() {
+    return log.startOffset();
+  }
+
+  @Override
+  public boolean lacksRetainedData() {
+    return log.lacksRetainedData();
+  }
+
+  @Override
+  public void compact(@Nullable Compaction compaction) {
+    if (compaction != null) {
+      history.compaction.allow();
+    }
+    log.compact(compaction);
+  }
+
+  @Override
+  public void readPiece(long offset, int maxBytes, Consumer<Rebuild.Piece> done) {
+    log.readPiece(
+        offset,
+        maxBytes,
+        piece -> {
+          node.trace(
+              () ->
+                  "%s gives %d batches from %d, with %s"
+                      .formatted(history, piece.payloads().size(), offset, piece.marks()));
+          done.accept(piece);
+        });
   }
 
   @Override

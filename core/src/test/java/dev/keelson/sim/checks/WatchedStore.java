@@ -4,6 +4,8 @@ import static dev.keelson.sim.checks.Invariant.DURABLE_SURVIVES_POWER_CUT;
 
 import dev.keelson.sim.Moment;
 import dev.keelson.sim.SimNode;
+import dev.keelson.store.Rebuild;
+import dev.keelson.store.RecordFormat;
 import dev.keelson.store.Store;
 import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
@@ -94,6 +96,11 @@ public final class WatchedStore implements Store {
     WatchedLog log = watch(store.create(id, generation));
     node.trace(() -> log.history + " is created as " + MemberIds.describe(List.of(log.member())));
     return log;
+  }
+
+  @Override
+  public @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format) {
+    return store.rebuild(logId, damagedIndex, format);
   }
 
   @Override

@@ -29,6 +29,7 @@ public final class Publish {
   public final int records;
   public int checksum;
   public int sizeBytes;
+  public List<SimBatches.Message> messages = List.of();
 
   /** Where this very attempt is committed, or -1. */
   public long storedAt = -1;
@@ -119,6 +120,7 @@ public final class Publish {
     ByteBuffer batch = SimBatches.build(id, simulation.wallMillis(), sequence, values);
     checksum = SimBatches.checksum(batch);
     sizeBytes = batch.remaining();
+    messages = List.copyOf(SimBatches.messages(batch).values());
     simulation.history.unansweredBytes += sizeBytes;
     partition.answers.sent(this);
     node.trace(() -> "is asked to publish " + this + " to " + partition);

@@ -10,7 +10,9 @@ import dev.keelson.cluster.CommandResult;
 import dev.keelson.cluster.HeldNames;
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.cluster.metadata.Node;
+import dev.keelson.cluster.metadata.SettingEdit;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.cluster.metadata.TopicSetting;
 import dev.keelson.cluster.metadata.TopicSettings;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.partition.Assignment.ReplicaSlot;
@@ -119,6 +121,12 @@ public final class SimAdmin {
       submit(via, new Command.DeleteTopics(List.of(topic.id())), _ -> {});
     } else if (settings.changesNodes() && dice.chance(0.5)) {
       placeByHand(via, dice.pick(topics));
+    } else if (settings.compacts() && dice.chance(0.15)) {
+      List<SettingEdit> edits =
+          dice.chance(0.7)
+              ? someCompaction()
+              : List.of(SettingEdit.reset(TopicSetting.CLEANUP_POLICY));
+      submit(via, new Command.AlterSettings(dice.pick(topics).id(), edits), _ -> {});
     } else if (dice.chance(0.3)) {
       var alter = new Command.AlterSettings(dice.pick(topics).id(), null, someRetention(), null);
       submit(via, alter, _ -> {});
@@ -140,7 +148,8 @@ public final class SimAdmin {
             : !settings.disksLie() && dice.chance(0.1) ? 1 : 3;
     long retentionMillis = dice.chance(0.1) ? dice.scaled(200, 5_000) : -1;
     var settings =
-        new TopicSettings(retentionMillis, dice.chance(0.3) ? someRetention() : -1, 1 << 20, false);
+        new TopicSettings(retentionMillis, dice.chance(0.3) ? someRetention() : -1, 1 << 20, false)
+            .with(this.settings.compacts() && dice.chance(0.8) ? someCompaction() : List.of());
     submit(
         via,
         new Command.CreateTopics(List.of(new NewTopic(name, 1, replicas, settings))),
@@ -164,6 +173,18 @@ public final class SimAdmin {
         via,
         dice.chance(0.15) ? new Command.Unpin(topic.id()) : new Command.Reassign(List.of(move)),
         _ -> {});
+  }
+
+  private List<SettingEdit> someCompaction() {
+    return List.of(
+        SettingEdit.set(
+            TopicSetting.CLEANUP_POLICY, dice.chance(0.7) ? "compact" : "compact,delete"),
+        SettingEdit.set(
+            TopicSetting.DELETE_RETENTION_MS, dice.chance(0.7) ? 0 : dice.scaled(100, 5_000)),
+        SettingEdit.set(
+            TopicSetting.MIN_COMPACTION_LAG_MS, dice.chance(0.8) ? 0 : dice.scaled(100, 3_000)),
+        SettingEdit.set(TopicSetting.MIN_CLEANABLE_DIRTY_RATIO, dice.pick(List.of(0.0, 0.1, 0.5))),
+        SettingEdit.set(TopicSetting.SEGMENT_MS, dice.scaled(50, 5_000)));
   }
 
   private long someRetention() {

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.keelson.sim.checks.WrittenEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -22,14 +25,51 @@ public final class SimBatches {
   /** From here on, a batch is stored exactly as it was published. */
   private static final int UNSTAMPED_AT = 16;
 
+  /** A text that begins so has a key: "key:a=1", or "key:a=" for a tombstone. */
+  private static final byte[] KEYED = "key:".getBytes(UTF_8);
+
+  /** What the checks remember of a record. */
+  public record Message(@Nullable String key, boolean isTombstone, int valueChecksum) {}
+
   private SimBatches() {}
+
+  /** The start of the text for a record with that key. With nothing after it, it is a tombstone. */
+  public static String keyed(Object key) {
+    return "key:" + key + "=";
+  }
+
+  private static SimpleRecord record(long timeMillis, byte[] text, Header[] headers) {
+    if (Arrays.mismatch(text, KEYED) != KEYED.length) {
+      return new SimpleRecord(timeMillis, null, text, headers);
+    }
+    int equals = KEYED.length;
+    while (text[equals] != '=') {
+      equals++;
+    }
+    byte[] key = Arrays.copyOfRange(text, KEYED.length, equals);
+    return new SimpleRecord(timeMillis, key, equals == text.length - 1 ? null : text, headers);
+  }
+
+  /** By offset. */
+  public static SortedMap<Long, Message> messages(ByteBuffer batch) {
+    var messages = new TreeMap<Long, Message>();
+    for (var record : MemoryRecords.readableRecords(batch.slice()).records()) {
+      messages.put(
+          record.offset(),
+          new Message(
+              record.hasKey() ? UTF_8.decode(record.key()).toString() : null,
+              !record.hasValue(),
+              record.hasValue() ? WrittenEntry.checksum(record.value()) : 0));
+    }
+    return messages;
+  }
 
   static ByteBuffer build(
       long id, long timeMillis, Publish.@Nullable Sequence sequence, List<byte[]> values) {
     Header[] tag = {new RecordHeader("id", ByteBuffer.allocate(8).putLong(id).array())};
     var records = new SimpleRecord[values.size()];
     for (int i = 0; i < records.length; i++) {
-      records[i] = new SimpleRecord(timeMillis, null, values.get(i), tag);
+      records[i] = record(timeMillis, values.get(i), tag);
     }
     return sequence == null
         ? MemoryRecords.withRecords(Compression.NONE, records).buffer()
@@ -65,7 +105,10 @@ public final class SimBatches {
   public static List<String> texts(ByteBuffer batch) {
     var texts = new ArrayList<String>();
     for (var message : MemoryRecords.readableRecords(batch.slice()).records()) {
-      texts.add(UTF_8.decode(message.value()).toString());
+      texts.add(
+          message.hasValue()
+              ? UTF_8.decode(message.value()).toString()
+              : keyed(UTF_8.decode(message.key())));
     }
     return texts;
   }

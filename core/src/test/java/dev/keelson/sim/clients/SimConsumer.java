@@ -3,6 +3,7 @@ package dev.keelson.sim.clients;
 import static dev.keelson.loop.Nanos.millis;
 
 import dev.keelson.partition.ReadResult;
+import dev.keelson.record.RecordBatches;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import java.nio.ByteBuffer;
@@ -95,7 +96,7 @@ public final class SimConsumer {
       case ReadResult.Batches read -> {
         for (ByteBuffer batch : read.batches()) {
           sink.accept(batch);
-          offset = simulation.history.of(partitionId).holding(offset).endOffset;
+          offset = RecordBatches.offsetAfter(batch);
         }
       }
       case ReadResult.OutOfRange range -> offset = Math.max(offset, range.startOffset());

@@ -3,6 +3,7 @@ package dev.keelson.sim.clients;
 import static dev.keelson.loop.Nanos.millis;
 import static dev.keelson.loop.Nanos.seconds;
 import static dev.keelson.sim.checks.Invariant.CONFIRMED_END_IS_CURRENT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
@@ -11,6 +12,7 @@ import dev.keelson.sim.RunSettings;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
 import dev.keelson.sim.checks.ResponseChecker;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -109,9 +111,18 @@ public final class SimWorkload {
   private List<byte[]> someValues() {
     var values = new ArrayList<byte[]>();
     for (int count = dice.chance(0.8) ? 1 : dice.between(2, 4); count > 0; count--) {
-      values.add(dice.bytes((int) dice.scaled(1, settings.longestMessageBytes())));
+      byte[] value = dice.bytes((int) dice.scaled(1, settings.longestMessageBytes()));
+      values.add(settings.compacts() && dice.chance(0.98) ? withSomeKey(value) : value);
     }
     return values;
+  }
+
+  /** A few keys are busy, and most are seldom written. A quarter of all messages are tombstones. */
+  private byte[] withSomeKey(byte[] value) {
+    byte[] key = SimBatches.keyed(dice.scaled(1, settings.keys())).getBytes(UTF_8);
+    return dice.chance(0.25)
+        ? key
+        : ByteBuffer.allocate(key.length + value.length).put(key).put(value).array();
   }
 
   private void doChore(Clients of) {

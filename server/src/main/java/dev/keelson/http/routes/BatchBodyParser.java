@@ -45,11 +45,18 @@ final class BatchBodyParser {
     long timestamp = nowMillis;
     byte[] key = null;
     byte[] value = null;
+    boolean isTombstone = false;
     for (String field; (field = json.nextFieldName()) != null; ) {
       JsonToken token = json.nextToken();
       switch (field) {
         case "key", "keyBase64" -> key = bytes(json, field, key);
-        case "value", "valueBase64" -> value = bytes(json, field, value);
+        case "value", "valueBase64" -> {
+          if (token == JsonToken.VALUE_NULL) {
+            isTombstone = true;
+          } else {
+            value = bytes(json, field, value);
+          }
+        }
         case "timestamp" -> {
           if (token != JsonToken.VALUE_NUMBER_INT || json.getLongValue() < 0) {
             throw Problem.badRequest("A timestamp is a number of milliseconds since 1970.");
@@ -61,8 +68,9 @@ final class BatchBodyParser {
                 "A message has no field '" + field + "'. /openapi.yaml lists those that it has.");
       }
     }
-    if (value == null) {
-      throw Problem.badRequest("Each message needs a value or a valueBase64.");
+    if (isTombstone ? key == null || value != null : value == null) {
+      throw Problem.badRequest(
+          "Each message needs a value or a valueBase64. Only one with a key may have a null value, which deletes that key.");
     }
     return new SimpleRecord(timestamp, key, value);
   }

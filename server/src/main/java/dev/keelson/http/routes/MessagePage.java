@@ -44,19 +44,22 @@ public final class MessagePage {
   /** More than the JSON around one message, or around a page's messages. */
   private static final int FRAMING_BYTES = 128;
 
+  /** The most that a record's attributes, time and offset take. */
+  private static final int HEAD_BYTES = 16;
+
   private final long notBeforeMillis;
   private final int limit;
   private final boolean events;
   private final long roomBytes;
   private final PageBuffer out;
-  private long fromOffset;
+  private long nextOffset;
   private int messages;
   private long unpackedBytes;
   private int longestUnpackedBytes;
 
   private MessagePage(
       long fromOffset, long notBeforeMillis, int limit, boolean events, long roomBytes) {
-    this.fromOffset = fromOffset;
+    this.nextOffset = fromOffset;
     this.notBeforeMillis = notBeforeMillis;
     this.limit = limit;
     this.events = events;
@@ -105,9 +108,9 @@ public final class MessagePage {
     return page;
   }
 
-  /** The offset after the page's last message. Offsets have no gaps. */
+  /** Where the next page begins. Compaction may have removed offsets before it, and after it. */
   public long nextOffset() {
-    return fromOffset + messages;
+    return nextOffset;
   }
 
   /** If this is more than the room that the page was given, the page has no text. */
@@ -143,21 +146,25 @@ public final class MessagePage {
         plain == null
             ? batch.recordInputStream(BufferSupplier.NO_CACHING)
             : new ByteBufferInputStream(plain)) {
-      for (long offset = batch.baseOffset(); offset < batch.nextOffset() && !isFull(); offset++) {
-        if (offset > nextOffset()) {
-          throw new IllegalStateException("Offset " + offset + " came for " + nextOffset());
+      for (int left = batch.countOrNull(); left > 0; left--) {
+        if (isFull()) {
+          return true;
         }
         int at = stored.position();
         int length = readLength(in);
-        if (offset < nextOffset()) {
-          in.skipNBytes(length);
+        byte[] head = in.readNBytes(Math.min(length, HEAD_BYTES));
+        long offset = offsetIn(head, batch);
+        if (offset < nextOffset) {
+          in.skipNBytes(length - head.length);
         } else if (plain != null) {
-          in.skipNBytes(length);
-          render(parse(plain.slice(at, plain.position() - at), batch));
+          in.skipNBytes(length - head.length);
+          render(parse(plain.slice(at, plain.position() - at), batch), offset);
         } else {
-          unpack(in, length, batch);
+          unpack(head, in, length, batch);
         }
+        nextOffset = Math.max(nextOffset, offset + 1);
       }
+      nextOffset = Math.max(nextOffset, batch.nextOffset());
       return true;
     } catch (IOException | KafkaException e) {
       if (messages > 0) {
@@ -183,20 +190,29 @@ public final class MessagePage {
     return length;
   }
 
-  private void unpack(InputStream in, int length, DefaultRecordBatch batch) throws IOException {
+  private static long offsetIn(byte[] head, DefaultRecordBatch batch) {
+    ByteBuffer fields = ByteBuffer.wrap(head);
+    fields.get(); // The attributes,
+    ByteUtils.readVarlong(fields); // and the time.
+    return batch.baseOffset() + ByteUtils.readVarint(fields);
+  }
+
+  private void unpack(byte[] head, InputStream in, int length, DefaultRecordBatch batch)
+      throws IOException {
     longestUnpackedBytes = Math.max(longestUnpackedBytes, length);
     if (neededBytes() > roomBytes) {
-      in.skipNBytes(length);
+      in.skipNBytes(length - head.length);
       out.skip(2L * length + FRAMING_BYTES);
       messages++;
       return;
     }
     var record = ByteBuffer.allocate(ByteUtils.sizeOfVarint(length) + length);
     ByteUtils.writeVarint(length, record);
-    if (in.readNBytes(record.array(), record.position(), length) < length) {
+    record.put(head);
+    if (in.readNBytes(record.array(), record.position(), record.remaining()) < record.remaining()) {
       throw new IOException("cut short");
     }
-    render(parse(record.clear(), batch));
+    render(parse(record.clear(), batch), offsetIn(head, batch));
   }
 
   /**
@@ -223,12 +239,10 @@ public final class MessagePage {
     fields.position(fields.position() + length);
   }
 
-  private void render(Record record) {
+  private void render(Record record, long offset) {
     if (isEmpty() && record.timestamp() < notBeforeMillis) {
-      fromOffset++;
       return;
     }
-    long offset = nextOffset();
     write(events ? "id: " + offset + "\ndata: " : messages > 0 ? "," : "");
     try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
       json.writeStartObject();

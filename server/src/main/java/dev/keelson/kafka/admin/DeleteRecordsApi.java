@@ -107,6 +107,8 @@ public final class DeleteRecordsApi implements Api<DeleteRecordsRequestData> {
     long offset = asked == DeleteRecordsRequest.HIGH_WATERMARK ? leadership.endOffset() : asked;
     if (topic != null && topic.settings().internal()) {
       end(answer, TopicRefusals.INTERNAL_TOPIC.error(), parts);
+    } else if (topic != null && topic.settings().compacts() && !topic.settings().deletes()) {
+      end(answer, Errors.POLICY_VIOLATION, parts);
     } else if (offset < 0 || offset > leadership.endOffset()) {
       end(answer, Errors.OFFSET_OUT_OF_RANGE, parts);
     } else {

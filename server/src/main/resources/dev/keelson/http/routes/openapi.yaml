@@ -66,7 +66,7 @@ paths:
           schema: {type: integer, minimum: -1}
       responses:
         "200":
-          description: Consecutive messages; none if the wait ran out.
+          description: Consecutive messages, but for those that compaction has removed; none if the wait ran out.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Page"}
@@ -870,7 +870,7 @@ components:
             additionalProperties: false
             oneOf: [{required: [value]}, {required: [valueBase64]}]
             properties:
-              value: {type: string}
+              value: {type: [string, "null"], description: "Null, with a key, is a tombstone: it deletes that key from a compacted stream."}
               valueBase64: &base64 {type: string, contentEncoding: base64}
               key: {type: string}
               keyBase64: *base64

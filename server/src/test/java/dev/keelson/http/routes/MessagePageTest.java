@@ -13,6 +13,7 @@ import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -28,6 +29,23 @@ class MessagePageTest {
     ByteBuffer batch = batch(codec, text("a"), text("b"), text("c"));
 
     assertThat(json(page(batch, 11)).values()).containsExactly("b", "c");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPagePassesOverTheOffsetsThatCompactionHasRemoved(CompressionType codec) {
+    var builder =
+        MemoryRecords.builder(
+            ByteBuffer.allocate(256), Compression.of(codec).build(), TimestampType.CREATE_TIME, 10);
+    builder.appendWithOffset(11, text("a"));
+    builder.appendWithOffset(14, text("b"));
+    builder.overrideLastOffset(19);
+    ByteBuffer batch = builder.build().buffer();
+
+    assertThat(json(page(batch, 3)).values()).containsExactly("a", "b");
+    assertThat(json(page(batch, 12)).text("/messages/0/offset")).isEqualTo("14");
+    assertThat(json(page(batch, 15)).values()).isEmpty();
+    assertThat(page(batch, 15).nextOffset()).isEqualTo(20);
   }
 
   @Test

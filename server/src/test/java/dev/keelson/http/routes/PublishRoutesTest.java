@@ -205,6 +205,7 @@ class PublishRoutesTest {
           "[]",
           "{\"messages\":[]}",
           "{\"messages\":[{}]}",
+          "{\"messages\":[{\"value\":null}]}",
           "{\"messages\":[{\"value\":\"a\"},{\"value\":1}]}",
           "{\"messages\":[{\"value\":\"a\",\"valueBase64\":\"YQ==\"}]}",
           "{\"messages\":[{\"valueBase64\":\"?\"}]}",
@@ -215,6 +216,25 @@ class PublishRoutesTest {
     }
 
     assertThat(cluster.readAll("scans")).isEmpty();
+  }
+
+  @Test
+  void aCompactedStreamTakesTombstonesAndNoMessageWithoutAKey() {
+    String compact = "{\"settings\":{\"cleanup.policy\":\"compact\"}}";
+    assertThat(device.call("PATCH /v1/streams/scans", compact).status()).isEqualTo(204);
+
+    assertThat(device.call(ONE + "?key=p7", "loaded").status()).isEqualTo(200);
+    String tombstone = "{\"key\":\"p7\",\"value\":null}";
+    assertThat(device.call(MANY, "{\"messages\":[" + tombstone + "]}").status()).isEqualTo(200);
+    ReceivedResponse keyless = device.call(ONE, "a");
+    String mixed = "{\"messages\":[" + tombstone + ",{\"value\":\"a\"}]}";
+
+    assertThat(keyless.status()).isEqualTo(400);
+    assertThat(keyless.body()).contains("without a key");
+    assertThat(device.call(MANY, mixed).status()).isEqualTo(400);
+    ReceivedResponse page = device.call("GET /v1/streams/scans/messages", "");
+    assertThat(page.text("/endOffset")).isEqualTo("2");
+    assertThat(page.json().at("/messages/1/value").isNull()).isTrue();
   }
 
   private static ReceivedResponse scan(SimHttpClient via, int sequence, String text) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Peers;
+import dev.keelson.store.StoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +86,7 @@ class MemorySharesTest {
 
     assertThat(
             memory.storeBytes()
+                + StoreSettings.of(1, memory.storeBytes()).cleanerMapBytes()
                 + kafkaRequestBytes
                 + kafkaAnswerBytes
                 + httpAnswerBytes

@@ -1,0 +1,234 @@
+package dev.keelson.partition.replication;
+
+import dev.keelson.loop.Lane;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.replica.RaftCodec;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.BatchFilter;
+import dev.keelson.partition.state.Payload;
+import dev.keelson.peer.node.Links;
+import dev.keelson.peer.transport.Service;
+import dev.keelson.store.CleanerMarks;
+import dev.keelson.store.Rebuild;
+import dev.keelson.store.Rebuild.Piece;
+import dev.keelson.store.Store;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the retained data of compacted partitions from their other replicas, for a replica that
+ * has been given a snapshot or has found damage. It needs no leader. The node's copies take turns,
+ * a piece at a time, at the pace of a {@link CatchUpThrottle}.
+ */
+final class RetainedDataCopier {
+  private static final int PIECE_BYTES = 128 << 10;
+  private static final int MAX_PIECES_UNDER_WAY = 4;
+  private static final long REPLY_WITHIN_NANOS = Nanos.seconds(3);
+  private static final long RETRY_NANOS = Nanos.millis(200);
+  private static final long THROTTLED_NANOS = Nanos.millis(2);
+  private static final long ADJUST_EVERY_NANOS = Nanos.millis(25);
+  private static final long UNKNOWN_HISTORY = -1;
+
+  private record Request(long partitionId, long history, long offset) {}
+
+  /** One rebuild. It stays with a peer for as long as that peer brings it further. */
+  private static final class Copy {
+    final Replica replica;
+    final Rebuild rebuild;
+    final IntConsumer done;
+    int source;
+    int failures;
+
+    Copy(Replica replica, Rebuild rebuild, IntConsumer done) {
+      this.replica = replica;
+      this.rebuild = rebuild;
+      this.done = done;
+      this.source = replica.leaderNode();
+    }
+  }
+
+  private final Loop loop;
+  private final Store store;
+  private final Links links;
+  private final LongFunction<@Nullable Replica> replicas;
+  private final CatchUpThrottle throttle;
+  private final ArrayDeque<Copy> waiting = new ArrayDeque<>();
+  private int underWay;
+  private boolean throttled;
+  private long adjustAtNanos;
+
+  RetainedDataCopier(
+      Loop loop, Store store, Links links, LongFunction<@Nullable Replica> replicas) {
+    this.loop = loop;
+    this.store = store;
+    this.links = links;
+    this.replicas = replicas;
+    this.throttle = new CatchUpThrottle(loop);
+    links
+        .rpc()
+        .respond(
+            Service.RETAINED_DATA,
+            in -> new Request(in.getLong(), in.getLong(), RaftCodec.natural(in)),
+            (_, request, reply) -> serve(request, reply));
+  }
+
+  /** {@code done} is given the node that sent the last piece, or -1 if the copy was given up. */
+  void copy(Replica replica, long damagedIndex, IntConsumer done) {
+    Rebuild rebuild =
+        replica.isDeleted()
+            ? null
+            : store.rebuild(replica.partitionId(), damagedIndex, BatchFilter.INSTANCE);
+    if (rebuild == null) {
+      done.accept(-1);
+    } else {
+      enqueue(new Copy(replica, rebuild, done));
+    }
+  }
+
+  private void enqueue(Copy copy) {
+    waiting.addLast(copy);
+    drain();
+  }
+
+  private void drain() {
+    Lane.requireSerial();
+    if (loop.nanos() >= adjustAtNanos) {
+      adjustAtNanos = loop.nanos() + ADJUST_EVERY_NANOS;
+      throttle.adjust(store.oldestPendingWriteNanos(), links.health().peersNanos());
+    }
+    while (!waiting.isEmpty() && underWay < MAX_PIECES_UNDER_WAY && !throttled) {
+      if (throttle.allows()) {
+        ask(waiting.removeFirst());
+      } else {
+        throttled = true;
+        loop.schedule(
+            THROTTLED_NANOS,
+            () -> {
+              throttled = false;
+              drain();
+            });
+      }
+    }
+  }
+
+  private void ask(Copy copy) {
+    Replica replica = copy.replica;
+    long history = historyOf(replica);
+    if (copy.rebuild.isOver()) {
+      copy.done.accept(copy.rebuild.succeeded() ? copy.source : -1);
+    } else if (copy.rebuild.isStale()) {
+      copy.rebuild.abandon();
+      copy.done.accept(-1);
+    } else if (history == UNKNOWN_HISTORY || !peersOf(replica).contains(copy.source)) {
+      tryAnotherPeer(copy);
+    } else {
+      long offset = copy.rebuild.nextOffset();
+      var request = ByteBuffer.allocate(24).putLong(replica.partitionId()).putLong(history);
+      underWay++;
+      links
+          .rpc()
+          .call(
+              copy.source,
+              Service.RETAINED_DATA,
+              request.putLong(offset).flip(),
+              REPLY_WITHIN_NANOS,
+              RetainedDataCopier::decode,
+              reply -> onReply(copy, offset, reply == null ? null : reply.orElse(null)));
+    }
+  }
+
+  private void onReply(Copy copy, long offset, @Nullable Piece piece) {
+    Runnable next =
+        () -> {
+          underWay--;
+          if (copy.rebuild.isOver() || copy.rebuild.nextOffset() != offset) {
+            copy.failures = 0;
+            waiting.addLast(copy);
+          } else {
+            tryAnotherPeer(copy);
+          }
+          drain();
+        };
+    if (piece == null) {
+      next.run();
+    } else {
+      throttle.spend(encodedBytes(piece));
+      copy.rebuild.add(piece, next);
+    }
+  }
+
+  private void tryAnotherPeer(Copy copy) {
+    List<Integer> peers = peersOf(copy.replica);
+    if (!peers.isEmpty()) {
+      copy.source = peers.get((peers.indexOf(copy.source) + 1) % peers.size());
+    }
+    loop.schedule(++copy.failures < peers.size() ? 0 : RETRY_NANOS, () -> enqueue(copy));
+  }
+
+  private List<Integer> peersOf(Replica replica) {
+    return Arrays.stream(replica.nodes())
+        .distinct()
+        .filter(node -> node != links.self() && links.isUp(node))
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * An operator's recovery can give the same offsets to other messages, and a piece has no terms
+   * that would show it. So only replicas from after the same recovery copy from each other.
+   */
+  private static long historyOf(Replica replica) {
+    Assignment assignment = replica.assignment();
+    return assignment == null
+            || replica.isFenced()
+            || replica.log().generation() < assignment.recovery().version()
+        ? UNKNOWN_HISTORY
+        : assignment.recovery().version();
+  }
+
+  private void serve(Request request, Consumer<ByteBuffer> reply) {
+    Replica replica = replicas.apply(request.partitionId);
+    if (replica == null || historyOf(replica) != request.history) {
+      reply.accept(ByteBuffer.allocate(0));
+    } else {
+      replica.log().readPiece(request.offset, PIECE_BYTES, piece -> reply.accept(encode(piece)));
+    }
+  }
+
+  private static int encodedBytes(Piece piece) {
+    return 24 + piece.payloads().stream().mapToInt(payload -> 4 + payload.remaining()).sum();
+  }
+
+  private static ByteBuffer encode(Piece piece) {
+    var out = ByteBuffer.allocate(encodedBytes(piece)).putLong(piece.startOffset());
+    out.putLong(piece.marks().cleanedOffset()).putLong(piece.marks().purgedOffset());
+    piece.payloads().forEach(payload -> out.putInt(payload.remaining()).put(payload.duplicate()));
+    return out.flip();
+  }
+
+  /** Empty if the peer has no such replica. The payloads are copies, as they are written later. */
+  private static Optional<Piece> decode(ByteBuffer reply) {
+    if (!reply.hasRemaining()) {
+      return Optional.empty();
+    }
+    var in = ByteBuffer.allocate(reply.remaining()).put(reply).flip();
+    long startOffset = RaftCodec.natural(in);
+    var marks = new CleanerMarks(RaftCodec.natural(in), RaftCodec.natural(in));
+    var payloads = new ArrayList<ByteBuffer>();
+    while (in.hasRemaining()) {
+      payloads.add(RaftCodec.sized(in));
+      Payload.requireValid(payloads.getLast());
+    }
+    return Optional.of(new Piece(startOffset, marks, payloads));
+  }
+}

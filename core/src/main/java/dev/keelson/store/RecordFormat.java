@@ -1,0 +1,35 @@
+package dev.keelson.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What compaction must know of the payloads of data entries, which the store otherwise does not
+ * read. Disk threads call it, so it has no state. Payloads are on the heap.
+ */
+public interface RecordFormat {
+  /** Decides on each record that has a key. Records without one are always kept. */
+  interface Filter {
+    /** The key is given as 128 bits of a cryptographic digest. */
+    boolean keeps(long offset, long keyHigh, long keyLow, boolean isTombstone);
+  }
+
+  /**
+   * The payload with only the records that are kept, at their old offsets; null if none is.
+   *
+   * @throws IOException if the records cannot be read, or those kept cannot be stored
+   */
+  @Nullable ByteBuffer filter(ByteBuffer payload, Filter filter) throws IOException;
+
+  /** A payload with no records, which tells a consumer to go on from {@code endOffset}. */
+  ByteBuffer placeholder(long endOffset);
+
+  boolean isPlaceholder(ByteBuffer payload);
+
+  /** The offset after the last record that the payload had when it was published. */
+  long endOffset(ByteBuffer payload);
+
+  /** The newest timestamp among its records. */
+  long timeMillis(ByteBuffer payload);
+}

@@ -1,0 +1,66 @@
+package dev.keelson.store.compaction;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.Disk;
+import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.segment.Bodies;
+import dev.keelson.store.segment.Segment;
+import dev.keelson.store.segment.SegmentFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The disk thread on which all retained data is written, with its memory and its pace. */
+final class CleanerThread {
+
+  final StoreSettings settings;
+  final SegmentFiles files;
+
+  private final Loop loop;
+  private final Disk disk;
+  private final DiskWorkers.Worker worker;
+
+  // Made and used by the thread alone, so a node that compacts nothing never has them.
+  private @Nullable ByteBuffer writeBuffer;
+  private @Nullable ByteBuffer mapMemory;
+
+  CleanerThread(Loop loop, Disk disk, StoreSettings settings, DiskWorkers.Worker worker) {
+    this.loop = loop;
+    this.disk = disk;
+    this.settings = settings;
+    this.worker = worker;
+    this.files = new SegmentFiles(disk, settings);
+  }
+
+  /**
+   * Runs a step, and then rests for as long as that took. So compaction takes half of one core at
+   * most, and the slower the disk gets, the less is asked of it.
+   */
+  <T> void step(DiskWorkers.Task<T> task, Consumer<T> done) {
+    worker.time(task, (result, tookNanos) -> loop.schedule(tookNanos, () -> done.accept(result)));
+  }
+
+  /** Only inside a step. The map that was made before this one can no longer be used. */
+  OffsetMap newMap(long fromOffset, long toOffset) {
+    if (mapMemory == null) {
+      mapMemory = disk.allocate(settings.cleanerMapBytes());
+    }
+    return new OffsetMap(mapMemory, fromOffset, toOffset);
+  }
+
+  /** Only inside a step. */
+  Segment append(Segment segment, List<ByteBuffer> bodies, long writtenMillis) throws IOException {
+    if (writeBuffer == null) {
+      writeBuffer = disk.allocate(settings.chunkBytes());
+    }
+    return files.append(segment, Bodies.of(bodies), writeBuffer, writtenMillis);
+  }
+
+  /** Only inside a step. */
+  void sync(Segment segment) throws IOException {
+    disk.syncTogether(List.of(segment.fileName()));
+  }
+}

@@ -1,0 +1,291 @@
+package dev.keelson.store.compaction;
+
+import dev.keelson.raft.Entry;
+import dev.keelson.store.CleanerMarks;
+import dev.keelson.store.RecordFormat;
+import dev.keelson.store.log.DiskLog;
+import dev.keelson.store.log.LogState;
+import dev.keelson.store.log.Retained;
+import dev.keelson.store.segment.Segment;
+import dev.keelson.store.segment.Segment.Point;
+import dev.keelson.store.segment.SegmentFiles.Checked;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One compaction of one log. It first maps each key to its newest offset, from the cleaned offset
+ * on and for as long as the map has room. It then rewrites the segments up to there, oldest first,
+ * and replaces them a few at a time, so it needs little more than one segment of free space.
+ *
+ * <p>It may stop after any replacement. The cleaned offset moves only at the end, and the only
+ * tombstones that go are those below the cleaned offset with which the pass began.
+ *
+ * <p>The loop and the cleaner's thread take turns with its fields, and never use them together.
+ */
+final class CleaningPass {
+  private static final Logger LOG = LoggerFactory.getLogger(CleaningPass.class);
+
+  /** What one step read. {@code failure} is set if some batch could not be filtered. */
+  private record Scanned(Checked checked, List<ByteBuffer> kept, @Nullable IOException failure) {}
+
+  private final Replacement.Context context;
+  private final DiskLog log;
+  private final LogState state;
+  private final RecordFormat format;
+  private final List<Segment> inputs;
+  private final long mapFromOffset;
+  private final long purgeBelowOffset;
+  private final int rebuildsAtStart;
+  private final Consumer<Boolean> done;
+
+  private @Nullable OffsetMap map;
+  private long mapToOffset;
+  private long purgedOffset;
+  private long tombstonesEndOffset;
+
+  /** The first of the inputs whose place the replacement is to take. */
+  private int firstUnreplaced;
+
+  private @Nullable Replacement replacement;
+
+  /**
+   * @param inputs the log's oldest segments, none of which will grow
+   * @param done is told whether the pass got to its end
+   */
+  CleaningPass(
+      Replacement.Context context,
+      DiskLog log,
+      RecordFormat format,
+      List<Segment> inputs,
+      long purgeBelowOffset,
+      Consumer<Boolean> done) {
+    this.context = context;
+    this.log = log;
+    this.state = log.state();
+    this.format = format;
+    this.inputs = inputs;
+    this.mapFromOffset = state.marks().cleanedOffset();
+    this.mapToOffset = Math.max(mapFromOffset, inputs.getLast().end().offset());
+    this.purgeBelowOffset = Math.min(purgeBelowOffset, mapFromOffset);
+    this.rebuildsAtStart = state.rebuilds();
+    this.done = done;
+  }
+
+  void start() {
+    CleanerThread thread = context.thread();
+    thread.step(
+        () -> thread.newMap(mapFromOffset, mapToOffset),
+        made -> {
+          map = made;
+          int first = 0;
+          while (first < inputs.size() - 1 && inputs.get(first).end().offset() <= mapFromOffset) {
+            first++;
+          }
+          mapFrom(first, inputs.get(first).start());
+        });
+  }
+
+  private void mapFrom(int input, Point from) {
+    if (from.offset() >= mapToOffset || mapFromOffset == mapToOffset) {
+      beginAt(0);
+    } else if (from.position() == inputs.get(input).bytes()) {
+      mapFrom(input + 1, inputs.get(input + 1).start());
+    } else {
+      scan(input, from, this::addToMap, scanned -> mapFrom(input, scanned.checked.upTo()));
+    }
+  }
+
+  private boolean addToMap(long offset, long keyHigh, long keyLow, boolean isTombstone) {
+    if (offset >= mapFromOffset
+        && offset < mapToOffset
+        && !Objects.requireNonNull(map).put(keyHigh, keyLow, offset)) {
+      mapToOffset = offset;
+    }
+    return true;
+  }
+
+  private boolean survives(long offset, long keyHigh, long keyLow, boolean isTombstone) {
+    if (offset >= mapToOffset) {
+      return true;
+    } else if (Objects.requireNonNull(map).get(keyHigh, keyLow) > offset) {
+      return false;
+    } else if (isTombstone && offset < purgeBelowOffset) {
+      purgedOffset = Math.max(purgedOffset, offset + 1);
+      return false;
+    } else if (isTombstone) {
+      tombstonesEndOffset = Math.max(tombstonesEndOffset, offset + 1);
+    }
+    return true;
+  }
+
+  /** Most of a large table seldom changes, so a segment that could stay as it is is read first. */
+  private void beginAt(int input) {
+    Segment segment = inputs.get(input);
+    firstUnreplaced = input;
+    if (state.isRetained(segment)
+        && !isLast(input)
+        && !mayMerge(segment.bytes(), segment.createdMillis(), inputs.get(input + 1))) {
+      lookForChange(input, segment.start());
+    } else {
+      beginRewrite(input);
+    }
+  }
+
+  private void lookForChange(int input, Point from) {
+    if (from.position() == inputs.get(input).bytes()) {
+      beginAt(input + 1);
+      return;
+    }
+    boolean[] changes = {false};
+    scan(
+        input,
+        from,
+        (offset, keyHigh, keyLow, isTombstone) -> {
+          changes[0] |= !survives(offset, keyHigh, keyLow, isTombstone);
+          return true;
+        },
+        scanned -> {
+          if (changes[0]) {
+            beginRewrite(input);
+          } else {
+            lookForChange(input, scanned.checked.upTo());
+          }
+        });
+  }
+
+  private void beginRewrite(int input) {
+    Segment segment = inputs.get(input);
+    replacement =
+        new Replacement(context, format, log.id(), segment.firstOffset(), segment.createdMillis());
+    rewriteFrom(input, segment.start());
+  }
+
+  private void rewriteFrom(int input, Point from) {
+    Segment segment = inputs.get(input);
+    Replacement output = Objects.requireNonNull(replacement);
+    if (from.position() < segment.bytes()) {
+      scan(
+          input,
+          from,
+          this::survives,
+          scanned ->
+              output.add(
+                  scanned.kept,
+                  segment.writtenMillis(),
+                  ifWritten(() -> rewriteFrom(input, scanned.checked.upTo()))));
+    } else if (!isLast(input)
+        && mayMerge(output.bytes(), output.createdMillis(), inputs.get(input + 1))) {
+      rewriteFrom(input + 1, inputs.get(input + 1).start());
+    } else {
+      output.finish(
+          from.offset(), segment.writtenMillis(), ifWritten(() -> replaceThrough(input, output)));
+    }
+  }
+
+  private boolean isLast(int input) {
+    return input == inputs.size() - 1
+        || (inputs.get(input).end().offset() >= mapToOffset
+            && mapToOffset < inputs.getLast().end().offset());
+  }
+
+  /** Retention deletes whole segments, so it limits how much one may span. */
+  private boolean mayMerge(long bytes, long createdMillis, Segment next) {
+    return log.retention()
+        .mayMerge(
+            bytes,
+            context.thread().settings.segmentBytes() / 2,
+            next.writtenMillis() - createdMillis);
+  }
+
+  private void replaceThrough(int input, Replacement output) {
+    Retained before = state.retained();
+    boolean isLast = isLast(input);
+    var marks =
+        new CleanerMarks(
+            isLast ? mapToOffset : mapFromOffset,
+            Math.max(before.marks().purgedOffset(), purgedOffset));
+    // Tombstones age as one group. The next group begins once the last has gone.
+    boolean beginsAging = isLast && (purgeBelowOffset > 0 || before.agingOffset() == 0);
+    var retained =
+        new Retained(
+            output.segments(),
+            -1,
+            marks,
+            beginsAging ? tombstonesEndOffset : before.agingOffset(),
+            beginsAging ? context.contents().serviceMillis() : before.agingSinceMillis());
+    if (isStale() || !log.replace(inputs.subList(firstUnreplaced, input + 1), retained)) {
+      giveUp();
+      return;
+    }
+    replacement = null;
+    if (isLast) {
+      done.accept(true);
+    } else {
+      beginAt(input + 1);
+    }
+  }
+
+  private void scan(int input, Point from, RecordFormat.Filter filter, Consumer<Scanned> then) {
+    Segment segment = inputs.get(input);
+    context
+        .thread()
+        .step(
+            () -> read(segment, from, filter),
+            scanned -> {
+              if (isStale()) {
+                giveUp();
+              } else if (scanned.checked.damaged()) {
+                log.foundDamage(segment, scanned.checked.upTo());
+                giveUp();
+              } else if (scanned.failure != null) {
+                LOG.warn(
+                    "partition {} cannot be compacted: {}", log.id(), scanned.failure.toString());
+                giveUp();
+              } else {
+                then.accept(scanned);
+              }
+            });
+  }
+
+  private Scanned read(Segment segment, Point from, RecordFormat.Filter filter) throws IOException {
+    var entries = new ArrayList<Entry>();
+    CleanerThread thread = context.thread();
+    Checked checked = thread.files.visit(segment, from, thread.settings.chunkBytes(), entries::add);
+    var kept = new ArrayList<ByteBuffer>();
+    try {
+      for (Entry entry : entries) {
+        ByteBuffer payload =
+            entry.kind() == Entry.Kind.DATA ? format.filter(entry.payload(), filter) : null;
+        if (payload != null) {
+          kept.add(payload);
+        }
+      }
+      return new Scanned(checked, kept, null);
+    } catch (IOException unfilterable) {
+      return new Scanned(checked, kept, unfilterable);
+    }
+  }
+
+  /** A rebuild may put back records that this pass believes to be gone. */
+  private boolean isStale() {
+    return log.state() != state || log.compaction() == null || state.rebuilds() != rebuildsAtStart;
+  }
+
+  private Consumer<Boolean> ifWritten(Runnable then) {
+    return written -> (written ? then : (Runnable) this::giveUp).run();
+  }
+
+  private void giveUp() {
+    if (replacement != null) {
+      replacement.abandon();
+    }
+    done.accept(false);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.keelson.sim.checks;
+
+import static dev.keelson.sim.checks.Invariant.DELETED_KEY_STAYS_DELETED;
+import static dev.keelson.sim.checks.Invariant.GAP_FREE_PREFIX;
+import static dev.keelson.sim.checks.Invariant.LATEST_VALUE_SURVIVES;
+
+import dev.keelson.partition.state.Payload;
+import dev.keelson.raft.Entry;
+import dev.keelson.record.RecordBatches;
+import dev.keelson.sim.Scheduler;
+import dev.keelson.sim.clients.SimBatches;
+import dev.keelson.sim.clients.SimBatches.Message;
+import dev.keelson.store.StoredLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what is left of one partition after compaction against all that it has committed. */
+public final class CompactionChecker {
+  private final PartitionHistory partition;
+  private final Map<String, TreeSet<Long>> offsetsByKey = new TreeMap<>();
+  private boolean mayBeCompacted;
+
+  CompactionChecker(PartitionHistory partition) {
+    this.partition = partition;
+  }
+
+  /** Some replica has been told to compact. */
+  void allow() {
+    mayBeCompacted = true;
+  }
+
+  public boolean mayBeCompacted() {
+    return mayBeCompacted;
+  }
+
+  void committed(WrittenEntry entry) {
+    List<Message> messages = entry.publish == null ? List.of() : entry.publish.messages;
+    for (int i = 0; i < messages.size(); i++) {
+      String key = messages.get(i).key();
+      if (key != null) {
+        offsetsByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(entry.firstOffset() + i);
+      }
+    }
+  }
+
+  void givenUp(WrittenEntry entry) {
+    offsetsByKey.values().forEach(offsets -> offsets.tailSet(entry.firstOffset()).clear());
+  }
+
+  /** Null for a batch that no simulated client made, such as one that came by HTTP. */
+  private @Nullable Message publishedAt(long offset) {
+    WrittenEntry entry = partition.holding(offset);
+    return entry.publish == null
+        ? null
+        : entry.publish.messages.get((int) (offset - entry.firstOffset()));
+  }
+
+  /** Whether compaction may have removed the record. */
+  boolean isRemovable(long offset) {
+    Message message = mayBeCompacted ? publishedAt(offset) : null;
+    return message != null
+        && message.key() != null
+        && (message.isTombstone() || lastOffsetOf(message.key()) > offset);
+  }
+
+  private long lastOffsetOf(String key) {
+    TreeSet<Long> offsets = offsetsByKey.get(key);
+    return offsets == null || offsets.isEmpty() ? -1 : offsets.last();
+  }
+
+  /** Checks the batch that a read from {@code fromOffset} gave, and returns the offset after it. */
+  long checkBatch(long fromOffset, ByteBuffer batch) {
+    long endOffset = RecordBatches.offsetAfter(batch);
+    if (endOffset <= fromOffset || endOffset > partition.answers.endOffset()) {
+      throw GAP_FREE_PREFIX.broken(
+          "a read of %s at %d gets a batch up to %d".formatted(partition, fromOffset, endOffset));
+    }
+    Map<Long, Message> found = SimBatches.messages(batch);
+    for (long offset = fromOffset; offset < endOffset; offset++) {
+      Message message = found.get(offset);
+      if (message == null && !isRemovable(offset)) {
+        throw LATEST_VALUE_SURVIVES.broken(
+            "%s lacks %s at offset %d".formatted(partition, publishedAt(offset), offset));
+      } else if (message != null
+          && publishedAt(offset) != null
+          && !message.equals(publishedAt(offset))) {
+        throw GAP_FREE_PREFIX.broken(
+            "%s has %s at %d, not %s".formatted(partition, message, offset, publishedAt(offset)));
+      }
+    }
+    return endOffset;
+  }
+
+  /**
+   * Reads all the retained data of a store that nothing else is using, and checks that every key
+   * ends there as it does in the history. Data that is missing or damaged is not served, so it is
+   * not judged.
+   */
+  void audit(StoredLog log, Scheduler scheduler, Object node) {
+    var lastFound = new HashMap<String, Long>();
+    long offset = log.startOffset();
+    while (offset < log.base().offset()) {
+      var reads = new ArrayList<StoredLog.Read>();
+      log.readFromOffset(offset, 1 << 20, StoredLog.Priority.URGENT, reads::add);
+      scheduler.runUntil(() -> !reads.isEmpty(), Long.MAX_VALUE / 2);
+      if (!(reads.getFirst() instanceof StoredLog.Read.Entries(_, List<Entry> entries))) {
+        return;
+      }
+      for (Entry entry : entries) {
+        ByteBuffer batch = Payload.batch(entry.payload());
+        offset = checkBatch(offset, batch);
+        SimBatches.messages(batch).forEach((at, message) -> lastFound.put(message.key(), at));
+      }
+    }
+    for (String key : offsetsByKey.keySet()) {
+      Long found = lastFound.get(key);
+      long last = lastOffsetOf(key);
+      if (found != null && found < last && last < offset && !isTombstoneAt(found)) {
+        throw DELETED_KEY_STAYS_DELETED.broken(
+            "%s has %s of %s at offset %d, and not the tombstone at %d"
+                .formatted(node, key, partition, found, last));
+      }
+    }
+  }
+
+  private boolean isTombstoneAt(long offset) {
+    Message message = publishedAt(offset);
+    return message != null && message.isTombstone();
+  }
+}
