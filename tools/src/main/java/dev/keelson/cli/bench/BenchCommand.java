@@ -35,7 +35,8 @@ import picocli.CommandLine.Parameters;
       BenchCreateCommand.class,
       BenchMergeCommand.class,
       BenchPlotCommand.class,
-      BenchEchoCommand.class
+      BenchEchoCommand.class,
+      BenchCompactionCommand.class
     })
 public final class BenchCommand implements Callable<Integer> {
   @Mixin BenchStreams streams = new BenchStreams();
