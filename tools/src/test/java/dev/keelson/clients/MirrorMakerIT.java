@@ -1,0 +1,116 @@
+package dev.keelson.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keelson.local.LocalCluster;
+import dev.keelson.local.LocalNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The steps of docs/migrating.md, with the settings that it gives, from a real Kafka broker. */
+class MirrorMakerIT {
+  private static final TopicPartition SCANS = new TopicPartition("scans", 0);
+
+  /** MirrorMaker's own topics want three replicas, and this Kafka has one broker. */
+  private static final String FOR_ONE_BROKER =
+      """
+      kafka.config.storage.replication.factor=1
+      kafka.offset.storage.replication.factor=1
+      kafka.status.storage.replication.factor=1
+      offset-syncs.topic.replication.factor=1
+      keelson->kafka.heartbeats.topic.replication.factor=1
+      """;
+
+  /** Never started. It only holds free ports. */
+  @AutoClose private final LocalCluster spare = LocalCluster.ofNodes(1).build();
+
+  private final LocalNode kafkaPorts = spare.node(1);
+  @AutoClose private final LocalCluster cluster = LocalCluster.ofNodes(3).start();
+  @AutoClose private final TopicsOf keelson = new TopicsOf(cluster.bootstrapServers());
+  @AutoClose private final TopicsOf kafka = new TopicsOf(kafkaPorts.kafka().toString());
+
+  @Test
+  void topicsAndAGroupMoveOverAndTheGroupGoesOnFromWhereItWas(@TempDir Path folder)
+      throws Exception {
+    int port = kafkaPorts.kafka().port();
+    try (Program broker = KafkaProcesses.startBroker(folder, port, kafkaPorts.peer().port())) {
+      TopicsOf.await(
+          () -> !kafka.admin.describeCluster().nodes().get().isEmpty(), broker::toString);
+      fillKafka();
+      assertThat(dispatch(kafka, 800)).isEqualTo(scans(200, 1_000));
+
+      Path settings = Files.writeString(folder.resolve("mm2.properties"), settingsFromTheGuide());
+      try (Program mirror =
+          KafkaProcesses.start("org.apache.kafka.connect.mirror.MirrorMaker", settings)) {
+        TopicsOf.await(() -> offsetInKeelson() == 800, mirror::toString);
+        kafka.publish("scans", scans(1_000, 1_050));
+        TopicsOf.await(() -> keelson.readAll("scans").size() == 850, mirror::toString);
+        TopicsOf.await(() -> keelson.readAll("parcels").size() == 301, mirror::toString);
+      }
+      assertThat(keelson.table("parcels")).hasSize(99).isEqualTo(kafka.table("parcels"));
+    }
+
+    assertThat(keelson.setting("parcels", "cleanup.policy")).isEqualTo("compact");
+    assertThat(keelson.setting("scans", "retention.ms")).isEqualTo("86400000");
+    assertThat(dispatch(keelson, 50)).isEqualTo(scans(1_000, 1_050));
+  }
+
+  /** The first scans are deleted, so that a message has another offset in each cluster. */
+  private void fillKafka() throws Exception {
+    kafka.create("scans", 1, 1, Map.of("retention.ms", "86400000"));
+    kafka.publish("scans", scans(0, 1_000));
+    kafka.admin.deleteRecords(Map.of(SCANS, RecordsToDelete.beforeOffset(200))).all().get();
+    kafka.create("parcels", 3, 1, Map.of("cleanup.policy", "compact"));
+    kafka.publish(
+        "parcels", IntStream.range(0, 300).mapToObj(i -> "parcel" + i % 100 + "=" + i).toList());
+    kafka.publish("parcels", List.of("parcel7="));
+  }
+
+  private String settingsFromTheGuide() throws Exception {
+    String guide = Files.readString(Path.of("docs/migrating.md"));
+    int start = guide.indexOf('\n', guide.indexOf("```properties"));
+    return guide
+            .substring(start, guide.indexOf("```", start))
+            .replace("KAFKA_HOST:9092", kafkaPorts.kafka().toString())
+            .replace("KEELSON_HOST:9092", cluster.bootstrapServers())
+        + FOR_ONE_BROKER;
+  }
+
+  private long offsetInKeelson() throws Exception {
+    var offsets = keelson.admin.listConsumerGroupOffsets("dispatch");
+    return Objects.requireNonNull(offsets.partitionsToOffsetAndMetadata().get().get(SCANS))
+        .offset();
+  }
+
+  /** Reads as a member of the group, and commits. */
+  private static List<String> dispatch(TopicsOf cluster, int count) throws InterruptedException {
+    var read = new ArrayList<String>();
+    try (var consumer =
+        cluster.consumer(Map.of("group.id", "dispatch", "auto.offset.reset", "earliest"))) {
+      consumer.subscribe(List.of("scans"));
+      TopicsOf.await(
+          () -> {
+            consumer.poll(Duration.ofSeconds(1)).forEach(r -> read.add(r.key() + "=" + r.value()));
+            return read.size() >= count;
+          },
+          read::toString);
+      consumer.commitSync();
+    }
+    return read;
+  }
+
+  private static List<String> scans(int from, int to) {
+    return IntStream.range(from, to).mapToObj(i -> "parcel" + i + "=scanned").toList();
+  }
+}
