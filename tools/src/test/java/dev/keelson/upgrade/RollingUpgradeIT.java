@@ -29,6 +29,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(900)
 class RollingUpgradeIT {
   private static final String KAFKA_FEATURE = "keelson.version";
+  private static final String CREATE_COMPACTED =
+      "stream create latest --set cleanup.policy=compact";
   private static final int NEW_LEVEL = Feature.LEVELS.max();
 
   private final Path previous =
@@ -49,6 +51,7 @@ class RollingUpgradeIT {
     try (var load = new SteadyLoad(cluster.bootstrapServers(), "scans")) {
       load.awaitProgress();
       upgrade(cluster.node(1), load);
+      assertThat(keelson(1, "node list").output()).contains(previousVersion(), Version.current());
       useEveryNode();
       upgrade(cluster.node(2), load);
       assertThat(keelson(1, "feature raise --yes --to " + NEW_LEVEL).err())
@@ -64,8 +67,12 @@ class RollingUpgradeIT {
 
       assertThat(keelson(2, "status").output())
           .contains(Version.current() + " on 3 nodes", "every node supports " + NEW_LEVEL);
+      if (Feature.COMPACTION.level() == NEW_LEVEL) {
+        assertThat(keelson(2, CREATE_COMPACTED).err()).contains("feature level is too low");
+      }
       assertThat(keelson(2, "feature raise").err()).contains("add --yes");
       assertThat(keelson(2, "feature raise --yes").output()).contains("now at level " + NEW_LEVEL);
+      keelson(2, CREATE_COMPACTED).output();
       updateThroughKafka(NEW_LEVEL);
       assertThat(keelson(2, "feature list").output()).doesNotContain(" off ");
       assertThat(keelson(2, "node list").output().lines().skip(1))
@@ -86,6 +93,12 @@ class RollingUpgradeIT {
    */
   private void installPrevious(LocalNode node) {
     node.install(previous, "--max-feature-level", String.valueOf(NEW_LEVEL - 1));
+  }
+
+  private String previousVersion() {
+    return Ran.program("", "env", "-u", "KEELSON_LIB", previous.toString(), "version")
+        .output()
+        .split(" ", -1)[1];
   }
 
   private void upgrade(LocalNode node, SteadyLoad load) throws Exception {
