@@ -45,10 +45,11 @@ public final class Checkpointer {
   private static final int MAX_EARLY_SYNCS = 2;
 
   /**
-   * Segments are written back at this multiple of the write-ahead log's rate, so that a checkpoint
-   * normally ends well before it has to sync at full speed.
+   * Segments are written back at this multiple of the write-ahead log's rate: just fast enough for
+   * a checkpoint to end before the next is due. A volume with a cap on throughput must carry this
+   * pace and the log together, or the log's syncs wait.
    */
-  private static final int TIMES_LOG_RATE = 3;
+  private static final double TIMES_LOG_RATE = 1.2;
 
   private static final long SLOWEST_BYTES_PER_SECOND = 16 << 20;
 
@@ -79,7 +80,6 @@ public final class Checkpointer {
       long position,
       long costBytes,
       WalFrame.Place replayFrom,
-      SequencedMap<String, Long> unsyncedFrom,
       Queue<Segment> discarded,
       List<Runnable> waiters) {}
 
@@ -93,6 +93,10 @@ public final class Checkpointer {
   private final CheckpointFiles files;
   private final SegmentFiles segmentFiles;
   private final Map<String, Long> unsyncedFrom = new LinkedHashMap<>();
+
+  /** The segments that the running checkpoint has yet to sync, and from which byte. */
+  private final SequencedMap<String, Long> awaitedFrom = new LinkedHashMap<>();
+
   private final Set<String> syncingEarly = new HashSet<>();
   private final List<Runnable> waiters = new ArrayList<>();
   private boolean running;
@@ -186,28 +190,41 @@ public final class Checkpointer {
         && syncingEarly.size() < MAX_EARLY_SYNCS
         && syncingEarly.add(name)) {
       unsyncedFrom.remove(name);
-      long bytesPerSecond = paceBytesPerSecond();
-      workers.maintenance.call(
-          () -> disk.syncPaced(name, from, bytesPerSecond),
-          sentBytes -> {
-            syncingEarly.remove(name);
-            unsyncedFrom.computeIfPresent(name, (_, next) -> Math.max(next, sentBytes));
-          });
+      syncPaced(name, from, () -> syncingEarly.remove(name));
     }
   }
 
   /**
-   * The pace for syncing segments: a few times the rate at which the write-ahead log has grown
-   * since the last checkpoint but one.
+   * A sync also sends what the segment has gained since it was asked for. Later syncs start beyond
+   * that, or they would spend their pace on bytes that are on the device already.
+   */
+  private void syncPaced(String name, long from, Runnable then) {
+    long bytesPerSecond = paceBytesPerSecond();
+    workers.maintenance.call(
+        () -> disk.syncPaced(name, from, bytesPerSecond),
+        sentBytes -> {
+          unsyncedFrom.computeIfPresent(name, (_, next) -> Math.max(next, sentBytes));
+          awaitedFrom.computeIfPresent(name, (_, next) -> Math.max(next, sentBytes));
+          then.run();
+        });
+  }
+
+  /**
+   * The pace for syncing segments: a little above the rate at which the write-ahead log has grown
+   * since the last checkpoint but one. It rises while a checkpoint keeps the next one waiting.
    */
   private long paceBytesPerSecond() {
     double seconds = Math.max(1, (loop.nanos() - earlierCutNanos) / 1e9);
-    long pace = (long) (TIMES_LOG_RATE * (wal.end() - earlierCutPosition) / seconds);
+    double lateness = running ? Math.max(1, (wal.end() - cutPosition) / (double) distanceBytes) : 1;
+    long pace = (long) (TIMES_LOG_RATE * lateness * (wal.end() - earlierCutPosition) / seconds);
     return isFallingBehind() ? Disk.UNPACED : Math.max(SLOWEST_BYTES_PER_SECOND, pace);
   }
 
   private boolean isFallingBehind() {
-    return (running && wal.end() - cutPosition > distanceBytes / 2)
+    // The longest distances belong to rates at which a late checkpoint would soon hold appends back.
+    long lateBytes =
+        Math.min(2 * distanceBytes, MAX_DISTANCE_FACTOR / 2 * settings.checkpointBytes());
+    return (running && wal.end() - cutPosition > lateBytes)
         || roomBytes() < settings.memoryBytes() + settings.checkpointBytes();
   }
 
@@ -341,11 +358,10 @@ public final class Checkpointer {
             checkpoint.position(),
             draftBytes + (long) unsyncedFrom.size() * settings.chunkBytes() / SYNCS_PER_CHUNK,
             checkpoint.replayFrom(),
-            new LinkedHashMap<>(unsyncedFrom),
             new ArrayDeque<>(discarded),
             List.copyOf(waiters));
+    awaitedFrom.putAll(unsyncedFrom);
     unsyncedFrom.clear();
-
     waiters.clear();
     return pending;
   }
@@ -356,8 +372,7 @@ public final class Checkpointer {
    * for it.
    */
   private void syncSegments(Pending pending, Runnable whenOver) {
-    SequencedMap<String, Long> left = pending.unsyncedFrom();
-    if (left.isEmpty()) {
+    if (awaitedFrom.isEmpty()) {
       wal.whenDurable(
           () -> workers.maintenance.run(files::commit, () -> finish(pending, whenOver)));
       return;
@@ -365,14 +380,12 @@ public final class Checkpointer {
     boolean hurried = isFallingBehind() || !waiters.isEmpty() || !pending.waiters().isEmpty();
     Runnable next = () -> syncSegments(pending, whenOver);
     if (hurried) {
-      List<String> names = left.keySet().stream().limit(Disk.MAX_SYNCS_TOGETHER).toList();
-      names.forEach(left::remove);
+      List<String> names = awaitedFrom.keySet().stream().limit(Disk.MAX_SYNCS_TOGETHER).toList();
+      names.forEach(awaitedFrom::remove);
       workers.maintenance.run(() -> disk.syncTogether(names), next);
     } else {
-      Map.Entry<String, Long> first = left.pollFirstEntry();
-      long bytesPerSecond = paceBytesPerSecond();
-      workers.maintenance.run(
-          () -> disk.syncPaced(first.getKey(), first.getValue(), bytesPerSecond), next);
+      Map.Entry<String, Long> first = awaitedFrom.pollFirstEntry();
+      syncPaced(first.getKey(), first.getValue(), next);
     }
   }
 

@@ -27,6 +27,9 @@ final class PacedWriteback {
    */
   private static final long LONGEST_NANOS = Nanos.millis(500);
 
+  /** Up to this much time that went in a sync, or in oversleeping, is made up afterwards. */
+  private static final long MADE_UP_NANOS = Nanos.millis(25);
+
   private static final int READ_ONLY = 0;
   private static final int WRITE_AND_WAIT = 2 | 4;
 
@@ -68,6 +71,7 @@ final class PacedWriteback {
     for (long earlyNanos; (earlyNanos = nextAtNanos - System.nanoTime()) > 0; ) {
       LockSupport.parkNanos(earlyNanos);
     }
-    nextAtNanos = System.nanoTime() + Nanos.seconds(bytes) / bytesPerSecond;
+    nextAtNanos += Math.max(0, System.nanoTime() - MADE_UP_NANOS - nextAtNanos);
+    nextAtNanos += Nanos.seconds(bytes) / bytesPerSecond;
   }
 }
