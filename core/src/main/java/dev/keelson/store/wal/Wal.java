@@ -34,6 +34,12 @@ public final class Wal {
     void announce();
   }
 
+  /**
+   * A quick volume may allow only 3,000 operations a second, and count two for each sync. Without
+   * this gap the log would spend them all, and then stand still until the volume allowed more.
+   */
+  private static final long MIN_GAP_NANOS = Nanos.millis(1);
+
   private static final long MAX_GAP_NANOS = Nanos.millis(2);
 
   private record Waiter(long position, Runnable task) {}
@@ -214,7 +220,7 @@ public final class Wal {
   private void submit(PendingSync sync) {
     int thread = nextThread;
     nextThread = (thread + 1) % workers.size();
-    nextSyncNanos = loop.nanos() + gapNanos;
+    nextSyncNanos = loop.nanos() + Math.max(MIN_GAP_NANOS, gapNanos);
     workers
         .get(thread)
         .time(
