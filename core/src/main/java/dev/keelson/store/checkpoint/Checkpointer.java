@@ -221,7 +221,8 @@ public final class Checkpointer {
   }
 
   private boolean isFallingBehind() {
-    // The longest distances belong to rates at which a late checkpoint would soon hold appends back.
+    // The longest distances belong to rates at which a late checkpoint would soon hold appends
+    // back.
     long lateBytes =
         Math.min(2 * distanceBytes, MAX_DISTANCE_FACTOR / 2 * settings.checkpointBytes());
     return (running && wal.end() - cutPosition > lateBytes)

@@ -4,6 +4,7 @@ import static dev.keelson.store.engine.StoreRig.entries;
 import static dev.keelson.store.engine.StoreRig.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoredLog;
 import dev.keelson.store.checkpoint.FolderFingerprint;
 import java.io.IOException;
@@ -26,6 +27,18 @@ class BusyStoreTest {
     long checkpoints = Collections.max(FolderFingerprint.numbers(rig.disk.list()));
     assertThat(rig.store.appendedPosition() / checkpoints)
         .isGreaterThan(4 * rig.settings.checkpointBytes());
+  }
+
+  @Test
+  void quickDiskIsSyncedAboutOnceEachMillisecond() {
+    StoreRig rig = new StoreRig(1);
+    rig.disk.setSyncNanos(Nanos.micros(50));
+    StoredLog log = rig.newLog(1);
+    long startNanos = rig.loop.nanos();
+
+    rig.save(log, ENTRIES);
+
+    assertThat(Nanos.toMillis(rig.loop.nanos() - startNanos)).isBetween(99L, 120L);
   }
 
   @Test
