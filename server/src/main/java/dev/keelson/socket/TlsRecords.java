@@ -126,7 +126,7 @@ public final class TlsRecords extends ChannelDuplexHandler {
           break;
         }
         ByteBuffer record = RECORD.get().clear().limit(recordBytes);
-        bytes.getBytes(at, record.array(), 0, recordBytes);
+        bytes.getBytes(at, record.array(), record.arrayOffset(), recordBytes);
         unwrap(record, data);
         at += recordBytes;
       }
@@ -177,7 +177,7 @@ public final class TlsRecords extends ChannelDuplexHandler {
         if (result.getStatus() != Status.OK || result.bytesProduced() == 0) {
           throw new SSLException("no record was made: " + result.getStatus());
         }
-        records.writeBytes(record.array(), 0, result.bytesProduced());
+        records.writeBytes(record.array(), record.arrayOffset(), result.bytesProduced());
         leftBytes -= result.bytesConsumed();
       }
     } catch (SSLException _) {

@@ -34,7 +34,7 @@ class TlsRecordsTest {
   private final EmbeddedChannel client = new EmbeddedChannel();
 
   private final SslHandler serverTls = new MeteredHandler();
-  private final SslHandler clientTls = new SslHandler(tls.dialPeer());
+  private final SslHandler clientTls = clientHandler();
   private long heldBytes;
 
   private final class MeteredHandler extends SslHandler implements TlsRecords.Metered {
@@ -46,6 +46,10 @@ class TlsRecordsTest {
     public LongConsumer handOverMeter() {
       return bytes -> heldBytes = bytes;
     }
+  }
+
+  private static SslHandler clientHandler() {
+    return new SslHandler(tls.dialPeer());
   }
 
   @BeforeAll

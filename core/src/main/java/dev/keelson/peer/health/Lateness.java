@@ -38,10 +38,10 @@ public record Lateness(
         share(bits, 2),
         share(bits, 1),
         share(bits, 0),
-        (int) (bits >> 4 * Byte.SIZE));
+        (int) (bits >> (4 * Byte.SIZE)));
   }
 
   private static double share(long bits, int index) {
-    return (bits >> index * Byte.SIZE & STEPS) / (double) STEPS;
+    return ((bits >> (index * Byte.SIZE)) & STEPS) / (double) STEPS;
   }
 }

@@ -417,7 +417,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       private boolean shouldGoElsewhere(DefaultRecordBatch batch) {
         return (batch.hasProducerId() || (partitions.isSick() && acks != 0))
             && partitions.leadership(partitionId) == null
-            && (redirecting || partitions.isSick()
+            && ((redirecting || partitions.isSick())
                 ? routing.otherLeaderOf(partitionId) != null
                 : call.version() >= FIRST_VERSION_WITH_HINTS
                     && routing.hasMovedForTraffic(partitionId));
