@@ -14,6 +14,41 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelsonDiskIsSlow", severity="ticket"}', value: 1}
 
+  - name: a sick node is one ticket, and is not said to be down
+    interval: 1m
+    input_series:
+      - {series: 'keelson_disk_fitness{job="keelson", instance="n2", fitness="sick"}', values: 0x10 1x10}
+      - {series: 'keelson_ready{job="keelson", instance="n2"}', values: 1x10 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelsonNodeIsSick", severity="ticket"}', value: 1}
+
+  - name: one short spell of sickness alerts nobody, but relapses do
+    interval: 1m
+    input_series:
+      - {series: 'keelson_disk_fitness{job="keelson", instance="n2", fitness="sick"}', values: 0x10 1 0x10 1 0 1 0 1 0 1 0 1 0}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 32m
+        exp_samples:
+          - {labels: '{alertname="KeelsonNodeIsSick", severity="ticket"}', value: 1}
+
+  - name: a node that is cut off is down, and not sick
+    interval: 1m
+    input_series:
+      - {series: 'keelson_disk_fitness{job="keelson", instance="n2", fitness="sick"}', values: 0x10}
+      - {series: 'keelson_ready{job="keelson", instance="n2"}', values: 1 0x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KeelsonNodeIsDown", severity="ticket"}', value: 1}
+
   - name: a partition with two stalled disks pages
     interval: 1m
     input_series:

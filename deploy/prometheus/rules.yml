@@ -89,11 +89,20 @@ groups:
   - name: keelson-nodes
     rules:
       - alert: KeelsonNodeIsDown
-        expr: up{job=~"keelson.*"} == 0 or keelson_ready == 0
+        expr: |
+          up{job=~"keelson.*"} == 0
+          or (keelson_ready == 0 unless ignoring (fitness) keelson_disk_fitness{fitness="sick"} == 1)
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not answer, or is cut off from its peers."
+      # A node that keeps relapsing is never sick for long at a stretch, so this adds the spells up.
+      - alert: KeelsonNodeIsSick
+        expr: avg_over_time(keelson_disk_fitness{fitness="sick"}[10m]) > 0.2
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The peers of {{ $labels.instance }} find it late. Check its CPU and network: `keelson status` has its own guess."
       # By then the default --rebuild-after has passed, and they should have been replaced.
       - alert: KeelsonPartitionsHaveTooFewReplicas
         expr: sum by (job) (keelson_partitions_under_replicated) > 0

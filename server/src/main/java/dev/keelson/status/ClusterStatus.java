@@ -94,8 +94,10 @@ public record ClusterStatus(
       NodeStatus.@Nullable Certificate certificate,
       @Nullable Sickness sickness) {}
 
-  /** The node that gathers the status. {@code whyNotReady} is null if that node is ready. */
-  record AskedNode(int node, @Nullable String whyNotReady, boolean faults) {}
+  /**
+   * The node that gathers the status. {@code whyOutOfTouch} is null if it can judge the cluster.
+   */
+  record AskedNode(int node, @Nullable String whyOutOfTouch, boolean faults) {}
 
   static ClusterStatus of(
       AskedNode askedNode,

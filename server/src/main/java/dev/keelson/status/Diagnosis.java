@@ -51,8 +51,8 @@ final class Diagnosis {
           "most replicas of some partitions are on new, copied or damaged disks, so they stay"
               + " down until you run 'keelson recover'");
     }
-    if (askedNode.whyNotReady() != null && findings.isEmpty()) {
-      String why = askedNode.whyNotReady().replace("This node", "node " + askedNode.node());
+    if (askedNode.whyOutOfTouch() != null && findings.isEmpty()) {
+      String why = askedNode.whyOutOfTouch().replace("This node", "node " + askedNode.node());
       find(Health.UNKNOWN, why.substring(0, why.length() - 1));
       return;
     }

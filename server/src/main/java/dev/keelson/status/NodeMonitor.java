@@ -110,12 +110,17 @@ public final class NodeMonitor {
    * disk is still ready, because it forwards publishes to the leaders.
    */
   public @Nullable String whyNotReady() {
+    String outOfTouch = whyOutOfTouch();
+    Sickness sickness = replicaManager.sickness();
+    return outOfTouch == null && sickness != null
+        ? "This node " + sickness.words() + "."
+        : outOfTouch;
+  }
+
+  /** Why this node cannot speak for the cluster, or null. A sick node can: it is only late. */
+  @Nullable String whyOutOfTouch() {
     if (replicaManager.disk().fitness() == DiskReport.Fitness.LEAVING) {
       return "This node is shutting down.";
-    }
-    Sickness sickness = replicaManager.sickness();
-    if (sickness != null) {
-      return "This node " + sickness.words() + ".";
     }
     if (partitions.isCutOff()) {
       return "This node can reach none of its peers.";

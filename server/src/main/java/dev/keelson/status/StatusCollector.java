@@ -104,7 +104,7 @@ public final class StatusCollector {
         abandoned,
         answers -> {
           var askedNode =
-              new ClusterStatus.AskedNode(cluster.self(), monitor.whyNotReady(), faults);
+              new ClusterStatus.AskedNode(cluster.self(), monitor.whyOutOfTouch(), faults);
           List<NodeSummary> members = members();
           copyMetadata();
           List<Placement> all = placements;

@@ -140,6 +140,19 @@ class StatusTest {
   }
 
   @Test
+  void aSickNodeIsNotReadyButStillGivesTheStatus() {
+    cluster.runFor(seconds(10));
+    cluster.node(1).host().setLagNanos(millis(15));
+    cluster.runFor(seconds(5));
+
+    assertThat(verdict(cluster.node(1)))
+        .startsWith("healthy: node 1 is further away than its peers; its 2 partitions moved");
+    assertThat(http.connect(cluster.node(1)).get("/readyz").status()).isEqualTo(503);
+    assertThat(http.connect(cluster.node(1)).get("/healthz").status()).isEqualTo(200);
+    assertThat(http.metric(cluster.node(1), "disk_fitness{fitness=\"sick\"}")).isEqualTo(1);
+  }
+
+  @Test
   void aNodeThatIsCutOffDoesNotJudgeTheOthers() {
     cluster.node(1).host().isolate();
     cluster.runFor(seconds(5));
