@@ -29,6 +29,8 @@
     <!-- Test JVMs that run at once. bin/check raises these with the number of cores. -->
     <unit.forks>1</unit.forks>
     <process.forks>1</process.forks>
+    <!-- In each JVM, the threads for a class that is marked @Execution(CONCURRENT). -->
+    <unit.threads>1</unit.threads>
     <test.heap>2g</test.heap>
     <test.jvm.options>
       -Xmx${test.heap} -XX:ParallelGCThreads=2 --add-opens java.base/jdk.internal.misc=ALL-UNNAMED

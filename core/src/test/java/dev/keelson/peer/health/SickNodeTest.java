@@ -12,11 +12,14 @@ import dev.keelson.sim.Simulation;
 import dev.keelson.sim.clients.OpenLoad;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The detector is judged on both of its failures: too timid, and too eager. */
+@Execution(ExecutionMode.CONCURRENT)
 class SickNodeTest {
   enum Fault {
     LOSS,
