@@ -1,5 +1,6 @@
 package dev.keelson.security;
 
+import dev.keelson.cluster.AuditLog;
 import dev.keelson.cluster.Cluster;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class Accounts {
   private record Account(List<Credential> credentials, Rules own, Rules everyones) {
     boolean allows(AclOperation operation, ResourceType type, String name) {
+      // A rule for every stream must not open the audit log.
+      if (operation == AclOperation.READ
+          && type == ResourceType.TOPIC
+          && name.equals(AuditLog.TOPIC)) {
+        return allows(AclOperation.ALTER, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
+      }
       Rules.Ruling ruling = own.on(operation, type, name);
       return ruling.and(everyones.on(operation, type, name)) == Rules.Ruling.ALLOW;
     }
