@@ -31,7 +31,16 @@ class CompactedTopicIT {
         "parcels",
         1,
         3,
-        Map.of("cleanup.policy", "compact", "segment.ms", "1000", "delete.retention.ms", "0"));
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "1000",
+            "delete.retention.ms",
+            "0",
+            // On a slow machine the last few batches get a segment of their own.
+            "min.cleanable.dirty.ratio",
+            "0.01"));
     for (int i = 0; i < CODECS.size(); i++) {
       publishBatch(CODECS.get(i), 3 * i);
     }

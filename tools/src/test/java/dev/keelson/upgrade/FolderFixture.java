@@ -160,7 +160,9 @@ public final class FolderFixture {
 
   /** Returns once it has been compacted, so that the folder holds retained data. */
   private static void fillCompacted(SecureCluster cluster) throws Exception {
-    cluster.keelson("stream create parcels --set cleanup.policy=compact --set segment.ms=100");
+    cluster.keelson(
+        "stream create parcels --set cleanup.policy=compact --set segment.ms=100"
+            + " --set min.cleanable.dirty.ratio=0.01");
     Map<String, Object> settings = cluster.kafkaSettings(cluster.admin());
     var parcels = List.of(new TopicPartition("parcels", 0));
     try (var producer =
@@ -172,7 +174,8 @@ public final class FolderFixture {
       }
       producer.flush();
       reader.assign(parcels);
-      for (long first = 0; first == 0; Thread.sleep(POLL)) {
+      // Only the last message of each of the seven keys stays.
+      for (long first = 0; first < 50 - 7; Thread.sleep(POLL)) {
         reader.seekToBeginning(parcels);
         var read = reader.poll(POLL.multipliedBy(10)).iterator();
         first = read.hasNext() ? read.next().offset() : 0;
