@@ -38,7 +38,7 @@ public final class Frames {
   static ByteBuf encode(
       IntFunction<ByteBuf> allocator, int correlationId, ApiMessage response, short version) {
     if (response instanceof ProduceResponseData produce) {
-      ByteBuf frame = ProduceFrames.tryEncode(allocator, correlationId, produce, version);
+      ByteBuf frame = ProduceResponseFrames.tryEncode(allocator, correlationId, produce, version);
       if (frame != null) {
         return frame;
       }

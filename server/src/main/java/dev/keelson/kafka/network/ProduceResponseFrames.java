@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes the commonest of all responses, that to a publish which was saved. The encoder of
  * kafka-clients fills an identity hash table for each response, which was a twentieth of a busy
- * node's work. {@code ProduceFramesTest} holds the bytes of the two equal.
+ * node's work. {@code ProduceResponseFramesTest} holds the bytes of the two equal.
  */
-final class ProduceFrames {
+final class ProduceResponseFrames {
   private static final int START_OFFSETS = 5;
   private static final int RECORD_ERRORS = 8;
   private static final int FLEXIBLE = 9;
@@ -28,7 +28,7 @@ final class ProduceFrames {
   private static final int MAX_TOPIC_BYTES = 18;
   private static final int MAX_PARTITION_BYTES = 36;
 
-  private ProduceFrames() {}
+  private ProduceResponseFrames() {}
 
   /** Null for a response with an error or a long list, which is left to kafka-clients. */
   static @Nullable ByteBuf tryEncode(

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Holds the hand-written responses to Produce equal, byte for byte, to those of kafka-clients. */
-class ProduceFramesTest {
+class ProduceResponseFramesTest {
   static IntStream versions() {
     return IntStream.rangeClosed(3, 13);
   }
