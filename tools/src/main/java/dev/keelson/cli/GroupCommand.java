@@ -41,14 +41,11 @@ final class GroupCommand {
               description = "Only names that begin so.")
           String prefix)
       throws IOException {
-    ApiClient client = api.client();
     ObjectNode all = JsonNodeFactory.instance.objectNode();
     ArrayNode groups = all.putArray("groups");
     var table = new TextTable("NAME", "PROTOCOL", "STATE", "MEMBERS", "LAG", "STREAMS");
-    String query = "/v1/groups?limit=500&prefix=" + ApiClient.escape(prefix) + "&after=";
     boolean complete = true;
-    for (String after = ""; after != null; ) {
-      JsonNode answer = client.get(query + ApiClient.escape(after));
+    for (JsonNode answer : api.client().pages("/v1/groups", prefix)) {
       answer.path("groups").forEach(groups::add);
       GroupList page = ApiClient.as(GroupList.class, answer);
       for (GroupList.Entry group : page.groups()) {
@@ -61,7 +58,6 @@ final class GroupCommand {
             someOf(group.streams()));
       }
       complete &= page.complete();
-      after = page.next();
     }
     api.print(all, table.toString());
     if (!complete) {

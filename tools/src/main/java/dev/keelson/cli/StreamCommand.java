@@ -116,17 +116,13 @@ final class StreamCommand {
               description = "Only names that begin so.")
           String prefix)
       throws IOException {
-    ApiClient client = api.client();
     ObjectNode all = JsonNodeFactory.instance.objectNode();
     ArrayNode streams = all.putArray("streams");
     var table = new TextTable("NAME", "PARTITIONS", "MESSAGES", "SIZE", "STATE");
-    String query = "/v1/streams?limit=500&prefix=" + ApiClient.escape(prefix) + "&after=";
-    for (String after = ""; after != null; ) {
-      JsonNode answer = client.get(query + ApiClient.escape(after));
+    for (JsonNode answer : api.client().pages("/v1/streams", prefix)) {
       answer.path("streams").forEach(streams::add);
       StreamList page = ApiClient.as(StreamList.class, answer);
       page.streams().forEach(stream -> addSummary(table, stream));
-      after = page.next();
     }
     api.print(all, table.toString());
   }

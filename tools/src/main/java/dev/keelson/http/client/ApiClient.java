@@ -20,6 +20,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,6 +59,15 @@ public final class ApiClient {
 
   public ClusterStatus status() throws IOException {
     return as(ClusterStatus.class, get("/v1/status"));
+  }
+
+  /** Every page of a list of the streams or groups whose names begin with {@code prefix}. */
+  public List<JsonNode> pages(String path, String prefix) throws IOException {
+    var pages = new ArrayList<JsonNode>();
+    for (String after = ""; after != null; after = pages.getLast().path("next").textValue()) {
+      pages.add(get(path + "?limit=500&prefix=" + escape(prefix) + "&after=" + escape(after)));
+    }
+    return pages;
   }
 
   /** The status of whichever node answers. */
