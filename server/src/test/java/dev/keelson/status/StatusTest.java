@@ -22,9 +22,9 @@ class StatusTest {
 
   @Test
   void aSickNodeIsNamedWithTheReason() {
-    cluster.runFor(seconds(10));
+    cluster.runFor(seconds(16));
 
-    cluster.node(2).host().setLagNanos(millis(15));
+ cluster.node(2).host().setLagNanos(millis(15));
     cluster.runFor(seconds(8));
 
     assertThat(verdict())

@@ -76,6 +76,15 @@ public final class RoundTrips {
     settled = unanswered.size();
   }
 
+  /**
+   * Takes a tick in which the link has carried so much that pings queue behind the data. What counts
+   * then is whether the peer has kept answering.
+   */
+  public void onBulkTick(long longestSilenceNanos) {
+    excuseUnanswered();
+    record(longestSilenceNanos);
+  }
+
   public boolean hasUnansweredSince(long nanos) {
     return !unanswered.isEmpty() && unanswered.getFirst() < nanos;
   }

@@ -65,6 +65,7 @@ final class Link implements FrameBuilder.Reader {
   private final SilenceTimeout silenceTimeout;
   private long promisedGapNanos = HEARTBEAT_NANOS;
   private long heardAtNanos;
+ private long longestSilenceNanos;
   private volatile long sentBytes;
   private volatile long sendLimit;
   private long durablePosition;
@@ -190,6 +191,13 @@ final class Link implements FrameBuilder.Reader {
     return promisedGapNanos < HEARTBEAT_NANOS && heardAtNanos <= sinceNanos;
   }
 
+  /** The longest that the other end has been silent since the last call, or is now. */
+  long takeLongestSilenceNanos() {
+    long nanos = Math.max(longestSilenceNanos, loop.nanos() - heardAtNanos);
+    longestSilenceNanos = 0;
+    return nanos;
+  }
+
   boolean isOverdue(long nowNanos) {
     return nowNanos - heardAtNanos > promisedGapNanos + SUSPICIOUS_NANOS;
   }
@@ -249,7 +257,8 @@ final class Link implements FrameBuilder.Reader {
   @Override
   public void header(long durablePosition, long creditLimit) {
     long nowNanos = loop.nanos();
-    silenceTimeout.onHeard(nowNanos - heardAtNanos - promisedGapNanos, nowNanos);
+    longestSilenceNanos = Math.max(longestSilenceNanos, nowNanos - heardAtNanos);
+silenceTimeout.onHeard(nowNanos - heardAtNanos - promisedGapNanos, nowNanos);
     heardAtNanos = nowNanos;
     sendLimit = creditLimit;
     this.durablePosition = Math.max(this.durablePosition, durablePosition);

@@ -24,7 +24,10 @@ public final class Pinger {
   /** More than pings and their answers take, even when several come at once. */
   private static final int IDLE_BYTES_PER_TICK = 512;
 
-  private static final long ANSWER = -1;
+  /** 40 MB a second. */
+ private static final int BULK_BYTES_PER_TICK = 1 << 20;
+
+private static final long ANSWER = -1;
 
   private final Loop loop;
   private final PeerTable table;
@@ -85,7 +88,9 @@ public final class Pinger {
   }
 
   private void pingIfDue(Peer peer, Link link, Use use) {
-    if (link.carriedBytes() - use.carriedBytes > IDLE_BYTES_PER_TICK) {
+    long bytes = link.carriedBytes() - use.carriedBytes;
+ long silenceNanos = link.takeLongestSilenceNanos();
+ if (bytes > IDLE_BYTES_PER_TICK) {
       use.idleFromTick = ticks + TICKS_UNTIL_IDLE;
     }
     use.carriedBytes = link.carriedBytes();
@@ -94,6 +99,9 @@ public final class Pinger {
       use.promisedNextTick = often;
       send(peer.node(), often ? tickNanos : Link.HEARTBEAT_NANOS);
     }
+ if (bytes > BULK_BYTES_PER_TICK) {
+ peer.roundTrips().onBulkTick(silenceNanos);
+}
   }
 
   /** A ping is the time within which its sender will be heard again. */

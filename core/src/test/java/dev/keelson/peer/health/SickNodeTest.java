@@ -57,7 +57,7 @@ class SickNodeTest {
     OpenLoad load =
         OpenLoad.on(Simulation.setup(nodes).cpuSlowness(1), 10 * nodes, perSecond)
             .redirectWhen(SickNodeTest::redirects);
-    load.runFor(seconds(12));
+    load.runFor(seconds(16));
     return load;
   }
 
@@ -138,12 +138,28 @@ class SickNodeTest {
   @Test
   void idleNodeIsFoundSickToo() {
     Simulation cluster = Simulation.ofNodes(3).withStreams("s", 3);
-    cluster.runFor(seconds(10));
+    cluster.runFor(seconds(16));
 
     Fault.DISTANCE.begin(cluster.node(2));
     cluster.runFor(seconds(4));
 
     assertThat(cluster.node(2).core().partitions().isSick()).isTrue();
+  }
+
+  @Test
+  void pingsThatQueueBehindBulkDataAreNotLateWhileThePeerKeepsAnswering() {
+    var trips = new RoundTrips();
+    trips.review(0, millis(8));
+
+    for (long now = 0; now < seconds(2); now += millis(25)) {
+      trips.trySend(now);
+      trips.onBulkTick(millis(3));
+      trips.onAnswer(now + millis(20));
+    }
+    assertThat(trips.recentLateShare()).isZero();
+
+    trips.onBulkTick(millis(30));
+    assertThat(trips.recentLateShare()).isPositive();
   }
 
   @Test
