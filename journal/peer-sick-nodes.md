@@ -21,7 +21,8 @@ All figures are from `SickNodeTest`, in the simulator. "Starved" is an hour of f
 |---|---|---|
 | 1. Each peer gives a verdict, and a majority decides. Links in doubt are pinged more. | found at 3,000 messages a second | 644 |
 | 2. Only busy links are pinged; idle ones use the heartbeats' echo. | **not found** in 2.5 s at 1,500 a second | 191 |
-| 3. Peers send shares, and the accused averages them without the worst. Others' nearly late answers excuse too. | found | within the test's limit of 16 |
+| 3. Peers send shares, and the accused averages them without the worst. Others' nearly late answers excuse too. | found | within the test's limit of 16, by luck: 70 once the faults began 4 s later |
+| 4. The excuse allows for chance in so few samples. | found | see below |
 
 - In version 1 the pings were the load: a node in doubt got 160 more messages a second, and was duly found sick. Idle pings also broke the simulator's rule
   that an idle cluster sends only heartbeats, so the heartbeats now carry clocks.

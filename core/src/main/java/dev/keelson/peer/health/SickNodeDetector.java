@@ -65,7 +65,7 @@ public final class SickNodeDetector {
     double nearlyShare = 2 * medianOfOthers(peers, peer, RoundTrips::longTermNearlyLateShare);
     return new Lateness(
         peer.recentLateShare(),
-        Math.max(excused(recentShare), nearlyShare),
+        withChance(Math.max(excused(recentShare), nearlyShare)),
         peer.longTermLateShare(),
         Math.max(excused(longTermShare), nearlyShare),
         peer.lateQuarters());
@@ -74,6 +74,11 @@ public final class SickNodeDetector {
   /** Six times a large share could never be reached, though a peer were always late. */
   private static double excused(double othersShare) {
     return Math.min(TIMES_AS_OFTEN * othersShare, 2 * othersShare + 0.4);
+  }
+
+  /** Adds two standard errors, by which so few answers may exceed their true share. */
+  private static double withChance(double share) {
+    return share + 2 * Math.sqrt(share * Math.max(0, 1 - share) / RoundTrips.WINDOW);
   }
 
   private static boolean isAccused(List<Lateness> all) {
