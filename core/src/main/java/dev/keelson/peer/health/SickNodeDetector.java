@@ -21,7 +21,8 @@ public final class SickNodeDetector {
   /** A leader whose answers are no later than this can still keep publishes under 20 ms. */
   private static final long NEVER_LATE_BELOW_NANOS = Nanos.millis(8);
 
-  private static final int LATE_AT_TIMES_USUAL = 4;
+  /** Measured against the other peers' slower answers, so that the noisier they are, the worse a sick one must be. */
+ private static final int LATE_AT_TIMES_TAIL = 4;
 
   /** How much more often than the other peers a peer must be late. */
   private static final int TIMES_AS_OFTEN = 6;
@@ -48,9 +49,9 @@ public final class SickNodeDetector {
   /** Counts the pings that have become late. Called each tick, with the peers that are linked. */
   public static void review(List<RoundTrips> peers, long nowNanos) {
     for (RoundTrips peer : peers) {
-      double usualNanos = medianOfOthers(peers, peer, RoundTrips::usualNanos);
+      double tailNanos = medianOfOthers(peers, peer, RoundTrips::tailNanos);
       peer.review(
-          nowNanos, Math.max(NEVER_LATE_BELOW_NANOS, (long) (LATE_AT_TIMES_USUAL * usualNanos)));
+          nowNanos, Math.max(NEVER_LATE_BELOW_NANOS, (long) (LATE_AT_TIMES_TAIL * tailNanos)));
     }
   }
 
@@ -61,13 +62,12 @@ public final class SickNodeDetector {
     double longTermShare = medianOfOthers(peers, peer, RoundTrips::longTermLateShare);
     double recentShare =
         Math.max(longTermShare, medianOfOthers(peers, peer, RoundTrips::recentLateShare));
-    // Where all peers are nearly late, a peer that is just over the line is not clearly worse.
-    double nearlyShare = 2 * medianOfOthers(peers, peer, RoundTrips::longTermNearlyLateShare);
+    
     return new Lateness(
         peer.recentLateShare(),
-        withChance(Math.max(excused(recentShare), nearlyShare)),
+        excused(recentShare),
         peer.longTermLateShare(),
-        Math.max(excused(longTermShare), nearlyShare),
+        excused(longTermShare),
         peer.lateQuarters());
   }
 
@@ -76,10 +76,7 @@ public final class SickNodeDetector {
     return Math.min(TIMES_AS_OFTEN * othersShare, 2 * othersShare + 0.4);
   }
 
-  /** Adds two standard errors, by which so few answers may exceed their true share. */
-  private static double withChance(double share) {
-    return share + 2 * Math.sqrt(share * Math.max(0, 1 - share) / RoundTrips.WINDOW);
-  }
+
 
   private static boolean isAccused(List<Lateness> all) {
     List<Lateness> known = all.stream().filter(Lateness::isKnown).toList();
