@@ -11,7 +11,7 @@
 | The node's own stalls and TCP's counters | Not built. That needs a rule for each fault, and misses the next kind. They serve only to guess the reason for the status. |
 | **Round trips on each link, judged by the peers** | Built. Loss, stalls, distance and a starved CPU all make an answer late. Disks keep [their own detector](peer-slow-disk-detector.md), since their cure differs. |
 
-A ping is late after 8 ms, or four times the other links' usual time. Shares of late pings are compared rather than averages, so one long stall weighs little.
+A ping is late after 8 ms, or four times the other links' 95th percentile. Shares of late pings are compared rather than averages, so one long stall weighs little.
 
 ## The versions
 
@@ -22,12 +22,15 @@ All figures are from `SickNodeTest`, in the simulator. "Starved" is an hour of f
 | 1. Each peer gives a verdict, and a majority decides. Links in doubt are pinged more. | found at 3,000 messages a second | 644 |
 | 2. Only busy links are pinged; idle ones use the heartbeats' echo. | **not found** in 2.5 s at 1,500 a second | 191 |
 | 3. Peers send shares, and the accused averages them without the worst. Others' nearly late answers excuse too. | found | within the test's limit of 16, by luck: 70 once the faults began 4 s later |
-| 4. The excuse allows for chance in so few samples. | found | see below |
+| 4. The excuse allows for chance in so few samples. | found | 110 |
+| 5. Instead of both excuses: late means four times the other links' 95th percentile. | found | 0 |
 
 - In version 1 the pings were the load: a node in doubt got 160 more messages a second, and was duly found sick. Idle pings also broke the simulator's rule
   that an idle cluster sends only heartbeats, so the heartbeats now carry clocks.
 - Loss shows on each link as a rare wait of 200 ms. No one link was late "again and again", though five together were. That is why version 3 pools them.
-- Where every node is near the line, one is always just over it. Comparing its late answers with the others' *nearly* late ones ends that.
+- Where every node is near the line, one is always just over it. Versions 3 and 4 excused more late answers, which was the wrong cure, and one run hid that. Version 5 moves
+  the line, and is shorter. Six more hours, on CPUs 150, 200, 250, 300, 350 and 400 times slower, moved 0, 0, 40, 259, 150 and 0 leaders with version 4, and 0, 0, 0, 0, **156** and 0
+  with version 5. That one hour was not looked into. The price is that on a noisy fleet a mild fault must be less mild to be found.
 
 A node that relapses every minute for an hour moves a partition at most seven times. A sick node gives only to fit followers, so a load that makes any leader
 sick stops going round as their hold-downs grow.

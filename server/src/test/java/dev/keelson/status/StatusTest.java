@@ -24,7 +24,7 @@ class StatusTest {
   void aSickNodeIsNamedWithTheReason() {
     cluster.runFor(seconds(16));
 
- cluster.node(2).host().setLagNanos(millis(15));
+    cluster.node(2).host().setLagNanos(millis(15));
     cluster.runFor(seconds(8));
 
     assertThat(verdict())

@@ -17,7 +17,7 @@ public final class RoundTrips {
   private static final int QUARTER = WINDOW / 4;
   private static final int LONG_WINDOW = 600;
   private static final int MAX_UNANSWERED = 64;
- private static final double TAIL_STEP = 0.1;
+  private static final double TAIL_STEP = 0.1;
   private static final long IDLE_AFTER_NANOS = Nanos.millis(100);
 
   /** When each unanswered ping was sent, oldest first. */
@@ -30,9 +30,9 @@ public final class RoundTrips {
   private long lateBits;
   private int samples;
   private double longTermLateShare;
-  
+
   private long usualNanos;
- private double tailNanos = Nanos.millis(1);
+  private double tailNanos = Nanos.millis(1);
   private long pingedAtNanos = Long.MIN_VALUE / 2;
 
   /** Records a ping, or returns false if too many are unanswered to send another. */
@@ -67,11 +67,17 @@ public final class RoundTrips {
     }
   }
 
-  /** Follows the median and the 95th percentile, in steps, so that one very late answer moves them little. */
+  /**
+   * Follows the median and the 95th percentile, in steps, so that one very late answer moves them
+   * little.
+   */
   private void followUsual(long tookNanos) {
     long stepNanos = samples == 0 ? Long.MAX_VALUE : Math.max(usualNanos / 8, Nanos.micros(50));
     usualNanos += Math.clamp(tookNanos - usualNanos, -stepNanos, stepNanos);
- tailNanos = Math.max(Nanos.micros(100), tailNanos * Math.exp(TAIL_STEP * (tookNanos > tailNanos ? 0.95 : -0.05)));
+    tailNanos =
+        Math.max(
+            Nanos.micros(100),
+            tailNanos * Math.exp(TAIL_STEP * (tookNanos > tailNanos ? 0.95 : -0.05)));
   }
 
   /** The unanswered pings are behind a large message, so their times say nothing of the peer. */
@@ -80,8 +86,8 @@ public final class RoundTrips {
   }
 
   /**
-   * Takes a tick in which the link has carried so much that pings queue behind the data. What counts
-   * then is whether the peer has kept answering.
+   * Takes a tick in which the link has carried so much that pings queue behind the data. What
+   * counts then is whether the peer has kept answering.
    */
   public void onBulkTick(long longestSilenceNanos) {
     excuseUnanswered();
@@ -132,10 +138,10 @@ public final class RoundTrips {
     return longTermLateShare;
   }
 
-/** The time within which nineteen answers in twenty come. */
- double tailNanos() {
- return tailNanos;
-}
+  /** The time within which nineteen answers in twenty come. */
+  double tailNanos() {
+    return tailNanos;
+  }
 
   /** See {@link Lateness#lateQuarters}. */
   int lateQuarters() {

@@ -21,8 +21,11 @@ public final class SickNodeDetector {
   /** A leader whose answers are no later than this can still keep publishes under 20 ms. */
   private static final long NEVER_LATE_BELOW_NANOS = Nanos.millis(8);
 
-  /** Measured against the other peers' slower answers, so that the noisier they are, the worse a sick one must be. */
- private static final int LATE_AT_TIMES_TAIL = 4;
+  /**
+   * Measured against the other peers' slower answers, so that the noisier they are, the worse a
+   * sick one must be.
+   */
+  private static final int LATE_AT_TIMES_TAIL = 4;
 
   /** How much more often than the other peers a peer must be late. */
   private static final int TIMES_AS_OFTEN = 6;
@@ -36,7 +39,7 @@ public final class SickNodeDetector {
   private static final long QUIET_BEFORE_RECOVERY_NANOS = Nanos.seconds(3);
 
   /** A JVM that has just started is slow, as is a seed while a new cluster joins it. Both pass. */
- private static final long WARM_UP_NANOS = Nanos.seconds(15);
+  private static final long WARM_UP_NANOS = Nanos.seconds(15);
 
   private static final long OWN_STALLS_AVERAGED_OVER_NANOS = Nanos.seconds(2);
 
@@ -62,7 +65,7 @@ public final class SickNodeDetector {
     double longTermShare = medianOfOthers(peers, peer, RoundTrips::longTermLateShare);
     double recentShare =
         Math.max(longTermShare, medianOfOthers(peers, peer, RoundTrips::recentLateShare));
-    
+
     return new Lateness(
         peer.recentLateShare(),
         excused(recentShare),
@@ -75,8 +78,6 @@ public final class SickNodeDetector {
   private static double excused(double othersShare) {
     return Math.min(TIMES_AS_OFTEN * othersShare, 2 * othersShare + 0.4);
   }
-
-
 
   private static boolean isAccused(List<Lateness> all) {
     List<Lateness> known = all.stream().filter(Lateness::isKnown).toList();

@@ -65,7 +65,7 @@ final class Link implements FrameBuilder.Reader {
   private final SilenceTimeout silenceTimeout;
   private long promisedGapNanos = HEARTBEAT_NANOS;
   private long heardAtNanos;
- private long longestSilenceNanos;
+  private long longestSilenceNanos;
   private volatile long sentBytes;
   private volatile long sendLimit;
   private long durablePosition;
@@ -258,7 +258,7 @@ final class Link implements FrameBuilder.Reader {
   public void header(long durablePosition, long creditLimit) {
     long nowNanos = loop.nanos();
     longestSilenceNanos = Math.max(longestSilenceNanos, nowNanos - heardAtNanos);
-silenceTimeout.onHeard(nowNanos - heardAtNanos - promisedGapNanos, nowNanos);
+    silenceTimeout.onHeard(nowNanos - heardAtNanos - promisedGapNanos, nowNanos);
     heardAtNanos = nowNanos;
     sendLimit = creditLimit;
     this.durablePosition = Math.max(this.durablePosition, durablePosition);

@@ -25,9 +25,9 @@ public final class Pinger {
   private static final int IDLE_BYTES_PER_TICK = 512;
 
   /** 40 MB a second. */
- private static final int BULK_BYTES_PER_TICK = 1 << 20;
+  private static final int BULK_BYTES_PER_TICK = 1 << 20;
 
-private static final long ANSWER = -1;
+  private static final long ANSWER = -1;
 
   private final Loop loop;
   private final PeerTable table;
@@ -89,8 +89,8 @@ private static final long ANSWER = -1;
 
   private void pingIfDue(Peer peer, Link link, Use use) {
     long bytes = link.carriedBytes() - use.carriedBytes;
- long silenceNanos = link.takeLongestSilenceNanos();
- if (bytes > IDLE_BYTES_PER_TICK) {
+    long silenceNanos = link.takeLongestSilenceNanos();
+    if (bytes > IDLE_BYTES_PER_TICK) {
       use.idleFromTick = ticks + TICKS_UNTIL_IDLE;
     }
     use.carriedBytes = link.carriedBytes();
@@ -99,9 +99,9 @@ private static final long ANSWER = -1;
       use.promisedNextTick = often;
       send(peer.node(), often ? tickNanos : Link.HEARTBEAT_NANOS);
     }
- if (bytes > BULK_BYTES_PER_TICK) {
- peer.roundTrips().onBulkTick(silenceNanos);
-}
+    if (bytes > BULK_BYTES_PER_TICK) {
+      peer.roundTrips().onBulkTick(silenceNanos);
+    }
   }
 
   /** A ping is the time within which its sender will be heard again. */
