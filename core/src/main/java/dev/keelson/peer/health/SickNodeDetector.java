@@ -39,7 +39,7 @@ public final class SickNodeDetector {
   private static final long QUIET_BEFORE_RECOVERY_NANOS = Nanos.seconds(3);
 
   /** A JVM that has just started is slow, as is a seed while a new cluster joins it. Both pass. */
-  private static final long WARM_UP_NANOS = Nanos.seconds(15);
+  private static final long WARM_UP_NANOS = Nanos.seconds(5);
 
   private static final long OWN_STALLS_AVERAGED_OVER_NANOS = Nanos.seconds(2);
 
