@@ -38,7 +38,11 @@ public final class SickNodeDetector {
 
   private static final long QUIET_BEFORE_RECOVERY_NANOS = Nanos.seconds(3);
 
-  /** A JVM that has just started is slow, as is a seed while a new cluster joins it. Both pass. */
+  /**
+   * A JVM that has just started is slow, and so is a seed while a large cluster forms. Both pass,
+   * so a node is given this long after its start, and after each time that it has more peers than
+   * ever.
+   */
   private static final long WARM_UP_NANOS = Nanos.seconds(5);
 
   private static final long OWN_STALLS_AVERAGED_OVER_NANOS = Nanos.seconds(2);
@@ -46,7 +50,8 @@ public final class SickNodeDetector {
   private final HoldDown holdDown = new HoldDown(false);
   private @Nullable Sickness sickness;
   private long unaccusedForNanos;
-  private long runningForNanos;
+  private long settledForNanos;
+  private int mostPeers;
   private double ownStallShare;
 
   /** Counts the pings that have become late. Called each tick, with the peers that are linked. */
@@ -123,9 +128,10 @@ public final class SickNodeDetector {
     ownStallShare +=
         (stalledShare - ownStallShare)
             * Math.min(1, elapsedNanos / (double) OWN_STALLS_AVERAGED_OVER_NANOS);
-    runningForNanos += tickNanos;
+    settledForNanos = verdicts.size() > mostPeers ? 0 : settledForNanos + tickNanos;
+    mostPeers = Math.max(mostPeers, verdicts.size());
 
-    if (runningForNanos > WARM_UP_NANOS && isAccused(verdicts)) {
+    if ((sickness != null || settledForNanos > WARM_UP_NANOS) && isAccused(verdicts)) {
       sickness = guessSickness(peers);
       unaccusedForNanos = 0;
       holdDown.onUnwell();
