@@ -38,8 +38,8 @@ sick stops going round as their hold-downs grow.
 **Followers do not depose a sick leader in a step of its own.** It obeys its peers' figures in the same code that sends its heartbeats, so one that cannot do the
 first falls silent and is replaced. The test has such cases: 30% loss, stalls of 400 ms, and 120 ms of delay.
 
-**Too eager, twice.** In a simulated start of 150 small machines, the seeds were swamped by the others and were found sick, which moved the controller. Nobody is now sick in its
-first 15 s. And a flood of 450 MB a second once made its leader sick, because pings queued behind the data. On a link that carries over 40 MB a second, what counts now is the peer's
+**Too eager, three times.** In a simulated start of 150 small machines, the seeds were swamped by the others and were found sick, which moved the controller. Creating thousands of
+partitions on slow machines did the same. For 5 s after a node starts, gains peers or is given a replica, it now takes 20 s of complaints to make it sick. And a flood of 450 MB a second once made its leader sick, because pings queued behind the data. On a link that carries over 40 MB a second, what counts now is the peer's
 longest silence in each tick.
 
 **Not seen:** a fault between a node and its clients alone, a steady delay on links as busy as that, and a cluster of two.

@@ -253,6 +253,7 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     Replica replica = replica(partitionId);
     if (replica == null) {
       replica = open(store.create(partitionId, generation), true);
+      links.onReplicaCreated();
     }
     if (replica.log().generation() < assignment.recovery().version()) {
       replica.keepThroughRecovery(assignment, generation);

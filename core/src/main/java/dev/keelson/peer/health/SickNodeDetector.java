@@ -39,11 +39,13 @@ public final class SickNodeDetector {
   private static final long QUIET_BEFORE_RECOVERY_NANOS = Nanos.seconds(3);
 
   /**
-   * A JVM that has just started is slow, and so is a seed while a large cluster forms. Both pass,
-   * so a node is given this long after its start, and after each time that it has more peers than
-   * ever.
+   * A node is busy for a while when it starts, when a large cluster forms around it, and when it is
+   * given new replicas. That passes, so it counts as settled only this long after any of those.
    */
   private static final long WARM_UP_NANOS = Nanos.seconds(5);
+
+  /** How long a node that is not settled must be accused. Streams may be created all day long. */
+  private static final long PATIENCE_WHILE_UNSETTLED_NANOS = Nanos.seconds(20);
 
   private static final long OWN_STALLS_AVERAGED_OVER_NANOS = Nanos.seconds(2);
 
@@ -52,6 +54,7 @@ public final class SickNodeDetector {
   private long unaccusedForNanos;
   private long settledForNanos;
   private int mostPeers;
+  private long accusedForNanos;
   private double ownStallShare;
 
   /** Counts the pings that have become late. Called each tick, with the peers that are linked. */
@@ -131,7 +134,13 @@ public final class SickNodeDetector {
     settledForNanos = verdicts.size() > mostPeers ? 0 : settledForNanos + tickNanos;
     mostPeers = Math.max(mostPeers, verdicts.size());
 
-    if ((sickness != null || settledForNanos > WARM_UP_NANOS) && isAccused(verdicts)) {
+    boolean accused = isAccused(verdicts);
+    accusedForNanos = Math.max(0, accusedForNanos + (accused ? tickNanos : -tickNanos));
+    if (accused
+        && (sickness != null
+            || settledForNanos > WARM_UP_NANOS
+            || accusedForNanos > PATIENCE_WHILE_UNSETTLED_NANOS)) {
+      accusedForNanos = 0;
       sickness = guessSickness(peers);
       unaccusedForNanos = 0;
       holdDown.onUnwell();
@@ -139,6 +148,11 @@ public final class SickNodeDetector {
       sickness = null;
       holdDown.onWell(tickNanos);
     }
+  }
+
+  /** The node has been given a new replica. */
+  public void unsettle() {
+    settledForNanos = 0;
   }
 
   private Sickness guessSickness(List<RoundTrips> peers) {

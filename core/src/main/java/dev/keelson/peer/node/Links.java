@@ -152,6 +152,11 @@ public final class Links implements Peers {
     return identity.seeds();
   }
 
+  /** Says that the node has one-off work, for which it should not be found sick. */
+  public void onReplicaCreated() {
+    sickNode.unsettle();
+  }
+
   /** Null unless most peers find this node late. */
   public @Nullable Sickness sickness() {
     return sickNode.sickness();
