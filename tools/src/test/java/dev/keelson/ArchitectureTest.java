@@ -28,7 +28,7 @@ class ArchitectureTest {
       """
       cli cli.bench cli.common
       demo
-      bench bench.load bench.socket bench.audit bench.job bench.plot bench.result
+      bench bench.flood bench.load bench.socket bench.audit bench.job bench.plot bench.result
       local
       http.client
       security.setup

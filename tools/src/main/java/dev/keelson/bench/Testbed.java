@@ -1,5 +1,6 @@
 package dev.keelson.bench;
 
+import dev.keelson.bench.flood.Flooder;
 import dev.keelson.bench.load.Tick;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Workload;
@@ -28,6 +29,7 @@ public final class Testbed {
   private final @Nullable ClientAccess access;
   private final List<Fault> faults;
   private final Consumer<String> announce;
+  private @Nullable Flooder flooder;
 
   /** {@code access} is null unless the nodes are secured. */
   public Testbed(
@@ -47,6 +49,11 @@ public final class Testbed {
         .flags("--faults", "--fsync-delay-ms", String.valueOf(fsyncMillis));
   }
 
+  public Testbed floodedBy(Flooder flooder) {
+    this.flooder = flooder;
+    return this;
+  }
+
   public Result run(Generator generator, Workload workload, Instant start, Consumer<Tick> progress)
       throws IOException, InterruptedException {
     Instant from = start.plusSeconds(workload.warmupSeconds());
@@ -55,7 +62,9 @@ public final class Testbed {
     try {
       var cost = threads.submit(() -> new NodeMeter(cluster).measure(from, to));
       var injected = threads.submit(() -> injectAll(from, to));
+      var flooded = threads.submit(() -> flood(from));
       Result result = generator.run(start, progress);
+      flooded.get();
       injected.get();
       return result.plus(cost.get());
     } catch (ExecutionException e) {
@@ -63,6 +72,13 @@ public final class Testbed {
     } finally {
       threads.shutdownNow();
     }
+  }
+
+  private boolean flood(Instant from) throws IOException, InterruptedException {
+    if (flooder != null) {
+      flooder.run(from, announce);
+    }
+    return true;
   }
 
   private boolean injectAll(Instant from, Instant to) throws IOException, InterruptedException {

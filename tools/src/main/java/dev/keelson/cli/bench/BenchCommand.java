@@ -4,8 +4,11 @@ import dev.keelson.bench.Fault;
 import dev.keelson.bench.Generator;
 import dev.keelson.bench.Testbed;
 import dev.keelson.bench.Topics;
+import dev.keelson.bench.flood.Flood;
+import dev.keelson.bench.flood.Flooder;
 import dev.keelson.bench.job.ClientSettings.Consumers;
 import dev.keelson.bench.job.Job;
+import dev.keelson.bench.result.Nodes;
 import dev.keelson.bench.result.Result;
 import dev.keelson.bench.result.Watch;
 import dev.keelson.bench.result.Workload;
@@ -117,6 +120,15 @@ public final class BenchCommand implements Callable<Integer> {
       })
   String schedule = "";
 
+  @Option(
+      names = "--floods",
+      paramLabel = "KIND[:CONNECTIONS]",
+      split = ",",
+      description =
+          "Flood local node 1 in each of these ways in turn: large, batches, tiny, bombs, replay,"
+              + " metadata, http-tiny, http-large.")
+  List<String> floodWords = List.of();
+
   @Option(names = "--racks", paramLabel = "N", description = "Deal local nodes out to N racks.")
   int racks;
 
@@ -146,8 +158,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Result runOnCluster(Workload workload) throws IOException, InterruptedException {
-    if (racks > 0 || !serverOptions.isEmpty()) {
-      throw new CommandFailure("racks and server options are for local nodes. Add --local 3.");
+    if (racks > 0 || !floodWords.isEmpty() || !serverOptions.isEmpty()) {
+      throw new CommandFailure(
+          "racks, floods and server options are for local nodes. Add --local 3.");
     }
     Job job = prepare(workload, watches(Fault.parse(schedule, Integer.MAX_VALUE)));
     try (var generator = new Generator(job)) {
@@ -158,16 +171,23 @@ public final class BenchCommand implements Callable<Integer> {
   private Result runOnLocalNodes(Workload workload) throws IOException, InterruptedException {
     List<Fault> faults = Fault.parse(schedule, localNodes);
     List<Watch> watches = watches(faults);
+    List<Flood> floods = Flood.inTurn(floodWords, workload.seconds());
+    for (Flood flood : floods) {
+      watches.add(
+          new Watch(Nodes.of(1), flood.fromSecond(), flood.toSecond(), flood.toString(), 0));
+    }
     run.say("Starting %d nodes under %s...".formatted(localNodes, dataParent));
     var nodes = Testbed.nodes(localNodes, fsyncMillis).racks(racks).under(dataParent);
     try (LocalCluster cluster = nodes.flags(serverOptions.toArray(String[]::new)).start()) {
       try {
         streams.bootstrapServers = cluster.bootstrapServers();
         create = true;
+        var flooder = new Flooder(cluster, floods);
         Job job = prepare(workload, watches);
         try (var generator = new Generator(job)) {
           return new Testbed(
                   cluster, streams.server.access(), faults, fault -> run.say("      > " + fault))
+              .floodedBy(flooder)
               .run(generator, workload, run.start(job), run.progress(job));
         }
       } finally {
