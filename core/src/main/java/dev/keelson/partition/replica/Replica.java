@@ -376,7 +376,8 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   public List<Entry> cached(long index, long last, long maxBytes) {
     var entries = new ArrayList<Entry>(2);
     long bytes = 0;
-    while (index + entries.size() <= last) {
+    // Fetching an entry may copy it, so none is fetched once it is sure not to fit.
+    while (index + entries.size() <= last && (entries.isEmpty() || bytes < maxBytes)) {
       Entry entry = log.cached(index + entries.size());
       if (entry == null) {
         break;

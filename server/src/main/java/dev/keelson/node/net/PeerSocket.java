@@ -41,6 +41,12 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
     }
   }
 
+  /**
+   * A longer frame is sent in pieces, which come from the pool. One buffer of megabytes would be
+   * allocated and zeroed for each frame, while the link's other messages wait.
+   */
+  private static final int PIECE_BYTES = 512 << 10;
+
   private static final int MIN_READ_BYTES = DirectSocket.MIN_BUFFER_BYTES;
   private static final int MAX_READ_BYTES = 512 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(PeerSocket.class);
@@ -92,8 +98,17 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
       return;
     }
     int length = frame.remaining();
-    ByteBuf plain = channel.alloc().ioBuffer(Integer.BYTES + length).writeInt(length);
-    plain.writeBytes(frame.duplicate());
+    int firstBytes = Math.min(length, PIECE_BYTES - Integer.BYTES);
+    ByteBuf first = channel.alloc().ioBuffer(Integer.BYTES + firstBytes).writeInt(length);
+    sendPiece(first.writeBytes(frame.slice(frame.position(), firstBytes)));
+    for (int from = firstBytes; from < length; from += PIECE_BYTES) {
+      int bytes = Math.min(length - from, PIECE_BYTES);
+      sendPiece(
+          channel.alloc().ioBuffer(bytes).writeBytes(frame.slice(frame.position() + from, bytes)));
+    }
+  }
+
+  private void sendPiece(ByteBuf plain) {
     ByteBuf framed = socket == null ? plain : socket.encode(plain);
     if (socket != null && channelWrites == 0) {
       socket.write(List.of(framed));
