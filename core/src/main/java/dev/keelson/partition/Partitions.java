@@ -62,6 +62,17 @@ public interface Partitions {
    */
   boolean isCongested();
 
+  /**
+   * Sets who hears of each publish that another node has forwarded and this one has saved. Lanes
+   * call it side by side.
+   */
+  void onForwardedSaved(ForwardedListener listener);
+
+  /** See {@link #onForwardedSaved}. */
+  interface ForwardedListener {
+    void saved(int bytes, long tookNanos);
+  }
+
   /** True while this node can reach none of its peers, so that clients should go elsewhere. */
   boolean isCutOff();
 

@@ -121,8 +121,9 @@ public final class KafkaListener implements ApiRegistry {
     this.lanes = new ConnectionLanes(loop.lanes(), poller);
 
     this.heap = new RequestHeap(loop, account.share(limitBytes));
-    this.throttle = new RequestThrottle(loop);
     this.quotas = new Quotas(loop, cluster);
+    this.throttle = new RequestThrottle(loop, quotas.largePublishes()::hasBystanders);
+    partitions.onForwardedSaved(quotas.largePublishes()::onForwardedSaved);
     var metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
     this.dispatcher = new Dispatcher(routing::isThisNode);

@@ -25,6 +25,7 @@ public final class Quotas {
 
   private final Loop loop;
   private final Cluster cluster;
+  private final LargePublishPacer largePublishes;
   private final Map<String, Allowance> allowances = new ConcurrentHashMap<>();
   private final Map<Quota, LongAdder> throttled = new EnumMap<>(Quota.class);
 
@@ -37,6 +38,7 @@ public final class Quotas {
   public Quotas(Loop loop, Cluster cluster) {
     this.loop = loop;
     this.cluster = cluster;
+    this.largePublishes = new LargePublishPacer(loop::nanos);
     for (Quota quota : Quota.values()) {
       throttled.put(quota, new LongAdder());
     }
@@ -62,6 +64,10 @@ public final class Quotas {
 
   public QuotaMeter newMeter() {
     return new QuotaMeter(this, loop);
+  }
+
+  public LargePublishPacer largePublishes() {
+    return largePublishes;
   }
 
   /** For each quota, how many requests have made their client wait. */

@@ -83,6 +83,9 @@ final class MemoryPartitions implements Partitions {
   }
 
   @Override
+  public void onForwardedSaved(ForwardedListener listener) {}
+
+  @Override
   public boolean isCutOff() {
     return cutOff;
   }

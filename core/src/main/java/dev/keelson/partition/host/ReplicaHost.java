@@ -211,6 +211,11 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
+  public void onForwardedSaved(ForwardedListener listener) {
+    budget.onForwardedSaved(listener);
+  }
+
+  @Override
   public boolean isSick() {
     return links.sickness() != null;
   }

@@ -125,6 +125,10 @@ final class PendingProduce {
     }
   }
 
+  boolean cameFromPeer() {
+    return sendBack != null;
+  }
+
   /** Only the first answer counts. */
   void answer(Outcome outcome) {
     if (outcome instanceof Outcome.Saved || outcome instanceof Outcome.Duplicate) {

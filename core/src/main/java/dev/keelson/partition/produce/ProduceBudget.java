@@ -4,6 +4,7 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Partitions.ForwardedListener;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
@@ -30,6 +31,7 @@ public final class ProduceBudget {
   private final AtomicLong newestSavedArrivedNanos = new AtomicLong();
   private long patienceNanos = STUCK_AFTER_NANOS;
   private long attainableNanos;
+  private ForwardedListener forwardedListener = (_, _) -> {};
 
   public ProduceBudget(Links links, QuorumHealth quorum, HeapAccount account, long budgetBytes) {
     this.links = links;
@@ -94,8 +96,15 @@ public final class ProduceBudget {
     stalledBytes.addAndGet(bytes);
   }
 
-  void onSaved(long arrivedNanos, long nowNanos) {
+  public void onForwardedSaved(ForwardedListener listener) {
+    forwardedListener = listener;
+  }
 
+  void onSaved(PendingProduce saved, long nowNanos) {
+    long arrivedNanos = saved.arrivedNanos;
+    if (saved.cameFromPeer()) {
+      forwardedListener.saved(saved.sizeBytes, nowNanos - arrivedNanos);
+    }
     // All lanes come here for each publish, and a write would take the cache line from the others.
     if (savedAtNanos != nowNanos) {
       savedAtNanos = nowNanos;

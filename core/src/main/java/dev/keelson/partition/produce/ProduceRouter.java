@@ -157,7 +157,7 @@ final class ProduceRouter implements PendingProduce.Owner {
   public void onSaved(PendingProduce saved) {
     progressAtNanos = loop.nanos();
     leaderlessUntilNanos = 0;
-    budget.onSaved(saved.arrivedNanos, progressAtNanos);
+    budget.onSaved(saved, progressAtNanos);
   }
 
   /**

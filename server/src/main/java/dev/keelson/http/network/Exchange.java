@@ -77,6 +77,13 @@ public final class Exchange {
     return body;
   }
 
+  /** Says how long the request's messages waited for their outcome. */
+  public void publishTook(long nanos) {
+    if (connection != null) {
+      connection.publishTook(nanos);
+    }
+  }
+
   public void whenAnswered(Runnable task) {
     onAnswer = task;
   }

@@ -3,6 +3,7 @@ package dev.keelson.http.network;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.quota.LargePublishPacer;
 import dev.keelson.quota.Quotas;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -61,8 +62,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private record AwaitingAuthorization(Request request) implements State {}
 
   /**
-   * Waiting for the user's quota, for the node's congestion to end, and then for memory for the
-   * body.
+   * Waiting for the user's quota, for a large publish's turn, for the node's congestion to end, and
+   * then for memory for the body.
    */
   private record AwaitingRoom(Loop.Timer queuedWait) implements State {}
 
@@ -93,6 +94,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final HttpAuthorizer authorizer;
   private final LongConsumer onHeldBytes;
   private final HttpQuota quota;
+  private final LargePublishPacer.Client pacer;
   private final RequestParser parser = new RequestParser();
   private final Runnable evict = this::abort;
   private State state = new AwaitingHead();
@@ -118,6 +120,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.onHeldBytes = onHeldBytes;
     quota = new HttpQuota(shared.loop(), shared.quotas().newMeter());
+    pacer = shared.quotas().largePublishes().newClient();
     deadlineNanos = shared.loop().nanos() + FIRST_REQUEST_NANOS;
     deadlineCheck = shared.loop().schedule(DEADLINE_CHECK_NANOS, this::checkDeadline);
   }
@@ -239,6 +242,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void start(Request request, HttpAuthorizer.Admitted user) {
     if (!request.route().carriesMessages()) {
       awaitBody(request, user, null);
+    } else if (!pacer.tryAdmit(declaredBytes)) {
+      awaitRoom(
+          shared.loop().schedule(LargePublishPacer.RECHECK_NANOS, () -> start(request, user)));
     } else if (shared.congestion().isOpen()) {
       reserveBody(request, user);
     } else {
@@ -399,6 +405,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   void endEvents(byte[] events) {
     send(new DefaultLastHttpContent(Unpooled.wrappedBuffer(events)), null, this::close);
+  }
+
+  void publishTook(long nanos) {
+    pacer.onAnswered(nanos);
   }
 
   boolean isClosing() {

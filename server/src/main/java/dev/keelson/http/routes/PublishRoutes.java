@@ -190,7 +190,9 @@ public final class PublishRoutes {
           producer.key(),
           packed.batch(),
           outcome -> {
-            monitor.published(outcome, messages - saved, bytes, loop.nanos() - startNanos);
+            long tookNanos = loop.nanos() - startNanos;
+            exchange.publishTook(tookNanos);
+            monitor.published(outcome, messages - saved, bytes, tookNanos);
             exchange.attempt(() -> conclude(outcome, saved));
           });
     }

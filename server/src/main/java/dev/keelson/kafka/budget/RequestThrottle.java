@@ -3,6 +3,7 @@ package dev.keelson.kafka.budget;
 import dev.keelson.loop.Loop;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,14 +18,19 @@ public final class RequestThrottle {
 
   public static final long REFUSED_PUBLISH_BYTES = 1 << 10;
 
+  /** An answer is built as objects, which weigh several times what they are encoded in. */
+  private static final int WEIGHT_PER_ANSWER_BYTE = 4;
+
   private final Loop loop;
+  private final BooleanSupplier anyonePublishes;
   private final Alarm nextCycle;
   private final SequencedSet<BudgetedConnection> waiting = new LinkedHashSet<>();
   private @Nullable BudgetedConnection resumed;
   private long cycleNanos;
   private long spentBytes;
 
-  public RequestThrottle(Loop loop) {
+  public RequestThrottle(Loop loop, BooleanSupplier anyonePublishes) {
+    this.anyonePublishes = anyonePublishes;
     this.loop = loop;
     this.nextCycle = new Alarm(loop, this::resumeWaiting);
   }
@@ -46,6 +52,16 @@ public final class RequestThrottle {
 
   public void spend(long weightBytes) {
     spentBytes += weightBytes;
+  }
+
+  /**
+   * A short request can have a long answer, as Metadata for all topics does. Shorter cycles cost
+   * throughput, so this counts only while publishes would wait.
+   */
+  public void spendOnAnswer(int frameBytes) {
+    if (anyonePublishes.getAsBoolean()) {
+      spend((long) WEIGHT_PER_ANSWER_BYTE * frameBytes);
+    }
   }
 
   public void forget(BudgetedConnection connection) {

@@ -296,6 +296,11 @@ public final class Call {
     connection.publishedTo(partitionId);
   }
 
+  /** Says how long one of the call's batches waited for its outcome. */
+  public void publishTook(long nanos) {
+    connection.quota().published(nanos);
+  }
+
   /** Charges a fetch's response to the user's quota, and returns its throttle time in ms. */
   public int chargeFetched(int frameBytes) {
     return connection.quota().fetched(frameBytes);

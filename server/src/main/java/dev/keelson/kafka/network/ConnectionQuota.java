@@ -2,6 +2,7 @@ package dev.keelson.kafka.network;
 
 import dev.keelson.cluster.metadata.Quota;
 import dev.keelson.loop.Nanos;
+import dev.keelson.quota.LargePublishPacer;
 import dev.keelson.quota.QuotaMeter;
 import dev.keelson.quota.Quotas;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -9,7 +10,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
  * Holds a connection to its user's quotas as Kafka does (KIP-219). A request that exceeds a quota
- * is served, its response says how long to wait, and the connection is muted for that long.
+ * is served, its response says how long to wait, and the connection is muted for that long. It is
+ * also muted while a large publish waits for the {@link LargePublishPacer}.
  */
 final class ConnectionQuota {
   /**
@@ -24,22 +26,39 @@ final class ConnectionQuota {
   }
 
   private final QuotaMeter meter;
+  private final LargePublishPacer.Client pacer;
   private final ClientContext client;
   private boolean hasAsked;
   private boolean hasPublished;
   private boolean hasFetched;
   private boolean willWake;
 
-  ConnectionQuota(QuotaMeter meter, ClientContext client) {
+  /** Whether the pacer has admitted the publish that is being read. */
+  private boolean admitted;
+
+  ConnectionQuota(QuotaMeter meter, LargePublishPacer.Client pacer, ClientContext client) {
+    this.pacer = pacer;
     this.meter = meter;
     this.client = client;
   }
 
+  /** Whether the next request, of this length, must wait. */
+  boolean isMuted(ApiKeys api, int length) {
+    if (isInDebt(api)) {
+      return true;
+    }
+    if (api == ApiKeys.PRODUCE && !admitted) {
+      admitted = pacer.tryAdmit(length);
+      return !admitted;
+    }
+    return false;
+  }
+
   /**
-   * Whether the next request must wait. A connection's first request of a kind waits for its user's
-   * debt, so that a client gains nothing by connecting again.
+   * A connection's first request of a kind waits for its user's debt, so that a client gains
+   * nothing by connecting again.
    */
-  boolean isMuted(ApiKeys api) {
+  private boolean isInDebt(ApiKeys api) {
     if (!isLimited(api.id)) {
       return false;
     }
@@ -57,7 +76,7 @@ final class ConnectionQuota {
     if (!willWake) {
       willWake = true;
       timers.schedule(
-          Math.min(meter.waitNanos(), QuotaMeter.RECHECK_NANOS),
+          Math.clamp(meter.waitNanos(), LargePublishPacer.RECHECK_NANOS, QuotaMeter.RECHECK_NANOS),
           () -> {
             willWake = false;
             resume.run();
@@ -67,12 +86,17 @@ final class ConnectionQuota {
 
   /** {@code weightBytes} is the heap that the decoded request takes, without its batches. */
   void started(short apiKey, int frameBytes, long weightBytes) {
+    admitted = false;
     if (isLimited(apiKey)) {
       meter.chargeRequest(apiKey == ApiKeys.PRODUCE.id ? frameBytes : weightBytes);
       if (apiKey == ApiKeys.PRODUCE.id) {
         meter.chargePublished(frameBytes);
       }
     }
+  }
+
+  void published(long tookNanos) {
+    pacer.onAnswered(tookNanos);
   }
 
   void answered(int frameBytes) {

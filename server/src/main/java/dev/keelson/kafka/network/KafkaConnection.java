@@ -143,7 +143,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     this.throttle = throttle;
     this.onClosed = onClosed;
     this.client = new ClientContext(channel);
-    this.quota = new ConnectionQuota(quotas.newMeter(), client);
+    this.quota =
+        new ConnectionQuota(quotas.newMeter(), quotas.largePublishes().newClient(), client);
     this.requestBuffer = new RequestBuffer(requestBudget);
     enterLane();
   }
@@ -388,7 +389,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
       }
       int length = requestBuffer.length();
       ApiKeys api = dispatcher.admit(client, length, requestBuffer.apiKey());
-      if (quota.isMuted(api)) {
+      if (quota.isMuted(api, length)) {
         quota.wakeLater(this::schedule, this::resume);
         endLargeRequest();
         return false;
@@ -403,7 +404,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
         if (firstTime) {
           Lane.serially(this::startSerially);
         }
-        return firstTime;
+        // Serial code may start fewer requests than one more read would bring.
+        return firstTime && requestBuffer.heldBytes() <= RequestBudget.SMALL_REQUEST_BYTES;
       }
       if (!mayStart(api) || !dispatcher.start(this, api, requestBuffer.peek())) {
         return false;
@@ -527,7 +529,11 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter
     if (canRespond()) {
       try {
         quota.tell(response, version);
-        answer(call, Frames.encode(answerAllocator, call.correlationId(), response, version));
+        ByteBuf frame = Frames.encode(answerAllocator, call.correlationId(), response, version);
+        if (Lane.current() == null && response.apiKey() != ApiKeys.PRODUCE.id) {
+          throttle.spendOnAnswer(frame.readableBytes());
+        }
+        answer(call, frame);
         return;
       } catch (NoRoomException _) {
         drop("there was no room for a large answer");

@@ -457,7 +457,9 @@ public final class ProduceApi implements Api<ProduceRequestData> {
           answer.setErrorMessage(
               "The partition's disks are full. Shorten retention, or add a node.");
         }
-        reports.get().add(outcome, messages, sizeBytes, loop.nanos() - startNanos);
+        long tookNanos = loop.nanos() - startNanos;
+        call.publishTook(tookNanos);
+        reports.get().add(outcome, messages, sizeBytes, tookNanos);
         countDown();
       }
     }
