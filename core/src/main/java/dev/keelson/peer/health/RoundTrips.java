@@ -76,7 +76,7 @@ public final class RoundTrips {
     usualNanos += Math.clamp(tookNanos - usualNanos, -stepNanos, stepNanos);
     tailNanos =
         Math.max(
-            Nanos.micros(100),
+            (double) Nanos.micros(100),
             tailNanos * Math.exp(TAIL_STEP * (tookNanos > tailNanos ? 0.95 : -0.05)));
   }
 
