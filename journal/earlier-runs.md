@@ -1,6 +1,8 @@
-# Performance on one machine
+# Runs on one machine, before lanes
 
-For 120 and 1,000 real machines, see [the fleet's page](performance-fleet.md). [Measuring it yourself](bench.md)
+These are from when one thread served a node. [The guide](../docs/performance.md) has the present figures.
+
+For 120 and 1,000 real machines, see [the fleet's page](../docs/performance-fleet.md). [Measuring it yourself](../docs/bench.md)
 explains the load and the report.
 
 | aim | measured | |
@@ -68,7 +70,7 @@ on the median and a somewhat worse p99.9. The nearest command is:
 
 The same load and clients, with one node's fsync at 2 s for the last 15 s of 20. The worst second is normally the one
 in which it hands off its 50 partitions. Runs alternated with 29863a3, whose nodes
-[discarded their compiled code](../journal/node-first-hand-off.md) in that second.
+[discarded their compiled code](node-first-hand-off.md) in that second.
 
 | | p99 before | affected | the rest | worst second | longest wait | messages a CPU-second |
 |---|---|---|---|---|---|---|
@@ -82,7 +84,7 @@ the cores waited 114 to 452 s in all, against 1 to 6 s otherwise. The 27.6 came 
 
 With the fault aimed at the leader of the busiest partition, for 7 s, affected p99 was 9.9; 10.4; 9.7 against 7.1; 7.0; 7.1,
 and the worst second 11.6; 12.3; 10.5. Spiky disks, 40 ms disks, bursts, large messages, a consumer replaying everything
-and two slow nodes each kept the worst second [between 10 and 15.1 ms](../journal/node-first-hand-off.md), in one run each.
+and two slow nodes each kept the worst second [between 10 and 15.1 ms](node-first-hand-off.md), in one run each.
 
 Longer faults were run at 722b7ed, and **three of these six runs failed** the outside check's limit of 20 ms on the worst second.
 The slow disk takes 2 s for 30 s, while every node's metrics and the cluster's status are read each second. The frozen one
@@ -101,22 +103,22 @@ A run with no fault, in the same series, had a p99 of 7.0 and a worst second of 
 **Their cause is not proven, and they have not come back.** On three fresh machines, 17 more runs of the slow disk, at 1fa3482 and 3811a17, all passed:
 affected p99 was 7.8 to 9.7 ms, and the worst second 9.0 to 12.9. So did five runs of 44 s at 79d3734, with 7.3 to 8.1 and 9.5 to 10.3;
 a sixth was cut off by a time limit with no result. The frozen disk has since passed [three times](#the-latest-runs).
-[The search](../journal/node-bad-second.md) found two ways in which a host makes bad seconds:
+[The search](node-bad-second.md) found two ways in which a host makes bad seconds:
 
 - One machine's host slows every process for about a tenth of a second, every two minutes. That second's p99 is 31 to 35 ms, with or without a fault.
 - When the disks take memory that was never touched, the log's syncs queue behind those of segments. Provoked on purpose, that gave an affected p99 of
   16.3; 17.1; 15.8 and a worst second of 19.1; 22.3; 19.8. Segments now go to the device in small pieces, which gave 11.3; 10.4; 10.7 and 16.2; 16.4; 14.7.
-  They are also [paced](../journal/store-gentle-syncs.md), which matters on a volume whose throughput is capped.
+  They are also [paced](store-gentle-syncs.md), which matters on a volume whose throughput is capped.
 
 Earlier commits, on another and mostly busy machine, failed all seven such runs with a worst second of 25 to 34 ms, also for no cause that was found.
 
 Add `--faults '3 slow 2 2000'` to the command above, or `'2 freeze 1; 37 heal 1' --seconds 47` for the run below,
 in which every write blocks. There p99 was 7.1 before, 10.3 on affected partitions and 10.7 as they caught up.
 
-![A frozen disk, with each mechanism removed](mechanisms.svg)
+![A frozen disk, with each mechanism removed](../docs/mechanisms.svg)
 
-The journal has [what each mechanism is worth](../journal/stream-what-each-mechanism-is-worth.md),
-[the first hand-off](../journal/node-first-hand-off.md) and [G1 against ZGC](../journal/node-collector.md).
+The journal has [what each mechanism is worth](stream-what-each-mechanism-is-worth.md),
+[the first hand-off](node-first-hand-off.md) and [G1 against ZGC](node-collector.md).
 
 ## Failover
 
@@ -135,7 +137,7 @@ The second run also had one second at 69 ms, 6 s after the first node was starte
     bin/keelson bench --local 12 --under /dev/shm --streams 2000 --producers 30000 --rate 150000 \
         --warmup 24 --seconds 12 --faults '2 slow 2 2000' --patience 10
 
-![p99 against rate for Keelson, its baseline and Kafka](p99-by-rate.svg)
+![p99 against rate for Keelson, its baseline and Kafka](../docs/p99-by-rate.svg)
 
 Each request holds one message. "Late" is the p99 of the generator's own lateness, which is part of the waits.
 The plot has the worst run at each rate.
@@ -161,7 +163,7 @@ the slow disk changed leader. Nothing was run between 250,000 and 350,000.
 
 **The number of nodes matters.** On 12, 200,000 misses: affected p99 was 29.2 at 51cefdc, and 41.2 and 51.2 at bea8287 and edf7db1. At 250,000
 those three had 29.8 on 16 nodes, and 77.3 and 42.1 on 14. The host was short of CPU in three of the four runs of the later two commits.
-The journal has [those runs, and what raised the ceiling](../journal/node-bottlenecks.md).
+The journal has [those runs, and what raised the ceiling](node-bottlenecks.md).
 
 **Part of the rise is the generator's.** Until 964700d it took more of the machine, and affected p99 was 12.5 to 13.7 at 100,000 and 57.1 at 150,000
 (commit 1051643). The baseline's row has the present generator, so it is the fair comparison, but it is a single run.
@@ -179,12 +181,12 @@ To draw your own runs, save each with `--out` and use `bench plot --by-rate`.
 |---|---|---|---|---|---|
 | edf7db1 | 5.3; 5.9; 5.4 | 15.9; 17.7; 17.3 | 21.5; 22.0; 21.1 | 28; 31; 24 | 27,229; 25,815; 27,159 |
 
-Those runs alternated with bea8287, whose leader had no [threads to help write its answers](../journal/node-bottlenecks.md). It had a p99 of
-33.2; 45.0; 39.5, and carried 30,663; 29,280; 31,522 a CPU-second. Both commits are from before [lanes](architecture.md#lanes), which replaced
+Those runs alternated with bea8287, whose leader had no [threads to help write its answers](node-bottlenecks.md). It had a p99 of
+33.2; 45.0; 39.5, and carried 30,663; 29,280; 31,522 a CPU-second. Both commits are from before [lanes](../docs/architecture.md#lanes), which replaced
 those threads. The leader's loop was about 90% busy, so 50,000 was near one partition's limit.
 
 **That result did not hold on other machines.** At the limit, a few percent of CPU decide the tail. Four alternating runs on one gave a p99 of 22.5; 10.1; 23.5; 70.9
-at 1fa3482, and 14.0; 11.5; 39.5; 53.5 at 8e86705. Six runs of 51d7e06 on another gave [50 to 145](../journal/store-gentle-syncs.md#what-pacing-costs).
+at 1fa3482, and 14.0; 11.5; 39.5; 53.5 at 8e86705. Six runs of 51d7e06 on another gave [50 to 145](store-gentle-syncs.md#what-pacing-costs).
 
 ## A rolling restart
 
@@ -198,7 +200,7 @@ All six nodes restarted in each run. No publish failed; about 2,550 were sent on
 | 68e3ccb, one run of 48 s | 9.5 | 15.9 | 15.2 | 33.2 |
 | 6cf213a, which left before a dozen producers had found their new leaders | 9.7; 9.3 | 18.5; 15.6 | 18.9; 14.3 | 127; 266 |
 
-The journal has [the causes](../journal/node-rolling-restart.md) of a worst second that was once 172 ms.
+The journal has [the causes](node-rolling-restart.md) of a worst second that was once 172 ms.
 
 ## Many partitions, and none busy
 
@@ -208,8 +210,8 @@ The journal has [the causes](../journal/node-rolling-restart.md) of a worst seco
 All 2,000 had leaders after 0.8 s. From 10 to 20 s later, the nodes each used 4.6 to 6.6% of a core, some of
 it probably still compiling. On three 8-core machines that each ran all 12 nodes, it took two and a half minutes to
 settle, at 1.4 to 1.8%, 2.3 to 3.1% and 3.1 to 3.9% (commit ed1e4e6). Idle replicas have since stopped getting ticks, which
-took off [a quarter to a third](../journal/node-bottlenecks.md). In three rough runs on a busy machine, the mean was then 4.3 to 4.9% in the first minute
-and 1.9 to 2.8% in the second, with the busiest node at 2.6 to 3.3%. On [machines of their own](performance-fleet.md), idle nodes used 2.4 to 2.9%.
+took off [a quarter to a third](node-bottlenecks.md). In three rough runs on a busy machine, the mean was then 4.3 to 4.9% in the first minute
+and 1.9 to 2.8% in the second, with the busiest node at 2.6 to 3.3%. On [machines of their own](../docs/performance-fleet.md), idle nodes used 2.4 to 2.9%.
 
 ## TLS
 

@@ -2,7 +2,7 @@
 
 At 722b7ed, three of five long runs of the referee failed on one second each, with a p99 of 51, 42 and 29 ms where 7 to 12
 is normal. They were seconds 36 and 38 of a slow disk and 153 of a frozen one. A failover run had 69 ms at second 41. None was a hand-off.
-[The performance page](../docs/performance.md#a-slow-disk) has those runs.
+[The performance page](earlier-runs.md#a-slow-disk) has those runs.
 
 **Those four seconds are not explained.** Their machine was gone, and nothing like them came back on three fresh ones.
 The search found two ways in which a virtual machine's host makes bad seconds. Keelson made one of them worse, and now does so much less.
