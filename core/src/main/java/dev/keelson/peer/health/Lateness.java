@@ -23,6 +23,15 @@ public record Lateness(
     return lateQuarters >= 0;
   }
 
+  /** Whether any bit is set in each of the four lowest runs of {@code length} bits. */
+  static int quartersOf(long bits, int length) {
+    int quarters = 0;
+    for (int shift = 0; shift < 4 * length; shift += length) {
+      quarters = quarters << 1 | ((bits >>> shift & (1L << length) - 1) != 0 ? 1 : 0);
+    }
+    return quarters;
+  }
+
   /** It takes a byte for each field. */
   public long packed() {
     long bits = lateQuarters;

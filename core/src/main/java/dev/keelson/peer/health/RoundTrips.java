@@ -26,6 +26,7 @@ public final class RoundTrips {
   /** How many of the oldest unanswered pings have been counted already, or are not to be. */
   private int settled;
 
+  private final LostHeartbeats lostHeartbeats = new LostHeartbeats();
   private long lateNanos = Long.MAX_VALUE;
   private long lateBits;
   private int samples;
@@ -61,6 +62,7 @@ public final class RoundTrips {
 
   /** An idle link gets no pings, and its heartbeats stand in for them. */
   public void onHeartbeat(long tookNanos, long nowNanos) {
+    lostHeartbeats.record(tookNanos, lateNanos);
     if (unanswered.isEmpty() && nowNanos - pingedAtNanos > IDLE_AFTER_NANOS) {
       followUsual(tookNanos);
       record(tookNanos);
@@ -145,10 +147,10 @@ public final class RoundTrips {
 
   /** See {@link Lateness#lateQuarters}. */
   int lateQuarters() {
-    int quarters = 0;
-    for (int shift = 0; shift < WINDOW; shift += QUARTER) {
-      quarters = quarters << 1 | ((lateBits >>> shift & (1L << QUARTER) - 1) != 0 ? 1 : 0);
-    }
-    return quarters;
+    return Lateness.quartersOf(lateBits, QUARTER);
+  }
+
+  LostHeartbeats lostHeartbeats() {
+    return lostHeartbeats;
   }
 }

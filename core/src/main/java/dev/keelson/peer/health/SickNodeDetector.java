@@ -36,6 +36,9 @@ public final class SickNodeDetector {
   /** Or over a quarter of a minute. */
   private static final double MILD_SHARE = 0.025;
 
+  /** So a loss of 2% is severe. */
+  private static final double LATE_PINGS_PER_LOST_HEARTBEAT = 2.5;
+
   private static final long QUIET_BEFORE_RECOVERY_NANOS = Nanos.seconds(3);
 
   /**
@@ -70,6 +73,31 @@ public final class SickNodeDetector {
     if (!peer.isKnown() || peers.stream().noneMatch(other -> other != peer && other.isKnown())) {
       return Lateness.UNKNOWN;
     }
+    Lateness pings = judgePings(peer, peers);
+    LostHeartbeats lost = peer.lostHeartbeats();
+    double share = LATE_PINGS_PER_LOST_HEARTBEAT * lost.recentShare();
+    double excusedShare =
+        LATE_PINGS_PER_LOST_HEARTBEAT * excused(meanLostShareOfOthers(peer, peers));
+    return share - excusedShare > pings.recent() - pings.recentExcused()
+        ? new Lateness(
+            share, excusedShare, pings.longTerm(), pings.longTermExcused(), lost.quarters())
+        : pings;
+  }
+
+  /** Losses are too rare for a median. Leaving out the worst lets two peers be found at once. */
+  private static double meanLostShareOfOthers(RoundTrips peer, List<RoundTrips> peers) {
+    DoubleSummaryStatistics shares =
+        peers.stream()
+            .filter(other -> other != peer && other.isKnown())
+            .map(RoundTrips::lostHeartbeats)
+            .mapToDouble(lost -> Math.max(lost.recentShare(), lost.longTermShare()))
+            .summaryStatistics();
+    return shares.getCount() < 5
+        ? shares.getAverage()
+        : (shares.getSum() - shares.getMax()) / (double) (shares.getCount() - 1);
+  }
+
+  private static Lateness judgePings(RoundTrips peer, List<RoundTrips> peers) {
     double longTermShare = medianOfOthers(peers, peer, RoundTrips::longTermLateShare);
     double recentShare =
         Math.max(longTermShare, medianOfOthers(peers, peer, RoundTrips::recentLateShare));
