@@ -16,15 +16,18 @@ final class LostHeartbeats {
   private static final int QUARTER = 5;
 
   private static final int WINDOW = 4 * QUARTER;
-  private static final int LONG_WINDOW = 100;
+  private static final int MEDIUM_WINDOW = 100;
+  private static final int LONG_WINDOW = 1_000;
 
   private int lostBits;
+  private double mediumTermShare;
   private double longTermShare;
 
   /** {@code lateNanos} is the time allowed for a ping, which is long where all peers are far. */
   void record(long tookNanos, long lateNanos) {
     int lost = tookNanos > Math.max(LOST_AFTER_NANOS, lateNanos) ? 1 : 0;
     lostBits = (lostBits << 1 | lost) & (1 << WINDOW) - 1;
+    mediumTermShare += (lost - mediumTermShare) / MEDIUM_WINDOW;
     longTermShare += (lost - longTermShare) / LONG_WINDOW;
   }
 
@@ -32,8 +35,11 @@ final class LostHeartbeats {
     return Integer.bitCount(lostBits) / (double) WINDOW;
   }
 
-  double longTermShare() {
-    return longTermShare;
+  /**
+   * The highest share over three spans: a short one may have no loss by chance, a long one lags.
+   */
+  double highestShare() {
+    return Math.max(recentShare(), Math.max(mediumTermShare, longTermShare));
   }
 
   /** See {@link Lateness#lateQuarters}. */

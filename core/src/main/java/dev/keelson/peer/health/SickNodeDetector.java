@@ -27,6 +27,14 @@ public final class SickNodeDetector {
    */
   private static final int LATE_AT_TIMES_TAIL = 4;
 
+  /**
+   * A peer whose usual answer is beyond both of these multiples of the others' times is not merely
+   * noisy, and gets no further allowance.
+   */
+  private static final int FAR_AT_TIMES_USUAL = 4;
+
+  private static final int FAR_AT_TIMES_TAIL = 2;
+
   /** How much more often than the other peers a peer must be late. */
   private static final int TIMES_AS_OFTEN = 6;
 
@@ -38,6 +46,9 @@ public final class SickNodeDetector {
 
   /** So a loss of 2% is severe. */
   private static final double LATE_PINGS_PER_LOST_HEARTBEAT = 2.5;
+
+  /** Fewer links carry too few heartbeats in a second or two to tell a loss from bad luck. */
+  private static final int FEWEST_PEERS_TO_COUNT_LOSSES = 7;
 
   private static final long QUIET_BEFORE_RECOVERY_NANOS = Nanos.seconds(3);
 
@@ -64,8 +75,10 @@ public final class SickNodeDetector {
   public static void review(List<RoundTrips> peers, long nowNanos) {
     for (RoundTrips peer : peers) {
       double tailNanos = medianOfOthers(peers, peer, RoundTrips::tailNanos);
-      peer.review(
-          nowNanos, Math.max(NEVER_LATE_BELOW_NANOS, (long) (LATE_AT_TIMES_TAIL * tailNanos)));
+      double usualNanos = medianOfOthers(peers, peer, RoundTrips::usualNanos);
+      double farNanos = Math.max(FAR_AT_TIMES_USUAL * usualNanos, FAR_AT_TIMES_TAIL * tailNanos);
+      double lateNanos = peer.usualNanos() > farNanos ? farNanos : LATE_AT_TIMES_TAIL * tailNanos;
+      peer.review(nowNanos, Math.max(NEVER_LATE_BELOW_NANOS, (long) lateNanos));
     }
   }
 
@@ -74,6 +87,9 @@ public final class SickNodeDetector {
       return Lateness.UNKNOWN;
     }
     Lateness pings = judgePings(peer, peers);
+    if (peers.stream().filter(RoundTrips::isKnown).count() < FEWEST_PEERS_TO_COUNT_LOSSES) {
+      return pings;
+    }
     LostHeartbeats lost = peer.lostHeartbeats();
     double share = LATE_PINGS_PER_LOST_HEARTBEAT * lost.recentShare();
     double excusedShare =
@@ -89,12 +105,9 @@ public final class SickNodeDetector {
     DoubleSummaryStatistics shares =
         peers.stream()
             .filter(other -> other != peer && other.isKnown())
-            .map(RoundTrips::lostHeartbeats)
-            .mapToDouble(lost -> Math.max(lost.recentShare(), lost.longTermShare()))
+            .mapToDouble(other -> other.lostHeartbeats().highestShare())
             .summaryStatistics();
-    return shares.getCount() < 5
-        ? shares.getAverage()
-        : (shares.getSum() - shares.getMax()) / (double) (shares.getCount() - 1);
+    return (shares.getSum() - shares.getMax()) / (double) (shares.getCount() - 1);
   }
 
   private static Lateness judgePings(RoundTrips peer, List<RoundTrips> peers) {
