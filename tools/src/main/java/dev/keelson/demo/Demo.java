@@ -97,7 +97,8 @@ public final class Demo {
       return new Job(
           Job.Protocol.KAFKA,
           workload,
-          new ClientSettings(30_000, 45, List.of(), null, new Consumers(1, null, null, true)),
+          new ClientSettings(
+              30_000, 10_000, 45, List.of(), null, new Consumers(1, null, null, true)),
           Fault.watches(faults(busiest), true),
           topics.brokers(),
           targets,

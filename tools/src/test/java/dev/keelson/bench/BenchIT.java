@@ -137,7 +137,8 @@ class BenchIT {
 
   private static Job shard(Topics topics, int index) throws IOException, InterruptedException {
     var clients =
-        new ClientSettings(30_000, 60, List.of(), null, new Consumers(1, null, null, false));
+        new ClientSettings(
+            30_000, 10_000, 60, List.of(), null, new Consumers(1, null, null, false));
     var targets = topics.targets(SMALL, index, 2);
     return new Job(Job.Protocol.KAFKA, SMALL, clients, List.of(), topics.brokers(), targets, 1, 1);
   }

@@ -13,10 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClientSettings(
     int requestTimeoutMillis,
+    int connectTimeoutMillis,
     int patienceSeconds,
     List<String> sourceAddresses,
     @Nullable ClientAccess access,
     Consumers consumers) {
+
+  /** The default of the Java client's {@code socket.connection.setup.timeout.ms}. */
+  public static final int JAVA_CONNECT_TIMEOUT_MILLIS = 10_000;
 
   /**
    * Which consumers run. Each of them reads every stream from where the run began.

@@ -49,15 +49,16 @@ final class EpollFrameSocket implements FrameSocket, EpollIoHandle {
       ByteBuf readBuffer,
       Broker broker,
       @Nullable InetSocketAddress source,
+      int connectTimeoutMillis,
       Listener listener) {
     this.loop = loop;
     this.readBuffer = readBuffer;
     this.listener = listener;
     this.socket = Socket.newSocketStream();
-    loop.execute(() -> connect(broker, source));
+    loop.execute(() -> connect(broker, source, connectTimeoutMillis));
   }
 
-  private void connect(Broker broker, @Nullable InetSocketAddress source) {
+  private void connect(Broker broker, @Nullable InetSocketAddress source, int timeoutMillis) {
     if (!socket.isOpen()) {
       return;
     }
@@ -74,7 +75,7 @@ final class EpollFrameSocket implements FrameSocket, EpollIoHandle {
     // On the loop's own thread, registering is done by the time that it returns.
     registration = ((IoEventLoop) loop).register(this).syncUninterruptibly().getNow();
     watch();
-    loop.schedule(this::failUnlessConnected, CONNECT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    loop.schedule(this::failUnlessConnected, timeoutMillis, TimeUnit.MILLISECONDS);
   }
 
   private void failUnlessConnected() {

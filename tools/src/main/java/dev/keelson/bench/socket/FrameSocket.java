@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 /** A client's socket that carries length-prefixed frames. Only its own loop may touch it. */
 public sealed interface FrameSocket permits ChannelFrameSocket, EpollFrameSocket {
   int MAX_FRAME_BYTES = 128 << 20;
-  int CONNECT_TIMEOUT_MILLIS = 10_000;
 
   /** Told what happens on the socket, but nothing before the call that opens it has returned. */
   interface Listener {

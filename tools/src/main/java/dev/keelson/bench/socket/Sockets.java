@@ -1,6 +1,5 @@
 package dev.keelson.bench.socket;
 
-import static dev.keelson.bench.socket.FrameSocket.CONNECT_TIMEOUT_MILLIS;
 import static dev.keelson.bench.socket.FrameSocket.MAX_FRAME_BYTES;
 
 import dev.keelson.bench.job.Broker;
@@ -40,11 +39,13 @@ import org.jspecify.annotations.Nullable;
 /** Opens connections that carry length-prefixed frames, on the best transport that there is. */
 public final class Sockets {
   private final List<InetSocketAddress> sources;
+  private final int connectTimeoutMillis;
   private final @Nullable SslContext tls;
   private final @Nullable ScramClient scram;
 
   public Sockets(ClientSettings clients) throws SSLException {
     sources = clients.sourceAddresses().stream().map(a -> new InetSocketAddress(a, 0)).toList();
+    connectTimeoutMillis = clients.connectTimeoutMillis();
     ClientAccess access = clients.access();
     tls = access == null ? null : tls(access.authorityFile());
     scram = access == null ? null : new ScramClient(access);
@@ -69,7 +70,8 @@ public final class Sockets {
       EventLoop loop, ByteBuf readBuffer, Broker broker, FrameSocket.Listener listener) {
     if (tls == null && Epoll.isAvailable()) {
       try {
-        return new EpollFrameSocket(loop, readBuffer, broker, anySource(), listener);
+        return new EpollFrameSocket(
+            loop, readBuffer, broker, anySource(), connectTimeoutMillis, listener);
       } catch (ChannelException outOfFiles) {
         // A channel meets the same limit, and reports it as it does any failure to connect.
       }
@@ -101,7 +103,7 @@ public final class Sockets {
             .group(loop)
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis)
             .handler(
                 new ChannelInitializer<>() {
                   @Override

@@ -6,6 +6,7 @@ import dev.keelson.bench.Testbed;
 import dev.keelson.bench.Topics;
 import dev.keelson.bench.flood.Flood;
 import dev.keelson.bench.flood.Flooder;
+import dev.keelson.bench.job.ClientSettings;
 import dev.keelson.bench.job.ClientSettings.Consumers;
 import dev.keelson.bench.job.Job;
 import dev.keelson.bench.result.Nodes;
@@ -93,6 +94,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--request-timeout", paramLabel = "MS", description = "Default: 30000.")
   int requestTimeoutMillis = 30_000;
+
+  @Option(names = "--connect-timeout", paramLabel = "MS", description = "Default: 10000.")
+  int connectTimeoutMillis = ClientSettings.JAVA_CONNECT_TIMEOUT_MILLIS;
 
   @Option(
       names = "--watch",
@@ -215,7 +219,7 @@ public final class BenchCommand implements Callable<Integer> {
       return new Job(
           Job.Protocol.KAFKA,
           workload,
-          run.clients(requestTimeoutMillis, streams.server.access(), readers),
+          run.clients(requestTimeoutMillis, connectTimeoutMillis, streams.server.access(), readers),
           watches,
           topics.brokers(),
           topics.targets(workload, run.shardIndex(), run.shardCount()),

@@ -2,6 +2,7 @@ package dev.keelson.cli.bench;
 
 import dev.keelson.bench.Generator;
 import dev.keelson.bench.job.Broker;
+import dev.keelson.bench.job.ClientSettings;
 import dev.keelson.bench.job.ClientSettings.Consumers;
 import dev.keelson.bench.job.Job;
 import dev.keelson.bench.job.KnownLeader;
@@ -89,7 +90,7 @@ final class BenchEchoCommand implements Callable<Integer> {
     return new Job(
         Job.Protocol.ECHO,
         workload,
-        run.clients(0, null, Consumers.NONE),
+        run.clients(0, ClientSettings.JAVA_CONNECT_TIMEOUT_MILLIS, null, Consumers.NONE),
         List.of(),
         List.of(),
         Target.split(targets, run.shardCount()).get(run.shardIndex()),

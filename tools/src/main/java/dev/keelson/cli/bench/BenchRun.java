@@ -110,9 +110,17 @@ final class BenchRun {
   }
 
   ClientSettings clients(
-      int requestTimeoutMillis, @Nullable ClientAccess access, Consumers readers) {
+      int requestTimeoutMillis,
+      int connectTimeoutMillis,
+      @Nullable ClientAccess access,
+      Consumers readers) {
     return new ClientSettings(
-        requestTimeoutMillis, patienceSeconds, sourceAddresses, access, readers);
+        requestTimeoutMillis,
+        connectTimeoutMillis,
+        patienceSeconds,
+        sourceAddresses,
+        access,
+        readers);
   }
 
   /** When to begin, now that the job's producers are connected. */

@@ -90,7 +90,9 @@ class EpollFrameSocketTest implements FrameSocket.Listener {
     ByteBuf readBuffer = Unpooled.directBuffer(1 << 16);
     var broker = new Broker(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
     return loops
-        .submit(() -> opened = new EpollFrameSocket(loops.next(), readBuffer, broker, null, this))
+        .submit(
+            () ->
+                opened = new EpollFrameSocket(loops.next(), readBuffer, broker, null, 10_000, this))
         .get();
   }
 
