@@ -1,7 +1,7 @@
 # The fleet's first runs, and why they missed
 
 The slow disk's p99 on 120 nodes was 37 and 40 ms in the first two runs, and 13.7 ms in
-[the next two](../docs/performance-fleet.md). This page keeps the first, and what was learned between them.
+[the next two](fleet-chosen-machines.md). This page keeps the first, and what was learned between them.
 
 ## Runs 1 and 2
 

@@ -64,7 +64,7 @@ in samples 6 s apart.
 
 Creating 16,000 streams straight afterwards went badly. In 46 s nodes logged 8,400 stalls of their loops, 548 were taken for silent,
 and there were 6,700 more elections than streams. Of the 548, 491 shared one core with another node. The median node used a third of a core
-meanwhile, probably much of it in the compiler; it was not profiled, and nothing was changed. See [the figures](../docs/performance-fleet.md#a-thousand-nodes).
+meanwhile, probably much of it in the compiler; it was not profiled, and nothing was changed. See [the figures](fleet-chosen-machines.md#a-thousand-nodes).
 
 ## Who may join
 

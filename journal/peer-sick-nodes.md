@@ -70,3 +70,5 @@ when another kind of request arrives behind it, and the next ones are brief. The
 
 A shortened `sick-node` (10 s of loss, 9 s of stutter) had these p99s for the seconds from each onset: 25, 196, 6 ms and 72, 66, 9 ms. So a fault costs about two bad seconds.
 That run failed its limit of 20 ms for the whole fault, at 49 ms, because its faults were a quarter of the real workload's length.
+
+On 120 real machines it missed a loss of 5%, and [was changed for that](fleet-as-they-come.md#sick-nodes).
