@@ -8,6 +8,7 @@ import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
+import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.store.CleanerMarks;
@@ -33,7 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class RetainedDataCopier {
   private static final int PIECE_BYTES = 128 << 10;
   private static final int MAX_PIECES_UNDER_WAY = 4;
-  private static final long REPLY_WITHIN_NANOS = Nanos.seconds(3);
+
+  /** A commit may be waiting for the copy, so a peer whose disk has stopped is soon passed over. */
+  private static final long FIRST_TIMEOUT_NANOS = Nanos.millis(400);
+
+  private static final long LONGEST_TIMEOUT_NANOS = Nanos.seconds(3);
   private static final long RETRY_NANOS = Nanos.millis(200);
   private static final long THROTTLED_NANOS = Nanos.millis(2);
   private static final long ADJUST_EVERY_NANOS = Nanos.millis(25);
@@ -48,6 +53,7 @@ final class RetainedDataCopier {
     final IntConsumer done;
     int source;
     int failures;
+    long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
     Copy(Replica replica, Rebuild rebuild, IntConsumer done) {
       this.replica = replica;
@@ -129,7 +135,9 @@ final class RetainedDataCopier {
     } else if (copy.rebuild.isStale()) {
       copy.rebuild.abandon();
       copy.done.accept(-1);
-    } else if (history == UNKNOWN_HISTORY || !peersOf(replica).contains(copy.source)) {
+    } else if (history == UNKNOWN_HISTORY
+        || !peersOf(replica).contains(copy.source)
+        || hasBetterSource(copy)) {
       tryAnotherPeer(copy);
     } else {
       long offset = copy.rebuild.nextOffset();
@@ -141,7 +149,7 @@ final class RetainedDataCopier {
               copy.source,
               Service.RETAINED_DATA,
               request.putLong(offset).flip(),
-              REPLY_WITHIN_NANOS,
+              copy.timeoutNanos,
               RetainedDataCopier::decode,
               reply -> onReply(copy, offset, reply == null ? null : reply.orElse(null)));
     }
@@ -172,7 +180,12 @@ final class RetainedDataCopier {
     if (!peers.isEmpty()) {
       copy.source = peers.get((peers.indexOf(copy.source) + 1) % peers.size());
     }
-    loop.schedule(++copy.failures < peers.size() ? 0 : RETRY_NANOS, () -> enqueue(copy));
+    boolean allHaveFailed = ++copy.failures >= peers.size();
+    if (allHaveFailed) {
+      // They may all be slow.
+      copy.timeoutNanos = Math.min(copy.timeoutNanos + FIRST_TIMEOUT_NANOS, LONGEST_TIMEOUT_NANOS);
+    }
+    loop.schedule(allHaveFailed ? RETRY_NANOS : 0, () -> enqueue(copy));
   }
 
   private List<Integer> peersOf(Replica replica) {
@@ -181,6 +194,19 @@ final class RetainedDataCopier {
         .filter(node -> node != links.self() && links.isUp(node))
         .boxed()
         .toList();
+  }
+
+  /** Whether the source's disk has stalled, while another peer's has not. */
+  private boolean hasBetterSource(Copy copy) {
+    List<Integer> peers = peersOf(copy.replica);
+    return copy.failures < peers.size()
+        && hasStalledDisk(copy.source)
+        && !peers.stream().allMatch(this::hasStalledDisk);
+  }
+
+  private boolean hasStalledDisk(int peer) {
+    DiskReport disk = links.diskOf(peer);
+    return disk == null || disk.pendingNanos() > FIRST_TIMEOUT_NANOS;
   }
 
   /**
