@@ -85,3 +85,13 @@ With 22 and 23 fixed too, seeds 1 to 100,000 pass at d21c4d1, at 722b7ed and at 
 - `MEMORY_IS_BOUNDED` watches unsynced and unanswered bytes, not the heap.
 - Only some commits are checked against the disks themselves, as that costs a recovery: a few in a run,
   and every start. Every commit is checked against positions in the write-ahead log.
+
+## After lanes, sick nodes and compaction
+
+Of 100,000 seeds at e4ac893, 23 failed. All were a healthy majority that saved nothing for 2 to 4 s; none broke a rule of safety.
+
+In the six that were traced first, a replica of a compacted partition was being rebuilt, and a commit needed it. It asked a peer whose disk was frozen, and waited 3 s
+before it tried the other. It now passes over a peer whose heartbeats show a stalled disk, and gives the first try 400 ms. With that, 17 of the 23 pass. It has no scripted test yet.
+
+**Six are open**, and were not understood: 13600, 43621, 60496, 66562, 73032 and 97490. In three of them a node's links are found to have stalled one after another, about
+0.7 s apart, where the probe should find them all at once. In 73032 a stalled connection is not found in 3 s.
