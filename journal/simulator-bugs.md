@@ -94,4 +94,4 @@ In the six that were traced first, a replica of a compacted partition was being 
 before it tried the other. It now passes over a peer whose heartbeats show a stalled disk, and gives the first try 400 ms. With that, 17 of the 23 pass. It has no scripted test yet.
 
 **Six are open**, and were not understood: 13600, 43621, 60496, 66562, 73032 and 97490. In three of them a node's links are found to have stalled one after another, about
-0.7 s apart, where the probe should find them all at once. In 73032 a stalled connection is not found in 3 s.
+0.7 s apart, where the probe should find them all at once. In 73032 two nodes restart while a connection is stalled, and no leader is elected for 3 s.
