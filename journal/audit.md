@@ -289,3 +289,51 @@ The auditor proposed both fixes. The random runs could find neither 22 nor 23.
 Someone else then read the second fix, and checked 3ba5478 with the same recorder. Seeds 937173 and 992876 passed, with 839,882 messages saved and 70 power cuts
 of a node, and the stories of 22 and 23 lost nothing. Finding 24 did not recur, and was not fixed yet. In 350 simulated runs that put copies back during moves,
 42 streams stopped and 5 moves stuck, as before these two fixes. `bin/chaos --minutes 8` (seed 380873) kept every promise too.
+
+## An eighth pass: lanes, sick nodes, compaction and upgrades
+
+By someone new, with a new recorder and checker that are not in this repository. Every node ran four lane threads or more, and ext4 on a loop device made
+power cuts real, except under floods. The clients were Java's (idempotent and plain producers, readers, groups of both protocols, Admin) and HTTP devices and readers.
+The machine was shared, and the whole rig was at times paused for a minute, so **no limit on time was checked**: not promises 9, 10 and 17. Nor were 13, 15 and 16.
+
+The faults were kills, SIGTERM, power cuts of one node and of all, pauses, stutter by SIGSTOP, the CPU and network faults of `keelson fault`, cuts, lost packets, resets,
+slow and frozen disks, moves, flipped bits, and folders that were wiped, put back or rolled back below the file system.
+
+| commits | what was special | faults | saved |
+|---|---|---|---|
+| cd59fdd, 8853187, 6e5b5af | TLS, four nodes; the last two with compaction | 8, 43, 22 | 115,047, 694,647, 415,416 |
+| 500cf93, b8da149, 6e5b5af | 55,000 to 57,000 a second; the second with TLS, the last two with compaction | 9, 15, 18 | 4,651,951, 6,333,323, 6,830,351 |
+| just before 8f25127 with compaction merged in, 500cf93, b8da149 | compaction, with moves and wiped nodes; the third with flipped bits instead | 22, 29, 28 | 453,050, 423,714, 366,762 |
+| the same merge, 6e5b5af | nine recoveries under load, of moved folders and of two wiped disks, arranged so that nothing may be lost | 7, 6 | 180,414, 140,322 |
+| 500cf93, 8853187 | nodes changing between 0.2.0 and 0.3.0 at restarts; then the level raised, and the old data compacted | 24, 26 | 343,753, 424,807 |
+| 500cf93 twice, b8da149 | floods from up to 800 raw connections: unfinished and 7 MB publishes, unread fetches, huge Metadata requests | 8, 19, 72 | 57,045, 79,296, 202,264 |
+
+In these 356 faults, 21.7 million saved messages and 84 million reads, nothing saved was lost or moved, and nothing from an idempotent producer was doubled or reordered.
+None of 8,983 refused messages was stored. None of 194,196 end offsets and committed offsets was stale, and no group skipped a message. Scans of compacted partitions
+checked a key's latest state 3.4 million times, 436,466 of them after its tombstone had gone. As the guarantees allow, plain producers with several requests in flight
+were reordered 19 times, and 87 retried messages were acknowledged without an offset. Three wrongs planted in a record were each caught.
+
+Three recoveries with real loss kept all that the survivor had, and the returning replicas served nothing that had been given up. No node ran out of memory under the floods,
+under 100 readers of 8 MB messages, under 2,000 strangers' connections, or when asked for 200,000 partitions.
+
+| | what went wrong | now |
+|---|---|---|
+| 25 | **A quick consumer kept a deleted key.** A leader with a value and its tombstone was stopped, and the others compacted both away. It came back and led. A reader got the value from it, it was killed, and the next leader had no tombstone. The read took 1.8 s, with `delete.retention.ms` at 10 s. Only a script showed this. | Open, and [stated as a limit](../docs/compaction.md#limits). To mend it, a tombstone must stay until it has expired on every replica. One absent replica would then hold all tombstones back, which [the design](store-compaction.md) chose against. |
+| 26 | **Floods take more than 250 MB beyond `--memory`**: up to 465 MiB more at `256m`, and 428 at the default, where it was still creeping up after seven minutes. Direct memory peaked at 334 MiB of its limit of 400. It also fell at times, so it looks like pooled buffers and not a leak, but that is not proved. | The guides say so. The launcher still accepts a limit of 250 more. |
+
+One node stopped in good order in the first trial, on a signal that the rig had not sent. Its source was not found, and it did not recur.
+
+**The changed tests,** judged by reading.
+
+| change | as strict as before? |
+|---|---|
+| `PublishRoutesTest` fills until the disks stay full | Nearly. It asserts the same of a full cluster, but no longer fails if writes resume within 2 s of the first 507. |
+| `ArchitectureTest` allows atomics | Looser, on purpose, and for every class, though seven need it. An atomic neither blocks nor starts a thread, so the rule's aim holds. |
+| `SimFolder.crash` | The same. It crashes the same files, and doing so twice changed nothing. It relies on files being added only by `put`, which is true today. |
+| `SimLoop` runs lanes freely | It tries more orders. But each cycle ends with a pause, so a task left by `atNextPause` never waits a tick as real ones can, and tasks never overlap. Only real processes test those. |
+| `FaultsInForce` | A sick CPU and lost packets are new faults, and are excused only on that node. The allowance for remounted nodes (125a305) was looser, and 474b9be has taken it out again. |
+| `FinalChecks` exempts pinned partitions from rack spread | The same for all others. It takes the controller's word for what is pinned. |
+| reads of compacted partitions | Unchanged for other partitions. For these, any tombstone may be missing at any time, and deleted keys are judged for each replica, not each reader. So the simulator cannot see 25, and only `CleanerTest` holds a tombstone's time. |
+
+The clause for a sole voter in `Replica.hasHeardTheOtherReplicas` is sound. It counts time with no link towards the wait, which falls within the rollback that the guarantees
+already except, and the same disk from just before the partition began to grow would not wait for peers at all.
