@@ -72,3 +72,15 @@ A shortened `sick-node` (10 s of loss, 9 s of stutter) had these p99s for the se
 That run failed its limit of 20 ms for the whole fault, at 49 ms, because its faults were a quarter of the real workload's length.
 
 On 120 real machines it missed a loss of 5%, and [was changed for that](fleet-as-they-come.md#sick-nodes).
+
+The whole workloads at 8853187, on another 32-core machine, with no run repeated:
+
+| | result | p99 on the faulted node's streams, ms | longest wait, ms |
+|---|---|---|---|
+| `sick-node` | passed three times | 9.8; 11.7; 8.4 | 744; 153; 501 |
+| `failover` | **failed three times**, on its limit of 300 ms for a wait | 16.2; 14.2; 17.2 | 344; 339; 355 |
+| `slow-disk` | passed | 9.0 | 24, and 38 for a delivery |
+| `crash` | passed | 9.4 | 383 |
+
+In `failover` a crash cost 157, 147 and 153 ms, a power loss 248, 178 and 355, and a cut 344, 339 and 309. So the single short run above was too kind. The cause is not known. One more back-off in a
+few clients would fit.
