@@ -50,6 +50,7 @@ import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Partitions;
+import dev.keelson.peer.node.Links;
 import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
 import dev.keelson.socket.DirectSocket;
@@ -69,7 +70,7 @@ public final class KafkaListener implements ApiRegistry {
    * The period of the core's ticks. Clients are then dismissed in the cycle that fails their
    * publishes, before they can ask this node who leads.
    */
-  private static final long CUT_OFF_CHECK_NANOS = Nanos.millis(25);
+  private static final long CUT_OFF_CHECK_NANOS = Links.TICK_NANOS;
 
   private final Loop loop;
   private final Partitions partitions;

@@ -102,12 +102,9 @@ public final class SickNodeDetector {
 
   /** Losses are too rare for a median. Leaving out the worst lets two peers be found at once. */
   private static double meanLostShareOfOthers(RoundTrips peer, List<RoundTrips> peers) {
-    DoubleSummaryStatistics shares =
-        peers.stream()
-            .filter(other -> other != peer && other.isKnown())
-            .mapToDouble(other -> other.lostHeartbeats().highestShare())
-            .summaryStatistics();
-    return (shares.getSum() - shares.getMax()) / (double) (shares.getCount() - 1);
+    return meanWithoutWorst(
+        peers.stream().filter(other -> other != peer && other.isKnown()).toList(),
+        other -> other.lostHeartbeats().highestShare());
   }
 
   private static Lateness judgePings(RoundTrips peer, List<RoundTrips> peers) {
@@ -139,7 +136,7 @@ public final class SickNodeDetector {
                 > MILD_SHARE);
   }
 
-  private static double meanWithoutWorst(List<Lateness> all, ToDoubleFunction<Lateness> figure) {
+  private static <T> double meanWithoutWorst(List<T> all, ToDoubleFunction<T> figure) {
     DoubleSummaryStatistics figures = all.stream().mapToDouble(figure).summaryStatistics();
     return (figures.getSum() - figures.getMax()) / (double) (figures.getCount() - 1);
   }

@@ -37,7 +37,7 @@ public final class Links implements Peers {
   /** The period of every timer that a node runs while idle, so that they share one wake-up. */
   public static final long TICK_NANOS = Nanos.millis(25);
 
-  private static final int TICKS_PER_HEARTBEAT = 3;
+  private static final long TICKS_PER_HEARTBEAT = LinkManager.HEARTBEAT_NANOS / TICK_NANOS;
   private static final int TICKS_PER_SAVE = 40;
   private static final int TICKS_PER_PROBE = 4;
 

@@ -43,6 +43,9 @@ public final class LinkManager {
     void down(int node);
   }
 
+  /** How often {@link #sendHeartbeats} must be called. Peers rely on it to notice silence. */
+  public static final long HEARTBEAT_NANOS = Link.HEARTBEAT_NANOS;
+
   private static final Logger LOG = LoggerFactory.getLogger(LinkManager.class);
   private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
   private static final long MAX_CREDIT_BYTES = 32 << 20;
