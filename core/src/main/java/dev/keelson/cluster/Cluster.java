@@ -8,7 +8,11 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster as one node sees it. Only {@link #submit} needs the controller. */
+/**
+ * The cluster as one node sees it. Only {@link #submit} needs the controller. It is for the control
+ * loop, but the shards may look up {@link #metadata}, leaders and which nodes are up, and ask
+ * {@link #isSyncedWithController}.
+ */
 public interface Cluster {
   /** The controller's own partition, which belongs to no topic. */
   long CONTROLLER_PARTITION = ReplicaManager.CONTROLLER_PARTITION;

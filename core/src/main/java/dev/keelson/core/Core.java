@@ -78,8 +78,8 @@ public final class Core {
     return replicas;
   }
 
-  public long lastCountedProducers() {
-    return replicas.lastCountedProducers();
+  public int replicaCount() {
+    return replicas.replicaCount();
   }
 
   public Cluster cluster() {

@@ -8,6 +8,7 @@ public final class CoalescedTask {
   private final Loop loop;
   private final long gapNanos;
   private final Runnable task;
+  private final Runnable run = this::run;
   private long notBeforeNanos;
   private boolean asked;
 
@@ -24,9 +25,9 @@ public final class CoalescedTask {
     asked = true;
     long waitNanos = notBeforeNanos - loop.nanos();
     if (waitNanos > 0) {
-      loop.schedule(waitNanos, this::run);
+      loop.schedule(waitNanos, run);
     } else {
-      loop.atCycleEnd(this::run);
+      loop.atCycleEnd(run);
     }
   }
 

@@ -6,13 +6,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * The heap that a node's memory budgets for clients share. Each budget has a ceiling, and the
  * ceilings add up to more than the heap, so that any one kind of load can use much of it. Each
  * budget also has a floor, which it may always use. Beyond the floor it borrows from this account,
- * while the account has bytes free. Lanes may charge their shares side by side.
+ * while the account has bytes free. Any thread may call.
  */
 public final class HeapAccount {
   /** A budget's floor is its ceiling divided by this. */
   public static final int CEILING_PER_FLOOR = 16;
 
-  private long lendableBytes;
+  private volatile long lendableBytes;
   private final AtomicLong borrowedBytes = new AtomicLong();
   private final AtomicLong lastingBytes = new AtomicLong();
 

@@ -1,14 +1,18 @@
 package dev.keelson.loop;
 
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
- * The event loop that owns a node's state. It works in cycles: read the clock, handle what has
- * arrived, then run the cycle-end tasks, which send and write what that produced as batches. Its
- * tasks run on one thread, except those that are posted to its {@link Lanes}.
+ * An event loop: one of a node's {@link Loops}. It owns some state, which only its own tasks touch,
+ * and it works in cycles: read the clock, handle what has arrived, then run the cycle-end tasks,
+ * which send and write what that produced as batches.
+ *
+ * <p>Any thread may read the clocks, {@link #execute} and {@link #fail}. The other methods are for
+ * the loop's own tasks, and throw on any other thread.
  */
-public interface Loop {
-  /** Monotonic time, read once a cycle or round. Never negative. */
+public interface Loop extends Executor {
+  /** Monotonic time, as the calling thread read it when its cycle began. Never negative. */
   long nanos();
 
   /** Wall-clock time. It may jump, so no safety rule, timeout or expiry depends on it. */
@@ -23,10 +27,19 @@ public interface Loop {
   void atCycleEnd(Runnable task);
 
   /**
-   * The loop's lanes. Their tasks may call {@link #nanos}, and also {@link #schedule} and {@link
-   * #atCycleEnd}, whose tasks then run as serial code.
+   * Runs {@code task} on the loop, and never within this call. Tasks run in the order of the calls,
+   * whichever threads made them.
    */
-  Lanes lanes();
+  @Override
+  void execute(Runnable task);
+
+  /** All the node's loops, of which this is one. */
+  Loops loops();
+
+  /** Guards state that this loop owns. */
+  default void requireCurrent() {
+    loops().require(this);
+  }
 
   /** Runs {@code task} for ever, with {@code periodNanos} between runs. */
   default void every(long periodNanos, Runnable task) {
@@ -40,7 +53,7 @@ public interface Loop {
 
   /** Stops the node, from code whose caller might catch the failure and carry on. */
   default void fail(Throwable failure) {
-    atCycleEnd(
+    execute(
         () -> {
           throw new AssertionError("the node has failed", failure);
         });

@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Spreads a walk over all of a node's replicas across cycles, so that no cycle is long. */
+/** Spreads a walk over all of a shard's replicas across cycles, so that no cycle is long. */
 public final class Slices {
   /** A millisecond or two of work, when each item costs a few cache misses. */
   public static final int ITEMS_PER_CYCLE = 1_000;

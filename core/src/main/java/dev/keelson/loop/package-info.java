@@ -1,8 +1,7 @@
 /**
- * Time and scheduling as the rest of the code sees them. A node has one loop, which owns all of its
- * state; the simulator supplies another. {@code Lanes} lets a loop use several cores:
- * docs/architecture.md has the rules. Where a package says only that it runs on the loop, its state
- * is changed by serial code alone.
+ * Time, scheduling and threads as the rest of the code sees them. A node has a control loop and
+ * some shard loops. Each owns its state, and reaches the others only by message. The server runs
+ * them on threads, and the simulator in an order that its seed picks. See docs/architecture.md.
  */
 @NullMarked
 package dev.keelson.loop;

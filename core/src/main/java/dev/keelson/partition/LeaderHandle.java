@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 /**
  * Reads from and appends to a partition for as long as this node leads it without a break. The
  * handle is given out once the leader has committed an entry of its own term, so it knows of every
- * message saved before. A callback may run inside the call that passed it.
+ * message saved before. Any loop may call. A callback runs on the caller's loop, perhaps inside the
+ * call that passed it.
  */
 public interface LeaderHandle {
   /** The end of a leader epoch, as Kafka's OffsetForLeaderEpoch defines it. */
@@ -40,7 +41,7 @@ public interface LeaderHandle {
 
   /**
    * As {@link #read}, but only if the batch that holds {@code offset} is in memory. Nothing is
-   * copied, and the bytes stay valid only until the loop turns to other work.
+   * copied, and the bytes stay valid only until the caller's task ends.
    *
    * @return the offset after the last batch given to {@code sink}; {@code offset} if there was none
    */
@@ -53,7 +54,7 @@ public interface LeaderHandle {
    * Where the last batch of each idempotent producer begins, the latest first, for {@code most}
    * producers at most (1 or more). The batch itself may have been deleted.
    */
-  List<Long> lastOffsetsOfProducers(int most);
+  void lastOffsetsOfProducers(int most, Consumer<List<Long>> done);
 
   /** The last epoch that is not after {@code epoch}, and the offset at which the next one began. */
   EpochEnd endOfEpoch(int epoch);
@@ -79,10 +80,9 @@ public interface LeaderHandle {
   void watch(Runnable watcher);
 
   /**
-   * As {@link #watch}, but from any lane, and {@code watcher} may run in the partition's lane. Any
-   * lane may also ask for the epoch and the offsets, call {@link #readRecent}, and unwatch.
+   * As {@link #watch}, but {@code watcher} may run on any loop, and even after {@link #unwatch}.
    */
-  void watchFromLane(Runnable watcher);
+  void watchOnAnyLoop(Runnable watcher);
 
   void unwatch(Runnable watcher);
 

@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the Kafka and HTTP listeners can do with partitions. A callback may run inside the call that
- * passed it.
+ * What the Kafka and HTTP listeners can do with partitions. Any loop may call, unless a method says
+ * otherwise. A callback runs on the caller's loop, perhaps inside the call that passed it.
  */
 public interface Partitions {
   /** The producer key of a batch that is not checked for duplicates. */
@@ -23,8 +23,8 @@ public interface Partitions {
   int MAX_UNPACKED_BYTES = 64 << 20;
 
   /**
-   * Saves a batch, here or by forwarding it to the leader. Calls for one partition keep their
-   * order.
+   * Saves a batch, here or by forwarding it to the leader. One loop's calls for one partition keep
+   * their order.
    *
    * @param producerKey whose sequence numbers the batch carries. The caller derives it from the
    *     user and the producer ID, so that one user cannot continue another's sequence.
@@ -32,15 +32,6 @@ public interface Partitions {
    * @param done called once, within half a minute
    */
   void publish(long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done);
-
-  /**
-   * As {@link #publish}, but it may be called in any lane, and {@code done} may be called in any
-   * lane. One caller must not mix the two methods.
-   */
-  default void publishInLane(
-      long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
-    publish(partitionId, producerKey, batch, done);
-  }
 
   /** The handle of the partition's leader if this node is serving as that, or else null. */
   @Nullable LeaderHandle leadership(long partitionId);
@@ -63,8 +54,8 @@ public interface Partitions {
   boolean isCongested();
 
   /**
-   * Sets who hears of each publish that another node has forwarded and this one has saved. Lanes
-   * call it side by side.
+   * Sets who hears of each publish that another node has forwarded and this one has saved. The
+   * shards call it side by side.
    */
   void onForwardedSaved(ForwardedListener listener);
 
@@ -78,7 +69,7 @@ public interface Partitions {
 
   /**
    * Whether this node is slow in a way that forwarding cannot hide, so that clients should be sent
-   * to their leaders. Any lane may ask.
+   * to their leaders.
    */
   default boolean isSick() {
     return false;
@@ -86,12 +77,15 @@ public interface Partitions {
 
   /**
    * Whether another node may just have failed, so that its partitions are electing new leaders. A
-   * node that is usually heard from all the time must have been since {@code sinceNanos}.
+   * node that is usually heard from all the time must have been since {@code sinceNanos}. Only for
+   * the control loop.
    */
   default boolean mayJustHaveFailed(int node, long sinceNanos) {
     return false;
   }
 
-  /** Calls the listener each time this node begins to lead a partition. */
+  /**
+   * Calls the listener each time this node begins to lead a partition. Only for the control loop.
+   */
   void onLeadership(Consumer<LeaderHandle> listener);
 }

@@ -3,19 +3,24 @@ package dev.keelson.partition;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.Sickness;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** How the cluster layer tells a node which replicas to hold, and learns how they are doing. */
+/**
+ * How the cluster layer tells a node which replicas to hold, and learns how they are doing. It is
+ * for the control loop, and passes each call on to the shards by message, in order.
+ */
 public interface ReplicaManager {
   long LEAVE_WITHIN_NANOS = Nanos.seconds(3);
 
   /** The partition in which the cluster layer keeps its own decisions. */
   long CONTROLLER_PARTITION = 0;
 
-  /** What the cluster layer knows, and wants to know. */
+  /** What the cluster layer knows, and wants to know. Any loop may call. */
   interface Directory {
     /** The node last known to lead the partition, or else any that has a replica; -1 if none. */
     int leaderOf(long partitionId);
@@ -33,6 +38,7 @@ public interface ReplicaManager {
 
     /**
      * Whether this node has applied all the metadata that the peer had when this process started.
+     * Only for the control loop.
      */
     boolean hasCaughtUpWith(int node);
 
@@ -49,6 +55,33 @@ public interface ReplicaManager {
    */
   record Divergence(long partitionId, int leader) {}
 
+  /**
+   * How the node's replicas are doing.
+   *
+   * @param replicas in order of partition
+   * @param damaged how many are known to be damaged on this disk, and are not yet repaired
+   */
+  record Description(
+      List<ReplicaStatus> replicas,
+      int damaged,
+      List<Divergence> divergences,
+      WaitingPartitions waiting) {
+    public static final Description NONE =
+        new Description(List.of(), 0, List.of(), WaitingPartitions.NONE);
+
+    public Description plus(Description other) {
+      return new Description(
+          Stream.concat(replicas.stream(), other.replicas.stream())
+              .sorted(Comparator.comparingLong(ReplicaStatus::partitionId))
+              .toList(),
+          damaged + other.damaged,
+          Stream.concat(divergences.stream(), other.divergences.stream())
+              .sorted(Comparator.comparingLong(Divergence::partitionId))
+              .toList(),
+          waiting.plus(other.waiting));
+    }
+  }
+
   /** Connects the cluster layer, which is built after the replicas. */
   void setDirectory(Directory directory);
 
@@ -60,13 +93,13 @@ public interface ReplicaManager {
   void assign(Assignment assignment);
 
   /**
-   * Deletes the replicas whose slots had been taken away by {@code version}, and returns their
-   * partitions. That metadata must be durable here first, or a restart could bring a slot back with
-   * an empty log.
+   * Deletes the replicas whose slots had been taken away by {@code version}, and then gives {@code
+   * done} their partitions. That metadata must be durable here first, or a restart could bring a
+   * slot back with an empty log.
    *
    * @param generations by partition, of the slots that this node has at that version
    */
-  List<Long> deleteUnassigned(long version, Map<Long, Long> generations);
+  void deleteUnassigned(long version, Map<Long, Long> generations, Consumer<List<Long>> done);
 
   ReplicaRecovery recovery();
 
@@ -79,22 +112,12 @@ public interface ReplicaManager {
   /** Null unless this node is sick. */
   @Nullable Sickness sickness();
 
-  List<ReplicaStatus> replicas();
-
-  /** As {@link #replicas()}, but on a crowded node it takes several cycles, and holds up none. */
-  void describeReplicas(Consumer<List<ReplicaStatus>> done);
-
-  /** How many replicas are known to be damaged on this disk, and are not yet repaired. */
-  int damagedReplicas();
-
-  List<Divergence> divergences();
-
-  WaitingPartitions waitingPartitions();
+  void describeReplicas(Consumer<Description> done);
 
   /** Bytes of publishes that this node has taken and not yet answered. */
   long unansweredBytes();
 
-  /** How many producers its replicas remember, together. */
+  /** How many producers its replicas remember, together, as last counted. */
   long producers();
 
   void onEvent(Consumer<NodeEvent> listener);

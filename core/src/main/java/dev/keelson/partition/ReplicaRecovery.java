@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 
 /** What the cluster layer needs from a node's replicas in order to recover partitions. */
 public interface ReplicaRecovery {
-  List<LogSummary> logs();
+  void logs(Consumer<List<LogSummary>> done);
 
   /** The highest term that this node has heard of, in any partition. */
   long highestTerm();
@@ -14,11 +14,14 @@ public interface ReplicaRecovery {
   /**
    * Reads some record batches from the local log, whether or not they are committed, starting at
    * {@code offset} or at the log's start if that is later. There are none at the end of the log,
-   * and none if the log is missing or damaged. The batches are valid until {@code done} returns.
+   * and none if the log is missing or damaged.
    */
   void read(long partitionId, long offset, Consumer<List<ByteBuffer>> done);
 
-  /** Stops the partition's replica at once, if it is from before the recovery at that version. */
+  /**
+   * Stops the partition's replica, before any later call reaches it, if it is from before the
+   * recovery at that version.
+   */
   void fence(long partitionId, long recoveryVersion);
 
   /**

@@ -1,6 +1,7 @@
 package dev.keelson.partition;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The partitions led on a node that keep their publishers waiting. The controller's partition is in
@@ -13,4 +14,14 @@ import java.util.List;
  * @param needRecovery the replicas here, leading or not, that know a majority of their voters to
  *     have come back with another disk
  */
-public record WaitingPartitions(int slowed, int stuck, List<Integer> slowNodes, int needRecovery) {}
+public record WaitingPartitions(int slowed, int stuck, List<Integer> slowNodes, int needRecovery) {
+  public static final WaitingPartitions NONE = new WaitingPartitions(0, 0, List.of(), 0);
+
+  WaitingPartitions plus(WaitingPartitions other) {
+    return new WaitingPartitions(
+        slowed + other.slowed,
+        stuck + other.stuck,
+        Stream.concat(slowNodes.stream(), other.slowNodes.stream()).distinct().sorted().toList(),
+        needRecovery + other.needRecovery);
+  }
+}

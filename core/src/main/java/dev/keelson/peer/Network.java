@@ -1,12 +1,12 @@
 package dev.keelson.peer;
 
-import dev.keelson.loop.Lane;
+import dev.keelson.loop.ShardLoop;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
 
 /**
- * Connections between nodes, which carry frames in order, as TCP does. Handlers are called on the
- * loop, and never from inside a call to the network.
+ * Connections between nodes, which carry frames in order, as TCP does. It belongs to the control
+ * loop. Handlers are never called from inside a call to the network.
  */
 public interface Network {
   /** A longer frame closes the connection. */
@@ -26,10 +26,13 @@ public interface Network {
 
   /** One end of a connection. */
   interface Connection {
-    /** Copies the bytes from position to limit, and sends them now as one frame. */
+    /**
+     * Copies the bytes from position to limit, and sends them as one frame. Once the connection has
+     * moved, any loop may call, and each loop's frames keep their order.
+     */
     void send(ByteBuffer frame);
 
-    /** Bytes that the operating system has not yet taken. */
+    /** Bytes that the operating system has not yet taken. Any loop may ask. */
     long queuedBytes();
 
     /** Bytes that have been read in all, including those of a frame that is not yet whole. */
@@ -42,15 +45,10 @@ public interface Network {
     default void trust() {}
 
     /**
-     * From now on frames are received in this lane, and that lane alone sends them. A frame's bytes
-     * then stay valid until the tasks that its handler has posted have run.
+     * From now on frames are received on this shard. The handler still hears of a close on the
+     * control loop, and after a call to {@link #close} a few more frames may reach it.
      */
-    void moveTo(Lane lane);
-
-    /** Bytes that have been received, and that some lane has yet to finish with. */
-    default long lentBytes() {
-      return 0;
-    }
+    void moveTo(ShardLoop shard);
 
     /** Aborts the connection. Its handler hears nothing more. */
     void close();
@@ -58,7 +56,7 @@ public interface Network {
 
   /** What happens to a connection. */
   interface Handler {
-    /** The buffer is valid until this returns, or as {@link Connection#moveTo} says. */
+    /** The buffer is valid until this returns. */
     void received(ByteBuffer frame);
 
     void closed();

@@ -5,12 +5,15 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's disk as the loop sees it. It holds a log for each replica, and <i>notes</i>: small
+ * A node's disk as its loops see it. It holds a log for each replica, and <i>notes</i>: small
  * values under string keys that belong to the node as a whole.
  *
  * <p>Every change to a log or a note goes into one write-ahead log in the order of the calls, so a
- * power cut leaves a prefix of the changes. What the loop wrote in one cycle is handed to the disk
- * at the end of that cycle. No call blocks, and no callback runs inside the call that asked for it.
+ * power cut leaves a prefix of the changes. What a loop wrote in one cycle is handed to the disk at
+ * the end of that cycle. No call blocks, and no callback runs inside the call that asked for it.
+ *
+ * <p>A log is made, rebuilt and used by its partition's shard. Any loop may ask for positions and
+ * sizes. The rest is for the control loop.
  */
 public interface Store {
   long UNKNOWN_MOUNT = 0;
@@ -35,7 +38,7 @@ public interface Store {
    */
   long mountId();
 
-  /** The logs that exist, including those found by recovery. */
+  /** The logs that exist. Only for start-up, since they belong to the shards. */
   Collection<StoredLog> logs();
 
   /** Makes an empty log. The id may be that of one just deleted. */
@@ -72,10 +75,7 @@ public interface Store {
   /** How long the oldest write that is not yet durable has waited; 0 if there is none. */
   long oldestPendingWriteNanos();
 
-  /**
-   * Reports how long each write and fsync of the write-ahead log took, after the logs that it made
-   * durable have told their owners.
-   */
+  /** Reports how long each write and fsync of the write-ahead log took, up to a tick afterwards. */
   void onSync(LongConsumer durationNanos);
 
   /** Makes a tiny write, so that the speed of an idle disk can be learned. */

@@ -5,6 +5,7 @@ import dev.keelson.raft.Log;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The Raft log begins at the base. A log that is compacted also has <i>retained data</i> before
  * the base: the records that compaction has kept, which have offsets but no Raft index or term.
+ *
+ * <p>A log belongs to its partition's shard.
  */
 public interface StoredLog extends Log {
   /** The state machine after the entries up to {@code index}, in the owner's encoding. */
@@ -46,6 +49,16 @@ public interface StoredLog extends Log {
      * base's index stands for the retained data, which needs a {@link Store#rebuild}.
      */
     void onDamage(long index);
+  }
+
+  /** The committed entries that are in memory, for any loop to read in place. */
+  interface Recent {
+    /**
+     * Visits the entries from the one that holds {@code offset} up to the committed {@code
+     * lastIndex}, for as long as {@code visitor} returns true. It visits none if the first is not
+     * in memory. The payloads are valid until the caller's task ends.
+     */
+    void visit(long offset, long lastIndex, Predicate<Entry> visitor);
   }
 
   /** The answer to a read from disk. */
@@ -87,7 +100,10 @@ public interface StoredLog extends Log {
 
   Base base();
 
-  /** The first offset that the log covers: that of its retained data, or else of its base. */
+  /**
+   * The first offset that the log covers: that of its retained data, or else of its base. Any loop
+   * may ask.
+   */
   long startOffset();
 
   /**
@@ -104,6 +120,9 @@ public interface StoredLog extends Log {
 
   /** The entry, if it is in memory. Its payload is valid only until the caller returns. */
   @Nullable Entry cached(long index);
+
+  /** After a {@link #reset} or a deletion, what was returned before has no entries. */
+  Recent recent();
 
   /** The index of the entry that holds {@code offset}, or -1 if that is not in memory. */
   long cachedIndexOf(long offset);

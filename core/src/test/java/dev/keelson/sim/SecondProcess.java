@@ -69,7 +69,7 @@ public final class SecondProcess {
           DiskStore.open(
               loop,
               disk,
-              disk.queues(loop),
+              disk.queues(),
               simulation.setup.store.apply(id),
               failure -> {
                 throw new AssertionError(failure);

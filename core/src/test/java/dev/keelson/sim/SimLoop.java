@@ -1,30 +1,33 @@
 package dev.keelson.sim;
 
-import dev.keelson.loop.Lane;
-import dev.keelson.loop.Lanes;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ShardLoop;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The loop of one simulated process. Its monotonic clock starts when it does, so no two agree. A
- * restarted node gets a new one.
+ * The control loop of one simulated process, which also runs that process's shards. Its monotonic
+ * clock starts when it does, so no two agree. A restarted node gets a new one.
  */
-public final class SimLoop implements Loop, Executor {
+public final class SimLoop implements Loop {
   /** The wall clock when the simulation starts. */
   public static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
-  private static final int MAX_LANES = 4;
+  private static final int MAX_SHARDS = 4;
 
   private final String name;
-  private final Lanes lanes;
-  private final SplittableRandom laneOrder;
+  private final Loops loops;
+  private final SplittableRandom order;
+
+  /** Until when each loop's thread stands still. */
+  private final long[] stalledUntilNanos;
+
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final long startNanos;
@@ -38,8 +41,8 @@ public final class SimLoop implements Loop, Executor {
   private long busyUntilNanos;
   private long wallSkewMillis;
   private long tasksRun;
-  private long laneAlarmNanos;
-  private boolean pauseWanted;
+  private long alarmNanos;
+  private @Nullable Loop current;
   private boolean inCycle;
   private boolean waking;
   private boolean paused;
@@ -53,9 +56,10 @@ public final class SimLoop implements Loop, Executor {
     this.name = name;
     this.scheduler = scheduler;
     this.random = scheduler.newRandom();
-    this.laneOrder = random.split();
+    this.order = random.split();
     this.startNanos = scheduler.nanos();
-    this.lanes = new Lanes(this, 1 + laneOrder.nextInt(MAX_LANES), new LaneRunner());
+    this.loops = new Loops(this, 1 + order.nextInt(MAX_SHARDS), order, new ShardRunner());
+    this.stalledUntilNanos = new long[loops.count()];
   }
 
   @Override
@@ -70,88 +74,123 @@ public final class SimLoop implements Loop, Executor {
 
   @Override
   public RandomGenerator random() {
-    Lane.requireSerial();
+    requireCurrent();
     return random;
   }
 
   @Override
-  public Lanes lanes() {
-    return lanes;
+  public Loops loops() {
+    return loops;
+  }
+
+  /** Stops one loop, as a hypervisor stops one thread. The others go on. */
+  public void stall(Loop loop, long nanos) {
+    stalledUntilNanos[loops.indexOf(loop)] = nanos() + nanos;
+    scheduler.after(nanos, this::wakeSoon);
+  }
+
+  /** How long the longest stall of one loop has yet to last. */
+  public long stalledForNanos() {
+    return Math.max(0, Arrays.stream(stalledUntilNanos).max().orElseThrow() - nanos());
   }
 
   /**
-   * Runs rounds of the lanes, and pauses, in an order that the seed picks. Where cycles take time,
-   * work is now and then left for the next cycle, so that other serial code comes in between.
+   * Runs the loops' cycles in an order that the seed picks, and cuts some short. Where cycles take
+   * time, work is now and then left for later, so that other events come in between.
    */
-  private void runLanes() {
-    BooleanSupplier mustEnd =
-        () -> {
-          tasksRun++;
-          return dead || laneOrder.nextInt(16) == 0;
-        };
-    while (!dead) {
-      Lane lane = anyLaneWithWork();
-      if (lane == null && !pauseWanted) {
+  private void runLoops() {
+    for (Loop next; !dead && (next = anyLoopWithWork()) != null; ) {
+      if (maxCycleNanos > 0 && order.nextInt(64) == 0) {
         break;
-      } else if (maxCycleNanos > 0 && laneOrder.nextInt(64) == 0) {
-        wakeSoon();
-        break;
-      } else if (lane == null || (pauseWanted && laneOrder.nextInt(4) == 0)) {
-        beginPause();
-        run(cycleEnd, Integer.MAX_VALUE);
-      } else {
-        lane.runRound(mustEnd);
+      }
+      current = next;
+      try {
+        if (next instanceof ShardLoop shard) {
+          shard.runCycle(nanos(), order.nextInt(4) == 0 ? 1 + order.nextInt(4) : 256, () -> {});
+        } else {
+          runControlCycle();
+        }
+      } finally {
+        current = null;
       }
     }
-    wakeForLaneTimers();
   }
 
-  private void beginPause() {
-    pauseWanted = false;
-    lanes.runSerialTasks();
+  private void runControlCycle() {
+    // A process that wakes from a pause may see its timers before its sockets, or after.
+    if (!dueTimers.isEmpty() && !arrived.isEmpty() && random.nextBoolean()) {
+      run(dueTimers, dueTimers.size());
+    }
+    run(arrived, arrived.size());
+    run(dueTimers, dueTimers.size());
+    run(cycleEnd, Integer.MAX_VALUE);
   }
 
-  private @Nullable Lane anyLaneWithWork() {
-    int first = laneOrder.nextInt(lanes.count());
-    for (int i = 0; i < lanes.count(); i++) {
-      Lane lane = lanes.get((first + i) % lanes.count());
-      if (lane.hasTasks() || lane.nextTimerNanos() <= nanos()) {
-        return lane;
+  private @Nullable Loop anyLoopWithWork() {
+    int first = order.nextInt(loops.count());
+    for (int i = 0; i < loops.count(); i++) {
+      int index = (first + i) % loops.count();
+      if (dueNanos(index) <= nanos()) {
+        return loops.get(index);
       }
     }
     return null;
   }
 
-  private void wakeForLaneTimers() {
+  private long dueNanos(int index) {
+    boolean controlIsIdle = arrived.isEmpty() && dueTimers.isEmpty() && cycleEnd.isEmpty();
+    long dueNanos =
+        loops.get(index) instanceof ShardLoop shard
+            ? shard.dueNanos()
+            : controlIsIdle ? Long.MAX_VALUE : 0;
+    return Math.max(dueNanos, stalledUntilNanos[index]);
+  }
+
+  private void wakeWhenDue() {
     long dueNanos = Long.MAX_VALUE;
-    for (int i = 0; i < lanes.count(); i++) {
-      dueNanos = Math.min(dueNanos, lanes.get(i).nextTimerNanos());
+    for (int i = 0; i < loops.count(); i++) {
+      dueNanos = Math.min(dueNanos, dueNanos(i));
     }
-    if (dueNanos != Long.MAX_VALUE && (dueNanos < laneAlarmNanos || laneAlarmNanos <= nanos())) {
-      laneAlarmNanos = dueNanos;
-      schedule(Math.max(0, dueNanos - nanos()), () -> {});
+    if (dueNanos <= nanos()) {
+      wakeSoon();
+    } else if (dueNanos != Long.MAX_VALUE && (dueNanos < alarmNanos || alarmNanos <= nanos())) {
+      alarmNanos = dueNanos;
+      scheduler.after(dueNanos - nanos(), this::cycleIfIdle);
     }
   }
 
-  private final class LaneRunner implements Lanes.Runner {
+  private final class ShardRunner implements Loops.Runner {
     @Override
-    public void wake(Lane lane, boolean atOnce) {
-      if (!inCycle && !dead) {
-        wakeSoon();
-      }
+    public long clock() {
+      return nanos();
     }
 
     @Override
-    public void pauseSoon() {
-      pauseWanted = true;
-      if (!inCycle && !dead) {
-        wakeSoon();
-      }
+    public @Nullable Loop current() {
+      return current;
+    }
+
+    /** A test may touch any loop between cycles. */
+    @Override
+    public boolean isAtRest() {
+      return true;
+    }
+
+    @Override
+    public void wake(ShardLoop shard) {
+      wakeUnlessRunning();
+    }
+  }
+
+  private void wakeUnlessRunning() {
+    if (!inCycle && !dead) {
+      wakeSoon();
     }
   }
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
+    requireCurrent();
     var timer = new PendingTimer(task);
     scheduler.after(delayNanos, timer);
     return timer;
@@ -159,13 +198,10 @@ public final class SimLoop implements Loop, Executor {
 
   @Override
   public void atCycleEnd(Runnable task) {
-    if (Lane.current() != null) {
-      Lane.serially(() -> atCycleEnd(task));
-    } else if (!dead) {
+    requireCurrent();
+    if (!dead) {
       cycleEnd.add(task);
-      if (!inCycle) {
-        wakeSoon();
-      }
+      wakeUnlessRunning();
     }
   }
 
@@ -174,14 +210,17 @@ public final class SimLoop implements Loop, Executor {
   public void execute(Runnable task) {
     if (!dead) {
       arrived.add(task);
-      wakeSoon();
+      wakeUnlessRunning();
     }
   }
 
-  /** As {@link #execute}, but an idle loop runs its cycle inside this call. */
-  public void deliver(Runnable task) {
+  /** Gives a task to one of the loops. An idle process runs its cycle inside this call. */
+  public void deliver(Loop to, Runnable task) {
     if (!dead) {
-      arrived.add(task);
+      boolean wasWaking = waking;
+      waking = true; // No need for a later cycle as well.
+      to.execute(task);
+      waking = wasWaking;
       cycleIfIdle();
     }
   }
@@ -211,9 +250,9 @@ public final class SimLoop implements Loop, Executor {
     busyUntilNanos = Math.max(busyUntilNanos, scheduler.nanos() + nanos);
   }
 
-  /** How many tasks have run so far, timers and the lanes' tasks included. */
+  /** How many tasks have run so far, timers and the shards' tasks included. */
   public long tasksRun() {
-    return tasksRun;
+    return tasksRun + loops.shards().stream().mapToLong(ShardLoop::tasksRun).sum();
   }
 
   public void resume() {
@@ -228,7 +267,7 @@ public final class SimLoop implements Loop, Executor {
   /** Nothing runs on this loop again, not even the rest of the present cycle. */
   public void kill() {
     dead = true;
-    lanes.stop();
+    loops.shards().forEach(ShardLoop::stop);
     arrived.clear();
     dueTimers.clear();
     cycleEnd.clear();
@@ -267,24 +306,11 @@ public final class SimLoop implements Loop, Executor {
     if (maxCycleNanos > 0) {
       busyUntilNanos = scheduler.nanos() + random.nextLong(maxCycleNanos);
     }
-    beginPause();
-    // A process that wakes from a pause may see its timers before its sockets, or after.
-    if (!dueTimers.isEmpty() && !arrived.isEmpty() && random.nextBoolean()) {
-      run(dueTimers, dueTimers.size());
-    }
-    run(arrived, arrived.size());
-    run(dueTimers, dueTimers.size());
-    run(cycleEnd, Integer.MAX_VALUE);
-    runLanes();
-    // Real lanes leave these for later. Here observers and tests look at the node between cycles.
-    beginPause();
-    run(cycleEnd, Integer.MAX_VALUE);
+    runLoops();
     inCycle = false;
-    if (anyLaneWithWork() != null && !dead) {
-      wakeSoon();
-    }
     busyUntilNanos = Math.max(busyUntilNanos, scheduler.nanos() + cycleCostNanos.getAsLong());
     if (!dead) {
+      wakeWhenDue();
       afterCycle.run();
     }
   }
@@ -321,6 +347,7 @@ public final class SimLoop implements Loop, Executor {
 
     @Override
     public void cancel() {
+      requireCurrent();
       task = null;
     }
   }

@@ -5,7 +5,6 @@ import static dev.keelson.sim.checks.Invariant.NO_UNEXPECTED_FAILURE;
 
 import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.core.Core;
-import dev.keelson.loop.OutsideLanes;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.sim.checks.DurabilityChecker;
@@ -279,7 +278,7 @@ public final class SimNode {
 
   /** Checks that a power cut now would leave all that the store has promised. */
   public void audit() {
-    OutsideLanes.run(() -> promises.audit(running().store));
+    promises.audit(running().store);
   }
 
   private void boot() {
@@ -296,7 +295,7 @@ public final class SimNode {
           DiskStore.open(
               loop,
               disk,
-              disk.queues(loop),
+              disk.queues(),
               setup.store.apply(id),
               setup.releaseOf.apply(id).featureLevels(),
               e -> diskFailed(loop, e));

@@ -14,9 +14,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ public final class LeaderGossip {
   private final GossipPeers gossipPeers;
   private final MetadataCache cache;
   private final CoalescedTask flood;
-  private final Long2ObjectHashMap<LeaderAndEpoch> leaders = new Long2ObjectHashMap<>();
+  private final Map<Long, LeaderAndEpoch> leaders = new ConcurrentHashMap<>();
   private final List<LongConsumer> listeners = new ArrayList<>();
   private final Set<Long> unsent = new LinkedHashSet<>();
   private int unsentSource;
@@ -68,6 +69,7 @@ public final class LeaderGossip {
     return informed;
   }
 
+  /** Any loop may ask. */
   public @Nullable LeaderAndEpoch announced(long partitionId) {
     return leaders.get(partitionId);
   }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * Which nodes are up, and how their disks are. A node suspects a neighbour whose link stays down,
@@ -57,18 +58,19 @@ public final class NodeHealth {
     }
   }
 
+  private record AwakeClock(long checkedAtNanos, long awakeNanos) {}
+
   private final Loop loop;
   private final Peers peers;
   private final GossipPeers gossipPeers;
   private final MetadataCache cache;
   private final CoalescedTask flood;
   private final Map<Integer, Status> statuses = new TreeMap<>();
-  private final Map<Integer, Long> suspectedSinceNanos = new TreeMap<>();
+  private final Map<Integer, Long> suspectedSinceNanos = new ConcurrentSkipListMap<>();
   private final Map<Integer, Long> suspectAtNanos = new HashMap<>();
   private final Map<Integer, Long> firstLinkedAtNanos = new HashMap<>();
   private final Set<Integer> unsent = new TreeSet<>();
-  private long checkedAtNanos;
-  private long awakeAtCheckNanos;
+  private volatile AwakeClock awakeClock = new AwakeClock(0, 0);
 
   NodeHealth(Loop loop, Peers peers, GossipPeers gossipPeers, MetadataCache cache) {
     this.loop = loop;
@@ -79,6 +81,7 @@ public final class NodeHealth {
     gossipPeers.onJoin(node -> gossipPeers.send(node, encode(statuses.keySet())));
   }
 
+  /** Any loop may ask. */
   public boolean isUp(int id) {
     if (id == peers.self() || peers.isUp(id)) {
       return true;
@@ -122,8 +125,7 @@ public final class NodeHealth {
 
   /** Called every {@link #CHECK_NANOS}. It sends nothing unless something has changed. */
   public void check(Fitness ownFitness) {
-    awakeAtCheckNanos = awakeNanos();
-    checkedAtNanos = loop.nanos();
+    awakeClock = new AwakeClock(loop.nanos(), awakeNanos());
     Status own = statusOf(peers.self());
     if (own.fitness() != ownFitness) {
       put(peers.self(), new Status(own.sequence() + 1, false, ownFitness));
@@ -211,7 +213,8 @@ public final class NodeHealth {
    * be waiting unread.
    */
   private long awakeNanos() {
-    return awakeAtCheckNanos + Math.min(loop.nanos() - checkedAtNanos, CHECK_NANOS);
+    AwakeClock last = awakeClock;
+    return last.awakeNanos + Math.min(loop.nanos() - last.checkedAtNanos, CHECK_NANOS);
   }
 
   private void flood() {

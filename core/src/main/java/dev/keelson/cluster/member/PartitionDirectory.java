@@ -17,6 +17,7 @@ import java.util.Set;
 /** Answers the partition layer's questions, and reports its finished moves to the controller. */
 final class PartitionDirectory implements ReplicaManager.Directory {
 
+  private final Loop loop;
   private final Cluster cluster;
   private final Gossip gossip;
   private final Registration registration;
@@ -30,6 +31,7 @@ final class PartitionDirectory implements ReplicaManager.Directory {
       ControllerClient client,
       Registration registration) {
     this.registration = registration;
+    this.loop = loop;
     this.gossip = gossip;
     this.cluster = cluster;
     reporter = new ControllerReporter(loop, client, this::nextReport);
@@ -79,8 +81,11 @@ final class PartitionDirectory implements ReplicaManager.Directory {
 
   @Override
   public void settled(long partitionId, long version) {
-    unreported.add(new ControllerRequest.SettledMove(partitionId, version));
-    reporter.reportSoon();
+    loop.execute(
+        () -> {
+          unreported.add(new ControllerRequest.SettledMove(partitionId, version));
+          reporter.reportSoon();
+        });
   }
 
   /**

@@ -180,7 +180,8 @@ final class ReplicaReconciler {
     return () -> {
       long before = savedVersion;
       savedVersion = version;
-      replicaManager.deleteUnassigned(version, generations).forEach(this::takeNewSlot);
+      replicaManager.deleteUnassigned(
+          version, generations, deleted -> deleted.forEach(this::takeNewSlot));
       WantedReplica controller = wanted.get(Cluster.CONTROLLER_PARTITION);
       if (controller != null && before < controller.assignment().recovery().version()) {
         assign(controller.assignment());

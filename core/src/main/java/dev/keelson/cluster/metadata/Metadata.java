@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +19,17 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the controller has decided, up to some version. It changes in place, on the loop; the
- * records that it hands out never change. Looking up a topic or a partition allocates nothing.
+ * What the controller has decided, up to some version. It changes in place, on the control loop;
+ * the records that it hands out never change.
+ *
+ * <p>The shards may look up one node, topic or placement, and ask what has been deleted.
  */
 public final class Metadata {
   private static final int MAX_RECEIPT_BYTES = 128 << 10;
@@ -38,17 +41,19 @@ public final class Metadata {
   public static final int MAX_REMOVED_NODES = 4_096;
 
   private final long clusterId;
-  private long version;
-  private long nextPartitionId;
+  private volatile long version;
+  private volatile long nextPartitionId;
+  private volatile long deletedPartitions;
   private long sizeBytes;
   private long lastRecoveryVersion;
 
-  private final TreeMap<Integer, Node> nodes = new TreeMap<>();
+  private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
   private final LinkedHashMap<Integer, Node> removedNodes = new LinkedHashMap<>();
-  private final Map<String, Topic> topicsByName = new LinkedHashMap<>();
-  private final Map<UUID, Topic> topicsById = new HashMap<>();
+  private final Map<String, Topic> topicsInOrder = new LinkedHashMap<>();
+  private final Map<String, Topic> topicsByName = new ConcurrentHashMap<>();
+  private final Map<UUID, Topic> topicsById = new ConcurrentHashMap<>();
   private final Long2ObjectHashMap<Topic> topicsByPartition = new Long2ObjectHashMap<>();
-  private final Long2ObjectHashMap<Placement> placements = new Long2ObjectHashMap<>();
+  private final Map<Long, Placement> placements = new ConcurrentHashMap<>();
   private final Int2IntCounterMap replicasByNode = new Int2IntCounterMap(0);
   private final TreeMap<String, ByteBuffer> values = new TreeMap<>();
   private final Map<Integer, Copysets> copysets = new TreeMap<>();
@@ -63,6 +68,7 @@ public final class Metadata {
   public Metadata(long clusterId, long nextPartitionId, long receiptsForgottenUpTo) {
     this.clusterId = clusterId;
     this.nextPartitionId = nextPartitionId;
+    this.deletedPartitions = nextPartitionId;
     this.receiptsForgottenUpTo = receiptsForgottenUpTo;
   }
 
@@ -112,7 +118,7 @@ public final class Metadata {
 
   /** In order of creation. */
   public Collection<Topic> topics() {
-    return Collections.unmodifiableCollection(topicsByName.values());
+    return Collections.unmodifiableCollection(topicsInOrder.values());
   }
 
   public @Nullable Topic topic(String name) {
@@ -141,7 +147,7 @@ public final class Metadata {
     if (controller != null) {
       all.add(controller);
     }
-    for (Topic topic : topicsByName.values()) {
+    for (Topic topic : topicsInOrder.values()) {
       for (long partitionId : topic.partitionIds()) {
         all.add(placements.get(partitionId));
       }
@@ -236,7 +242,7 @@ public final class Metadata {
 
   /** How many partitions have ever been deleted. */
   public long deletedPartitions() {
-    return nextPartitionId - placements.size();
+    return deletedPartitions;
   }
 
   /** About what the topics and values take up in a snapshot. */
@@ -259,6 +265,7 @@ public final class Metadata {
   public void apply(long newVersion, List<Change> changes) {
     version = newVersion;
     changes.forEach(this::apply);
+    deletedPartitions = nextPartitionId - placements.size();
   }
 
   /** The changes that turn empty metadata into this version: the content of a snapshot. */
@@ -269,7 +276,7 @@ public final class Metadata {
     nodes.values().forEach(node -> changes.add(new Change.NodePut(node)));
     removedNodes.values().forEach(node -> changes.add(new Change.NodePut(node)));
     placements().forEach(placement -> changes.add(new Change.Placed(placement)));
-    topicsByName.values().forEach(topic -> changes.add(new Change.TopicPut(topic)));
+    topicsInOrder.values().forEach(topic -> changes.add(new Change.TopicPut(topic)));
     values.forEach((key, value) -> changes.add(new Change.ValuePut(key, value)));
     changes.addAll(receipts.values());
     changes.addAll(pendingDeletions.all());
@@ -302,10 +309,10 @@ public final class Metadata {
   }
 
   private void put(Node node) {
-    nodes.remove(node.id());
     removedNodes.remove(node.id());
     (node.state() == Node.State.REMOVED ? removedNodes : nodes).put(node.id(), node);
     if (node.state() == Node.State.REMOVED) {
+      nodes.remove(node.id());
       pendingDeletions.checkpointed(
           node.id(), version); // The operator says that it is gone for good.
     }
@@ -315,6 +322,7 @@ public final class Metadata {
   }
 
   private void put(Topic topic) {
+    topicsInOrder.put(topic.name(), topic);
     Topic before = topicsByName.put(topic.name(), topic);
     sizeBytes += sizeBytesOfTopic(topic.name(), topic.settings());
     if (before != null) {
@@ -351,6 +359,7 @@ public final class Metadata {
     Topic topic = topicsById.remove(id);
     if (topic != null) {
       topicsByName.remove(topic.name());
+      topicsInOrder.remove(topic.name());
       sizeBytes -= sizeBytesOfTopic(topic.name(), topic.settings());
       for (long partitionId : topic.partitionIds()) {
         topicsByPartition.remove(partitionId);

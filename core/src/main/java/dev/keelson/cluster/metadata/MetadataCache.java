@@ -26,7 +26,7 @@ public final class MetadataCache {
   private final List<Consumer<Changed>> listeners = new ArrayList<>();
   private final ArrayDeque<Recent> recent = new ArrayDeque<>();
   private int recentBytes;
-  private Metadata metadata = new Metadata(0, 0, 0);
+  private volatile Metadata metadata = new Metadata(0, 0, 0);
   private @Nullable ByteBuffer snapshot;
 
   public Metadata metadata() {

@@ -1,7 +1,6 @@
 package dev.keelson.cluster.recovery;
 
 import dev.keelson.partition.LogSummary;
-import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.raft.Membership;
 import dev.keelson.schema.Decoder;
 import dev.keelson.schema.Encoder;
@@ -23,13 +22,12 @@ record NodeLogs(
     List<LogSummary> leaderless) {
 
   static NodeLogs of(
-      int node, int incarnation, long metadataVersion, ReplicaRecovery replicaRecovery) {
-    List<LogSummary> logs = replicaRecovery.logs();
+      int node, int incarnation, long metadataVersion, long highestTerm, List<LogSummary> logs) {
     return new NodeLogs(
         node,
         incarnation,
         metadataVersion,
-        replicaRecovery.highestTerm(),
+        highestTerm,
         logs.stream().filter(LogSummary::hasLeader).map(LogSummary::partitionId).toList(),
         logs.stream().filter(log -> !log.hasLeader()).toList());
   }

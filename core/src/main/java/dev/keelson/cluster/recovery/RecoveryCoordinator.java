@@ -11,6 +11,7 @@ import dev.keelson.cluster.metadata.RecoveryOrder;
 import dev.keelson.cluster.metadata.Verdict;
 import dev.keelson.cluster.recovery.RecoveryPlanner.Planned;
 import dev.keelson.loop.Nanos;
+import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.peer.node.Peers;
 import dev.keelson.peer.transport.Service;
@@ -228,14 +229,17 @@ public final class RecoveryCoordinator implements Recoveries {
 
   private void handle(PeerRequest request, Consumer<ByteBuffer> reply) {
     switch (request) {
-      case ListLogs() ->
-          reply.accept(
-              NodeLogs.of(
-                      peers.self(),
-                      peers.incarnation(),
-                      cluster.metadata().version(),
-                      replicaRecovery)
-                  .encode());
+      case ListLogs() -> {
+        // The shards will have been told of this version, and of no later one, when they answer.
+        long version = cluster.metadata().version();
+        int incarnation = peers.incarnation();
+        replicaRecovery.logs(
+            logs ->
+                reply.accept(
+                    NodeLogs.of(
+                            peers.self(), incarnation, version, replicaRecovery.highestTerm(), logs)
+                        .encode()));
+      }
       case RecoverController(long plannedVersion, var order, var actor) ->
           controllerRecovery.carryOut(
               actor,

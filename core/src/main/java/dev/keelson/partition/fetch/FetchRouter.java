@@ -10,20 +10,20 @@ import dev.keelson.partition.ReadResult.OutOfRange;
 import dev.keelson.partition.ReadResult.Unavailable;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.RaftCodec;
-import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.Payload;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves long polls for clients that cannot be redirected to the leader, as HTTP's cannot. If
- * another node leads, the request is forwarded to it.
+ * another node leads, the request is forwarded to it. Each loop has one.
  */
 public final class FetchRouter {
   private static final long REPLY_WITHIN_NANOS = Nanos.seconds(10);
@@ -37,23 +37,24 @@ public final class FetchRouter {
   public record Search(long partitionId, long timeMillis) {}
 
   private final Loop loop;
-  private final Links links;
+  private final LoopLinks links;
   private final Directory directory;
-  private final LongFunction<@Nullable Replica> replicas;
+  private final LongToIntFunction localLeaders;
   private final LongFunction<@Nullable LeaderHandle> leaderships;
   private long allowedBytes;
   private long allowanceEndsNanos;
 
+  /** {@code localLeaders} gives the node that a partition's replica here follows, or -1. */
   public FetchRouter(
       Loop loop,
-      Links links,
+      LoopLinks links,
       Directory directory,
-      LongFunction<@Nullable Replica> replicas,
+      LongToIntFunction localLeaders,
       LongFunction<@Nullable LeaderHandle> leaderships) {
     this.loop = loop;
     this.links = links;
     this.directory = directory;
-    this.replicas = replicas;
+    this.localLeaders = localLeaders;
     this.leaderships = leaderships;
     links
         .rpc()
@@ -85,7 +86,7 @@ public final class FetchRouter {
     }
     if (loop.nanos() >= allowanceEndsNanos) {
       allowanceEndsNanos = loop.nanos() + ALLOWANCE_NANOS;
-      allowedBytes = ALLOWANCE_BYTES;
+      allowedBytes = ALLOWANCE_BYTES / loop.loops().shards().size();
     }
     if (allowedBytes <= 0 || links.rpc().queuedBytes(reader) > ALLOWANCE_BYTES) {
       return new Unavailable();
@@ -140,8 +141,7 @@ public final class FetchRouter {
 
   /** The partition's leader, or this node if no leader is known or within reach. */
   private int nodeToAsk(long partitionId, boolean isCutOff) {
-    Replica replica = replicas.apply(partitionId);
-    int leader = replica == null ? -1 : replica.leaderNode();
+    int leader = localLeaders.applyAsInt(partitionId);
     leader = leader >= 0 ? leader : directory.leaderOf(partitionId);
     return leader < 0 || (isCutOff && !links.isUp(leader)) ? links.self() : leader;
   }
@@ -198,6 +198,9 @@ public final class FetchRouter {
     void start() {
       timer = loop.schedule(Math.min(request.waitNanos, LONGEST_WAIT_NANOS), this);
       leadership.watch(this);
+      if (request.offset != leadership.endOffset()) {
+        run(); // It has grown before the watch began.
+      }
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.keelson.partition.fetch;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.LeaderHandle.EpochEnd;
@@ -11,6 +10,7 @@ import dev.keelson.partition.TrafficCounters;
 import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.state.LeaderEpochs;
 import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
@@ -22,12 +22,16 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A replica's {@link LeaderHandle}: it serves reads, and appends that are valid only within this
- * leadership.
+ * leadership. The methods of that interface are for any loop. They read only what is final or
+ * volatile here, and pass all else to the partition's shard.
  */
 public final class LocalLeader implements LeaderHandle {
   private record PendingReadIndex(long round, Consumer<Boolean> done) {}
@@ -35,21 +39,19 @@ public final class LocalLeader implements LeaderHandle {
   private final Loop loop;
   private final LeaderAppender appender;
   private final ProduceService produce;
-  private final ColdReadThrottle coldReads;
+
   private final Replica replica;
   private final int epoch;
-  private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
-  private final List<Runnable> laneWatchers = new CopyOnWriteArrayList<>();
+  private final LeaderEpochs epochs;
+  private final StoredLog.Recent recent;
+  private final Queue<Runnable> watchers = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<PendingReadIndex> pendingReadIndexes = new ArrayDeque<>(0);
   private final DiskReads diskReads;
   private long confirmedRound;
   private long watchedOffset;
-  private boolean over;
-  private boolean serialNoticeDue;
-
-  /** Copies of the state's offsets, for consumers' lanes. */
+  private volatile boolean over;
   private volatile long startOffset;
-
+  private volatile long commitIndex;
   private volatile long endOffset;
 
   public LocalLeader(
@@ -62,8 +64,10 @@ public final class LocalLeader implements LeaderHandle {
     this.replica = replica;
     this.appender = appender;
     this.produce = produce;
-    this.coldReads = coldReads;
-    this.diskReads = new DiskReads(loop);
+
+    this.diskReads = new DiskReads(loop, coldReads);
+    this.recent = replica.log().recent();
+    this.epochs = replica.state().epochs().copy();
     this.epoch = replica.state().logEpoch().number();
     onCommit();
     watchedOffset = endOffset;
@@ -74,6 +78,7 @@ public final class LocalLeader implements LeaderHandle {
     if (startOffset != state.startOffset()) {
       startOffset = state.startOffset();
     }
+    commitIndex = replica.log().commitIndex(); // First, so that it covers any end that is read.
     endOffset = state.endOffset();
   }
 
@@ -123,10 +128,10 @@ public final class LocalLeader implements LeaderHandle {
     } else if (offset == endOffset()) {
       done.accept(new ReadResult.Batches(List.of(), startOffset(), endOffset()));
     } else {
-      var recent = new ArrayList<ByteBuffer>();
-      BatchSink sink = (memory, position, length) -> recent.add(memory.slice(position, length));
+      var batches = new ArrayList<ByteBuffer>();
+      BatchSink sink = (memory, position, length) -> batches.add(memory.slice(position, length));
       if (readRecent(offset, maxBytes, sink) > offset) {
-        done.accept(new ReadResult.Batches(recent, startOffset(), endOffset()));
+        done.accept(new ReadResult.Batches(batches, startOffset(), endOffset()));
       } else {
         fromDisk(
             maxBytes,
@@ -147,27 +152,45 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   private long visitCached(long offset, int maxBytes, BatchSink sink) {
-    StoredLog log = replica.log();
-    long end = endOffset;
-    long index = offset < end ? log.cachedIndexOf(offset) : -1;
-    long next = offset;
-    long bytes = 0;
-    for (Entry entry; index >= 0 && next < end && (entry = log.cached(index)) != null; index++) {
+    var visit = new Visit(offset, endOffset, maxBytes, sink);
+    if (offset < visit.endOffset) {
+      recent.visit(offset, commitIndex, visit);
+    }
+    if (visit.bytes > 0) {
+      traffic().fetched(visit.bytes);
+    }
+    return visit.nextOffset;
+  }
+
+  /** Gives a sink one batch at least, and then as many as fit. */
+  private static final class Visit implements Predicate<Entry> {
+    private final long endOffset;
+    private final int maxBytes;
+    private final BatchSink sink;
+    private long nextOffset;
+    private long bytes;
+
+    Visit(long offset, long endOffset, int maxBytes, BatchSink sink) {
+      this.nextOffset = offset;
+      this.endOffset = endOffset;
+      this.maxBytes = maxBytes;
+      this.sink = sink;
+    }
+
+    @Override
+    public boolean test(Entry entry) {
       if (entry.kind() == Entry.Kind.DATA) {
         ByteBuffer payload = entry.payload();
         int length = payload.remaining() - Payload.BATCH;
-        bytes += length;
-        if (bytes > maxBytes && next > offset) {
-          break;
+        if (bytes > 0 && bytes + length > maxBytes) {
+          return false;
         }
+        bytes += length;
         sink.add(payload, payload.position() + Payload.BATCH, length);
-        next = Payload.baseOffset(payload) + entry.records();
+        nextOffset = Payload.baseOffset(payload) + entry.records();
       }
+      return nextOffset < endOffset;
     }
-    if (next > offset) {
-      traffic().fetched(Math.min(bytes, maxBytes));
-    }
-    return next;
   }
 
   /**
@@ -197,19 +220,8 @@ public final class LocalLeader implements LeaderHandle {
     }
   }
 
-  private void fromDisk(int maxBytes, ColdReadThrottle.Source source, Consumer<ReadResult> done) {
-    // By the time that the throttle starts the read, the leadership may be over and the log
-    // deleted.
-    ColdReadThrottle.Source whileLeading =
-        (bytes, then) -> {
-          if (over) {
-            loop.schedule(0, () -> then.accept(new Read.Gone()));
-          } else {
-            source.read(bytes, then);
-          }
-        };
-    diskReads.begin(
-        then -> coldReads.read(maxBytes, whileLeading, then), read -> done.accept(resultOf(read)));
+  private void fromDisk(int maxBytes, DiskReads.Source source, Consumer<ReadResult> done) {
+    diskReads.begin(maxBytes, source, read -> done.accept(resultOf(read)));
   }
 
   private ReadResult resultOf(Read read) {
@@ -231,25 +243,32 @@ public final class LocalLeader implements LeaderHandle {
   }
 
   @Override
-  public List<Long> lastOffsetsOfProducers(int most) {
-    return replica.state().lastOffsetsOfProducers(most);
+  public void lastOffsetsOfProducers(int most, Consumer<List<Long>> done) {
+    onShard(reply -> reply.accept(replica.state().lastOffsetsOfProducers(most)), done);
+  }
+
+  private <T> void onShard(Consumer<Consumer<T>> work, Consumer<T> done) {
+    Consumer<T> reply = loop.loops().replyHere(done);
+    loop.execute(() -> work.accept(reply));
   }
 
   @Override
   public EpochEnd endOfEpoch(int asked) {
-    return replica.state().epochs().endOf(asked, endOffset());
+    return epochs.endOf(asked, endOffset());
   }
 
   @Override
   public void readIndex(Consumer<Boolean> done) {
-    if (over) {
-      done.accept(false);
-    } else {
-      loop.runOrFail(
-          () ->
-              pendingReadIndexes.addLast(
-                  new PendingReadIndex(replica.raft().requestReadIndex(), done)));
-    }
+    onShard(
+        reply -> {
+          if (over) {
+            reply.accept(false);
+          } else {
+            pendingReadIndexes.addLast(
+                new PendingReadIndex(replica.raft().requestReadIndex(), reply));
+          }
+        },
+        done);
   }
 
   /** A majority has answered this ReadIndex round. Returns whether no earlier call had said so. */
@@ -268,32 +287,74 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public void trimBefore(long offset, Consumer<Outcome> done) {
-    loop.runOrFail(
-        () -> write(Entry.Kind.COMMAND, new PartitionCommand.Trim(offset).encode(), done));
+    write(Entry.Kind.COMMAND, new PartitionCommand.Trim(offset).encode(), done);
   }
 
   private void write(Entry.Kind kind, ByteBuffer payload, Consumer<Outcome> done) {
-    if (over) {
-      done.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));
-      return;
-    }
-    produce.appendInEpoch(appender, epoch, kind, payload, done);
+    onShard(
+        reply -> {
+          if (over) {
+            reply.accept(new Outcome.Refused(Outcome.Reason.NO_LEADER));
+          } else {
+            produce.appendInEpoch(appender, epoch, kind, payload, reply);
+          }
+        },
+        done);
   }
 
   @Override
   public void watch(Runnable watcher) {
-    watchers.add(watcher);
+    watchOnAnyLoop(new PostedWatcher(loop.loops().current(), watcher));
   }
 
   @Override
   public void unwatch(Runnable watcher) {
-    watchers.remove(watcher);
-    laneWatchers.remove(watcher);
+    watchers.removeIf(
+        each ->
+            each instanceof PostedWatcher posted
+                ? posted.cancelIfFor(watcher)
+                : each.equals(watcher));
   }
 
-  @Override
-  public void watchFromLane(Runnable watcher) {
-    laneWatchers.add(watcher);
+  public void watchOnAnyLoop(Runnable watcher) {
+    watchers.add(watcher);
+    if (over && watchers.remove(watcher)) {
+      watcher.run();
+    }
+  }
+
+  /** Runs a watcher on its own loop, once for all the changes that come before it gets its turn. */
+  private static final class PostedWatcher implements Runnable {
+    private final Loop home;
+    private final Runnable watcher;
+    private final AtomicBoolean due = new AtomicBoolean();
+    private boolean cancelled;
+
+    PostedWatcher(Loop home, Runnable watcher) {
+      this.home = home;
+      this.watcher = watcher;
+    }
+
+    boolean cancelIfFor(Runnable other) {
+      boolean matches = watcher.equals(other);
+      if (matches) {
+        cancelled = true;
+      }
+      return matches;
+    }
+
+    @Override
+    public void run() {
+      if (!due.getAndSet(true)) {
+        home.execute(
+            () -> {
+              due.set(false);
+              if (!cancelled) {
+                watcher.run();
+              }
+            });
+      }
+    }
   }
 
   @Override
@@ -308,28 +369,11 @@ public final class LocalLeader implements LeaderHandle {
     boolean grown = endOffset > watchedOffset;
     watchedOffset = endOffset;
     if (grown) {
-      laneWatchers.forEach(Runnable::run);
+      watchers.forEach(Runnable::run);
     }
-    if (grown && !watchers.isEmpty() && !serialNoticeDue) {
-      serialNoticeDue = true;
-      Lane.serially(
-          () -> {
-            serialNoticeDue = false;
-            watchers.forEach(Runnable::run);
-          });
+    while (!pendingReadIndexes.isEmpty() && pendingReadIndexes.getFirst().round <= confirmedRound) {
+      pendingReadIndexes.removeFirst().done.accept(true);
     }
-    if (isReadIndexConfirmed()) {
-      Lane.serially(
-          () -> {
-            while (isReadIndexConfirmed()) {
-              pendingReadIndexes.removeFirst().done.accept(true);
-            }
-          });
-    }
-  }
-
-  private boolean isReadIndexConfirmed() {
-    return !pendingReadIndexes.isEmpty() && pendingReadIndexes.getFirst().round <= confirmedRound;
   }
 
   public void end() {
@@ -339,9 +383,8 @@ public final class LocalLeader implements LeaderHandle {
       pendingReadIndexes.removeFirst().done.accept(false);
     }
     diskReads.giveUpAll();
-    watchers.forEach(Runnable::run);
-    watchers.clear();
-    laneWatchers.forEach(Runnable::run);
-    laneWatchers.clear();
+    for (Runnable watcher; (watcher = watchers.poll()) != null; ) {
+      watcher.run();
+    }
   }
 }

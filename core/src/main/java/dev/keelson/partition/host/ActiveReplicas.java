@@ -13,10 +13,7 @@ import org.slf4j.LoggerFactory;
  * awake than one tick has time for, as after a restart or the loss of a peer, they take turns.
  */
 final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
-  /**
-   * For all shards together: a few milliseconds of work, which leaves the loop time for heartbeats
-   * and clients.
-   */
+  /** For all shards together, since they may share a thread: a few milliseconds of work. */
   static final int MAX_PER_TICK = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(ActiveReplicas.class);
@@ -71,6 +68,10 @@ final class ActiveReplicas<R extends ActiveReplicas.Sleeper> {
     } else {
       queued.addLast(woken);
     }
+  }
+
+  int maxPerTick() {
+    return maxPerTick;
   }
 
   /** How many ticks it takes for every awake replica to have a turn. At least 1. */

@@ -1,7 +1,6 @@
 package dev.keelson.partition.host;
 
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.leadership.LeaderBalancer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -9,25 +8,28 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
- * Bounds the elections that this node has under way. A new election begins when an earlier one has
+ * Bounds the elections that one shard has under way. A new election begins when an earlier one has
  * had its answer, so the pace is whatever this node and its peers can finish. Without a bound,
  * answers queue for so long that every election has timed out before its own arrives.
  */
 final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
-
-  private static final int MAX_UNDER_WAY = LeaderBalancer.MAX_ELECTIONS_AT_ONCE;
 
   /** An election that gets no answer, or cannot commit, must not keep the others waiting. */
   private static final long GIVE_UP_NANOS = Nanos.millis(500);
 
   private final Map<R, Long> admittedAtNanos = new LinkedHashMap<>();
   private final SequencedSet<R> waiting = new LinkedHashSet<>();
+  private final int maxUnderWay;
+
+  ElectionThrottle(int maxUnderWay) {
+    this.maxUnderWay = maxUnderWay;
+  }
 
   /** Whether the replica may campaign now. The controller always may; others may have to queue. */
   boolean admit(R candidate, long nowNanos) {
     if (candidate.replica().isController() || admittedAtNanos.containsKey(candidate)) {
       return true;
-    } else if (admittedAtNanos.size() >= MAX_UNDER_WAY) {
+    } else if (admittedAtNanos.size() >= maxUnderWay) {
       waiting.add(candidate);
       return false;
     }
@@ -52,7 +54,7 @@ final class ElectionThrottle<R extends ActiveReplicas.Sleeper> {
                 !entry.getKey().replica().raft().isElecting()
                     || nowNanos - entry.getValue() >= GIVE_UP_NANOS);
     for (int left = ActiveReplicas.MAX_PER_TICK;
-        left > 0 && !waiting.isEmpty() && admittedAtNanos.size() < MAX_UNDER_WAY;
+        left > 0 && !waiting.isEmpty() && admittedAtNanos.size() < maxUnderWay;
         left--) {
       R next = waiting.removeFirst();
       if (next.isAwake() && !next.replica().isDeleted()) {

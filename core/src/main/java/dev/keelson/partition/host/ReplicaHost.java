@@ -1,9 +1,10 @@
 package dev.keelson.partition.host;
 
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.Slices;
+import dev.keelson.loop.Loops;
+import dev.keelson.loop.PerLoop;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
@@ -13,143 +14,120 @@ import dev.keelson.partition.ReadResult;
 import dev.keelson.partition.ReplicaManager;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.ReplicaRecovery;
-import dev.keelson.partition.ReplicaStatus;
-import dev.keelson.partition.WaitingPartitions;
 import dev.keelson.partition.fetch.ColdReadThrottle;
 import dev.keelson.partition.fetch.FetchRouter;
-import dev.keelson.partition.leadership.LeaderBalancer;
 import dev.keelson.partition.produce.ProduceBudget;
-import dev.keelson.partition.produce.ProduceForwarder;
-import dev.keelson.partition.produce.ProduceService;
 import dev.keelson.partition.produce.ProducerEviction;
-import dev.keelson.partition.replica.CommitConflicts;
-import dev.keelson.partition.replica.QuorumHealth;
-import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.replication.CatchUpAcks;
-import dev.keelson.partition.replication.DamageRepair;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.Sickness;
 import dev.keelson.peer.node.Links;
-import dev.keelson.peer.node.Peers;
-import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Raft;
 import dev.keelson.store.Store;
-import dev.keelson.store.StoredLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All the replicas on this node, as the layers above see them. It builds the node-wide parts, and
- * passes messages, publishes and ticks on to the {@link HostedReplicas}.
+ * All the replicas on this node, as the layers above see them. It passes each call to the {@link
+ * Shard} that owns the partition, and each answer back to the loop that called.
  */
 public final class ReplicaHost implements ReplicaManager, Partitions {
-  private final Loop loop;
-  private final Store store;
+  private final Loop control;
+  private final Loops loops;
   private final Links links;
   private final LateDirectory directory = new LateDirectory();
-  private final ProduceBudget budget;
-  private final FetchRouter fetchRouter;
-  private final LeaderBalancer balancer;
-  private final DamageRepair repairs;
-  private final CommitConflicts conflicts;
+  private final Leaderships leaderships = new Leaderships();
+  private final ProduceBudget.Totals totals;
+  private final PerLoop<ProduceBudget> budgets;
+  private final PerLoop<FetchRouter> fetchRouters;
+  private final List<Shard> shards;
+
+  // These belong to the control loop.
+  private final ColdReadThrottle coldReads;
   private final ProducerEviction eviction;
-  private final HostedReplicas hosted;
-  private final List<Replica> all = new ArrayList<>();
   private final List<Consumer<NodeEvent>> eventListeners = new ArrayList<>();
   private final List<Consumer<LeaderHandle>> leadershipListeners = new ArrayList<>();
-  private boolean cutOff;
+
+  private volatile boolean inMinority;
 
   /** Brings back the replicas that the store has recovered. They need no controller to work. */
   public ReplicaHost(
-      Loop loop,
+      Loop control,
       Store store,
       Links links,
       HeapAccount account,
       long unansweredBudgetBytes,
       LongSupplier maxProducers) {
-    this.loop = loop;
-    this.store = store;
+    this.control = control;
     this.links = links;
-    var quorum = new QuorumHealth(links);
-    var forwarder = new ProduceForwarder(links, this::produce);
-    budget = new ProduceBudget(links, quorum, account, unansweredBudgetBytes);
-    fetchRouter = new FetchRouter(loop, links, directory, this::replica, this::leadership);
-    balancer = new LeaderBalancer(loop, links, directory, this::emit);
-    repairs = new DamageRepair(loop, store, links, this::replica, this::emit);
-    conflicts = new CommitConflicts(loop, this::emit);
-    eviction = new ProducerEviction(loop, links, all, maxProducers);
-    hosted =
-        new HostedReplicas(
-            new HostedReplicas.Shared(
-                loop,
-                store,
-                links,
-                directory,
-                quorum,
-                budget,
-                forwarder,
-                new ColdReadThrottle(loop),
-                new CatchUpAcks(loop, links.rpc()),
-                repairs,
-                conflicts,
-                balancer,
-                new WantedLinks(loop, links),
-                this::emit,
-                leadership ->
-                    leadershipListeners.forEach(listener -> listener.accept(leadership))));
-
-    List.copyOf(store.logs()).forEach(log -> open(log, false));
-    links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, hosted::receive);
-    links.rpc().handleInLane(Service.RAFT);
-    links.onNewIncarnation(() -> all.forEach(replica -> replica.raft().rename(replica.member())));
-    links.addListener(
-        new Peers.Listener() {
-          @Override
-          public void up(int node) {
-            balancer.onLinkUp(node);
-            hosted.onLinkChanged(node);
-          }
-
-          @Override
-          public void down(int node) {
-            hosted.onLinkDown(node);
-            hosted.onLinkChanged(node);
-          }
-        });
-    loop.every(Links.TICK_NANOS, this::tick);
+    loops = control.loops();
+    totals = new ProduceBudget.Totals(account, unansweredBudgetBytes);
+    budgets = loops.each(loop -> new ProduceBudget(loop, links.of(loop), totals));
+    fetchRouters =
+        loops.each(
+            loop ->
+                new FetchRouter(
+                    loop, links.of(loop), directory, leaderships::leaderOf, leaderships::handleOf));
+    coldReads = new ColdReadThrottle(control, this::publishedBytes);
+    new CatchUpAcks(control, links.rpc());
+    var wantedLinks = new WantedLinks(control, links);
+    var shared =
+        new Shard.Shared(
+            store,
+            directory,
+            leaderships,
+            coldReads,
+            this::isCutOff,
+            (before, after) -> control.execute(() -> wantedLinks.replace(before, after)),
+            event -> control.execute(() -> eventListeners.forEach(each -> each.accept(event))),
+            leadership -> control.execute(() -> announce(leadership)),
+            () -> control.execute(links::onReplicaCreated));
+    shards =
+        loops.shards().stream()
+            .map(loop -> new Shard(loop, links.of(loop), budgets.of(loop), shared))
+            .toList();
+    eviction =
+        new ProducerEviction(
+            control, links, shards.stream().map(Shard::producers).toList(), maxProducers);
+    store.logs().forEach(log -> shardOf(log.id()).recover(log));
+    links.of(control).onTick(this::tick);
   }
 
-  public @Nullable Replica replica(long partitionId) {
-    return hosted.replica(partitionId);
+  private Shard shardOf(long partitionId) {
+    return shards.get(loops.shardOf(partitionId).index());
   }
 
-  private Replica open(StoredLog log, boolean isNew) {
-    all.add(hosted.open(log, isNew));
-    return all.getLast();
+  private <T> void askShards(BiConsumer<Shard, Consumer<T>> question, Consumer<List<T>> done) {
+    loops.askShards((loop, reply) -> question.accept(shards.get(loop.index()), reply), done);
   }
 
-  private void emit(NodeEvent event) {
-    Lane.requireSerial();
-    eventListeners.forEach(listener -> listener.accept(event));
+  private long publishedBytes() {
+    return shards.stream().mapToLong(Shard::publishedBytes).sum();
+  }
+
+  private void announce(LeaderHandle leadership) {
+    if (!leadership.isOver()) {
+      leadershipListeners.forEach(listener -> listener.accept(leadership));
+    }
   }
 
   private void tick() {
     hearPeers();
-
-    eviction.tick(!hosted.isIdle());
-    balancer.tick(hosted.takeLeadersToBalance(), hosted.ticksPerRotation());
-    conflicts.tick();
-    budget.tick();
-    cutOff = links.isInMinority() && all.stream().noneMatch(replica -> replica.raft().isLeader());
-    hosted.tick(cutOff);
+    eviction.tick();
+    coldReads.notePublishes();
+    inMinority = links.isInMinority();
   }
 
   /**
@@ -166,58 +144,87 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   public void publish(
       long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
     ByteBuffer payload = Payload.of(producerKey, batch);
-    Consumer<Outcome> serially = outcome -> Lane.serially(() -> done.accept(outcome));
-    loop.runOrFail(() -> produce(partitionId).publish(partitionId, payload, serially));
-  }
-
-  @Override
-  public void publishInLane(
-      long partitionId, long producerKey, ByteBuffer batch, Consumer<Outcome> done) {
-    ByteBuffer payload = Payload.of(producerKey, batch);
+    Loop caller = loops.current();
+    ShardLoop owner = loops.shardOf(partitionId);
+    if (!caller.equals(owner)) {
+      budgets.of(caller).charge(payload.remaining());
+      owner.execute(new PostedPublish(caller, partitionId, payload, done));
+      return;
+    }
     // As Loop.runOrFail, without its lambda.
     try {
-      produce(partitionId).publishInLane(partitionId, payload, done);
+      shards.get(owner.index()).produce().publish(partitionId, payload, done);
     } catch (RuntimeException | Error failure) {
-      loop.fail(failure);
+      owner.fail(failure);
       throw failure;
     }
   }
 
-  private ProduceService produce(long partitionId) {
-    return hosted.produce(partitionId);
+  /** A publish on its way to its partition's shard, and then its outcome on the way back. */
+  private final class PostedPublish implements Runnable, Consumer<Outcome> {
+    private final Loop caller;
+    private final long partitionId;
+    private final Consumer<Outcome> done;
+    private @Nullable ByteBuffer payload;
+    private @Nullable Outcome outcome;
+
+    PostedPublish(Loop caller, long partitionId, ByteBuffer payload, Consumer<Outcome> done) {
+      this.caller = caller;
+      this.partitionId = partitionId;
+      this.payload = payload;
+      this.done = done;
+    }
+
+    @Override
+    public void run() {
+      ByteBuffer taken = payload;
+      if (taken == null) {
+        done.accept(Objects.requireNonNull(outcome));
+      } else {
+        payload = null;
+        budgets.get().charge(-taken.remaining());
+        shardOf(partitionId).produce().publish(partitionId, taken, this);
+      }
+    }
+
+    @Override
+    public void accept(Outcome reached) {
+      outcome = reached;
+      caller.execute(this);
+    }
   }
 
   @Override
   public @Nullable LeaderHandle leadership(long partitionId) {
-    return hosted.leadership(partitionId);
+    return leaderships.handleOf(partitionId);
   }
 
   @Override
   public void read(
       long partitionId, long offset, int maxBytes, long waitNanos, Consumer<ReadResult> done) {
     var request = new FetchRouter.Request(partitionId, offset, maxBytes, waitNanos);
-    loop.runOrFail(() -> fetchRouter.fetch(request, cutOff, done));
+    control.runOrFail(() -> fetchRouters.get().fetch(request, isCutOff(), done));
   }
 
   @Override
   public void findByTime(long partitionId, long timeMillis, Consumer<OptionalLong> done) {
     var search = new FetchRouter.Search(partitionId, timeMillis);
-    loop.runOrFail(() -> fetchRouter.findByTime(search, cutOff, done));
+    control.runOrFail(() -> fetchRouters.get().findByTime(search, isCutOff(), done));
   }
 
   @Override
   public boolean isCongested() {
-    return budget.isCongested();
+    return budgets.get().isCongested();
   }
 
   @Override
   public void onForwardedSaved(ForwardedListener listener) {
-    budget.onForwardedSaved(listener);
+    totals.onForwardedSaved(listener);
   }
 
   @Override
   public boolean isSick() {
-    return links.sickness() != null;
+    return links.of(loops.current()).sickness() != null;
   }
 
   @Override
@@ -227,12 +234,13 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   @Override
   public boolean mayJustHaveFailed(int node, long sinceNanos) {
+    control.requireCurrent();
     return links.mayJustHaveFailed(node, sinceNanos);
   }
 
   @Override
   public boolean isCutOff() {
-    return cutOff;
+    return links.isWithdrawn() || (inMinority && !leaderships.leadsAny());
   }
 
   @Override
@@ -248,58 +256,46 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   @Override
   public void assign(Assignment assignment) {
     long partitionId = assignment.partitionId();
-    long generation =
-        assignment
-            .slotsAndLeaving()
-            .filter(slot -> slot.node() == links.self())
-            .findFirst()
-            .orElseThrow()
-            .generation();
-    Replica replica = replica(partitionId);
-    if (replica == null) {
-      replica = open(store.create(partitionId, generation), true);
-      links.onReplicaCreated();
-    }
-    if (replica.log().generation() < assignment.recovery().version()) {
-      replica.keepThroughRecovery(assignment, generation);
-    }
-    if (replica.log().generation() == generation) {
-      hosted.assign(assignment);
-    }
+    loops.shardOf(partitionId).execute(() -> shardOf(partitionId).assign(assignment));
   }
 
   @Override
-  public List<Long> deleteUnassigned(long version, Map<Long, Long> generations) {
-    List<Long> deleted =
-        hosted.delete(
-            replica -> {
-              long generation = replica.log().generation();
-              return generation <= version
-                  && generation != generations.getOrDefault(replica.partitionId(), -1L);
-            });
-    all.removeIf(Replica::isDeleted);
-    return deleted;
+  public void deleteUnassigned(
+      long version, Map<Long, Long> generations, Consumer<List<Long>> done) {
+    this.<List<Long>>askShards(
+        (shard, reply) -> reply.accept(shard.deleteUnassigned(version, generations)),
+        deleted -> done.accept(deleted.stream().flatMap(List::stream).toList()));
   }
 
   @Override
   public ReplicaRecovery recovery() {
-    return new LocalReplicaRecovery(links, all, this::replica);
+    return new ShardedRecovery(loops, links, shards);
   }
 
   @Override
   public void leave(Runnable done) {
     links.health().leave();
-    awaitHandOffs(loop.nanos() + LEAVE_WITHIN_NANOS, done);
+    var finished = new AtomicBoolean();
+    Runnable once =
+        () -> {
+          if (!finished.getAndSet(true)) {
+            done.run();
+          }
+        };
+    control.schedule(LEAVE_WITHIN_NANOS, once);
+    awaitHandOffs(finished::get, once);
   }
 
-  private void awaitHandOffs(long deadlineNanos, Runnable done) {
-    boolean leads =
-        all.stream().anyMatch(r -> r.raft().isLeader() && !r.raft().followers().isEmpty());
-    if (leads && loop.nanos() < deadlineNanos) {
-      loop.schedule(Links.TICK_NANOS, () -> awaitHandOffs(deadlineNanos, done));
-    } else {
-      done.run();
-    }
+  private void awaitHandOffs(BooleanSupplier isTooLate, Runnable done) {
+    this.<Boolean>askShards(
+        (shard, reply) -> reply.accept(shard.leadsAnyFollower()),
+        leads -> {
+          if (leads.contains(true) && !isTooLate.getAsBoolean()) {
+            control.schedule(Links.TICK_NANOS, () -> awaitHandOffs(isTooLate, done));
+          } else {
+            done.run();
+          }
+        });
   }
 
   @Override
@@ -308,50 +304,24 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
   }
 
   @Override
-  public List<ReplicaStatus> replicas() {
-    return all.stream().map(ReplicaReports::status).toList();
-  }
-
-  @Override
-  public void describeReplicas(Consumer<List<ReplicaStatus>> done) {
-    var described = new ArrayList<ReplicaStatus>(all.size());
-    Consumer<Replica> describe =
-        replica -> {
-          if (!replica.isDeleted()) {
-            described.add(ReplicaReports.status(replica));
-          }
-        };
-    Slices.forEach(loop, all, describe, () -> done.accept(described));
-  }
-
-  @Override
-  public int damagedReplicas() {
-    return repairs.count();
-  }
-
-  @Override
-  public List<Divergence> divergences() {
-    return conflicts.divergences();
-  }
-
-  @Override
-  public WaitingPartitions waitingPartitions() {
-    return ReplicaReports.waiting(all, links);
+  public void describeReplicas(Consumer<Description> done) {
+    askShards(
+        Shard::describe,
+        parts -> done.accept(parts.stream().reduce(Description.NONE, Description::plus)));
   }
 
   @Override
   public long unansweredBytes() {
-    return budget.unansweredBytes();
+    return totals.unansweredBytes();
   }
 
   @Override
   public long producers() {
-    return eviction.remembered();
+    return eviction.lastCounted();
   }
 
-  /** As {@link #producers()}, but as of the last count, and so with no walk over the replicas. */
-  public long lastCountedProducers() {
-    return eviction.lastCounted();
+  public int replicaCount() {
+    return leaderships.replicas();
   }
 
   @Override
@@ -359,7 +329,12 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     eventListeners.add(listener);
   }
 
-  /** The consensus state of a replica, for those who check or display it. */
+  // The rest looks into the shards without asking, and so is only for a simulation.
+
+  public @Nullable Replica replica(long partitionId) {
+    return shardOf(partitionId).replica(partitionId);
+  }
+
   public @Nullable Raft raftOf(long partitionId) {
     Replica replica = replica(partitionId);
     return replica == null ? null : replica.raft();
@@ -375,6 +350,9 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
 
   /** The partitions whose replicas get the next tick. An idle partition is not among them. */
   public List<Long> activePartitions() {
-    return hosted.activeReplicas().stream().map(Replica::partitionId).toList();
+    return shards.stream()
+        .flatMap(shard -> shard.activeReplicas().stream())
+        .map(Replica::partitionId)
+        .toList();
   }
 }

@@ -11,7 +11,7 @@ import dev.keelson.partition.produce.LeaderAppender;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
 import java.util.Arrays;
@@ -79,7 +79,7 @@ final class ReplicaReports {
         replica.raft().membership());
   }
 
-  static WaitingPartitions waiting(Collection<Replica> replicas, Links links) {
+  static WaitingPartitions waiting(Collection<Replica> replicas, LoopLinks links) {
     int slowed = 0;
     int stuck = 0;
     int needRecovery = 0;
@@ -111,7 +111,7 @@ final class ReplicaReports {
         && !replica.raft().membership().isMajority(voter -> !replica.hasLostItsDisk(voter));
   }
 
-  private static List<Integer> slowDisksNeeded(Membership membership, Links links) {
+  private static List<Integer> slowDisksNeeded(Membership membership, LoopLinks links) {
     if (membership.isMajority(
         voter -> isUp(nodeOf(voter), links) && !isSlow(nodeOf(voter), links))) {
       return List.of();
@@ -122,11 +122,11 @@ final class ReplicaReports {
         .toList();
   }
 
-  private static boolean isUp(int node, Links links) {
+  private static boolean isUp(int node, LoopLinks links) {
     return node == links.self() || links.isUp(node);
   }
 
-  private static boolean isSlow(int node, Links links) {
+  private static boolean isSlow(int node, LoopLinks links) {
     DiskReport disk = links.diskOf(node);
     return disk != null && (disk.fitness() == Fitness.SLOW || disk.latencyNanos() >= SLOW_NANOS);
   }

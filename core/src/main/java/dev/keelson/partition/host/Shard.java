@@ -1,50 +1,587 @@
 package dev.keelson.partition.host;
 
-import dev.keelson.loop.Lane;
+import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ShardLoop;
+import dev.keelson.loop.Slices;
+import dev.keelson.partition.Assignment;
+import dev.keelson.partition.LeaderHandle;
+import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.ReplicaManager;
+import dev.keelson.partition.ReplicaManager.Directory;
+import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.partition.fetch.ColdReadThrottle;
+import dev.keelson.partition.fetch.LocalLeader;
+import dev.keelson.partition.leadership.LeaderBalancer;
+import dev.keelson.partition.leadership.Reconfiguration;
+import dev.keelson.partition.produce.LeaderAppender;
+import dev.keelson.partition.produce.ProduceBudget;
 import dev.keelson.partition.produce.ProduceService;
-import dev.keelson.partition.replication.LiveSender;
-import java.util.function.IntConsumer;
+import dev.keelson.partition.produce.RememberedProducers;
+import dev.keelson.partition.replica.CommitConflicts;
+import dev.keelson.partition.replica.QuorumHealth;
+import dev.keelson.partition.replica.RaftCodec;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.partition.replication.DamageRepair;
+import dev.keelson.partition.replication.Replication;
+import dev.keelson.peer.node.LoopLinks;
+import dev.keelson.peer.node.Peers;
+import dev.keelson.peer.transport.Service;
+import dev.keelson.raft.Membership;
+import dev.keelson.raft.Message;
+import dev.keelson.raft.Progress;
+import dev.keelson.raft.Raft;
+import dev.keelson.store.Store;
+import dev.keelson.store.StoredLog;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What the partitions of one {@link Lane} have in common. Their publishes, their routine Raft
- * messages and their commits are all handled in that lane, so shards can run side by side.
+ * One shard's replicas, and all that works on them: publishes, Raft messages, ticks, elections,
+ * hand-offs, catch-up and repair. Only that shard's loop may call.
  */
 final class Shard {
-  private final Lane lane;
+  /** What the shards share. Any loop may use these, and the callbacks go to the control loop. */
+  record Shared(
+      Store store,
+      Directory directory,
+      Leaderships leaderships,
+      ColdReadThrottle coldReads,
+      BooleanSupplier isCutOff,
+      BiConsumer<int[], int[]> onLinksWanted,
+      Consumer<NodeEvent> events,
+      Consumer<LeaderHandle> onLeadership,
+      Runnable onReplicaCreated) {}
+
+  private static final int TICKS_PER_RECONFIGURATION = 8;
+  private static final int TICKS_PER_SETTLED_REPORT = 40;
+  private static final int[] NO_NODES = {};
+
+  /**
+   * How long a leader that has lost its quorum keeps its publishes. If the whole node is being cut
+   * off, its clients are dismissed meanwhile. One that got an error first would ask this node who
+   * leads, and would have to back off when it is dismissed after all.
+   */
+  private static final long GIVE_UP_AFTER_NANOS = Nanos.millis(60);
+
+  private final ShardLoop loop;
+  private final LoopLinks links;
+  private final Shared node;
+  private final List<Hosted> all = new ArrayList<>();
+  private final List<Replica> replicas = new ArrayList<>();
+  private final Long2ObjectHashMap<Hosted> byPartition = new Long2ObjectHashMap<>();
+  private final ActiveReplicas<Hosted> active;
+  private final ElectionThrottle<Hosted> elections;
+  private final QuorumHealth quorum;
+  private final ProduceBudget budget;
   private final ProduceService produce;
-  private final LiveSender sender;
-  private final Runnable reportAppended;
-  private int appendedBytes;
+  private final RememberedProducers producers = new RememberedProducers(replicas);
+  private final Replication replication;
+  private final LeaderBalancer balancer;
+  private final DamageRepair repairs;
+  private final CommitConflicts conflicts;
+  private final List<Replica> toBalance = new ArrayList<>();
+  private final AtomicLong publishedBytes = new AtomicLong();
 
-  /** {@code onAppended} is told, in serial code, how many bytes of publishes have been appended. */
-  Shard(Lane lane, ProduceService produce, LiveSender sender, IntConsumer onAppended) {
-    this.lane = lane;
-    this.produce = produce;
-    this.sender = sender;
-    this.reportAppended =
-        () -> {
-          onAppended.accept(appendedBytes);
-          appendedBytes = 0;
-        };
-  }
+  /**
+   * Each change to a link gets the next number. These fields hold the latest number for each peer,
+   * and the latest of all.
+   */
+  private final Long2LongHashMap linkChangeByNode = new Long2LongHashMap(0);
 
-  Lane lane() {
-    return lane;
+  private long latestLinkChange;
+  private boolean anyFull;
+  private boolean anyReceived;
+
+  Shard(ShardLoop loop, LoopLinks links, ProduceBudget budget, Shared node) {
+    this.loop = loop;
+    this.links = links;
+    this.budget = budget;
+    this.node = node;
+    active = new ActiveReplicas<>(all, loop.loops().shards().size());
+    quorum = new QuorumHealth(links);
+    produce = new ProduceService(loop, links, node.directory, budget, this::appenderOf);
+    replication = new Replication(loop, node.store, links, node.events);
+    balancer = new LeaderBalancer(loop, links, node.directory, node.events);
+    elections = new ElectionThrottle<>(balancer.maxElectionsAtOnce());
+    repairs = new DamageRepair(loop, node.store, links, this::replica, node.events);
+    conflicts = new CommitConflicts(loop, node.events);
+    links.rpc().receive(Service.RAFT, RaftCodec.Envelope::decode, this::receive);
+    links.onNewIncarnation(
+        () -> replicas.forEach(replica -> replica.raft().rename(replica.member())));
+    links.onTick(this::tick);
+    links.addListener(
+        new Peers.Listener() {
+          @Override
+          public void up(int peer) {
+            balancer.onLinkUp(peer);
+            onLinkChanged(peer);
+          }
+
+          @Override
+          public void down(int peer) {
+            produce.onLinkDown(peer);
+            onLinkChanged(peer);
+          }
+        });
   }
 
   ProduceService produce() {
     return produce;
   }
 
-  LiveSender sender() {
-    return sender;
+  RememberedProducers producers() {
+    return producers;
   }
 
-  void onAppending(int payloadBytes) {
-    boolean first = appendedBytes == 0;
-    appendedBytes += payloadBytes;
-    if (first) {
-      Lane.atNextPause(reportAppended);
+  /** The bytes of all the publishes that have been appended here. Any loop may ask. */
+  long publishedBytes() {
+    return publishedBytes.get();
+  }
+
+  List<Replica> replicas() {
+    return replicas;
+  }
+
+  @Nullable Replica replica(long partitionId) {
+    Hosted hosted = byPartition.get(partitionId);
+    return hosted == null ? null : hosted.replica;
+  }
+
+  private @Nullable LeaderAppender appenderOf(long partitionId) {
+    Hosted hosted = byPartition.get(partitionId);
+    return hosted == null ? null : hosted.appender;
+  }
+
+  /** Brings back a replica that the store has recovered. */
+  void recover(StoredLog log) {
+    open(log, false);
+  }
+
+  private Hosted open(StoredLog log, boolean isNew) {
+    var hosted = new Hosted(log, isNew);
+    byPartition.put(log.id(), hosted);
+    all.add(hosted);
+    replicas.add(hosted.replica);
+    hosted.reviewLinks();
+    active.wake(hosted);
+    return hosted;
+  }
+
+  /** See {@link ReplicaManager#assign}. */
+  void assign(Assignment assignment) {
+    long partitionId = assignment.partitionId();
+    long generation =
+        assignment
+            .slotsAndLeaving()
+            .filter(slot -> slot.node() == links.self())
+            .findFirst()
+            .orElseThrow()
+            .generation();
+    Hosted hosted = byPartition.get(partitionId);
+    if (hosted == null) {
+      hosted = open(node.store.create(partitionId, generation), true);
+      node.onReplicaCreated.run();
+    }
+    Replica replica = hosted.replica;
+    if (replica.log().generation() < assignment.recovery().version()) {
+      replica.keepThroughRecovery(assignment, generation);
+    }
+    if (replica.log().generation() == generation) {
+      replica.assign(assignment);
+      hosted.reviewLinks();
+    }
+  }
+
+  /** See {@link ReplicaManager#deleteUnassigned}. */
+  List<Long> deleteUnassigned(long version, Map<Long, Long> generations) {
+    var deleted = new ArrayList<Long>();
+    for (Hosted hosted : List.copyOf(all)) {
+      long partitionId = hosted.replica.partitionId();
+      long generation = hosted.replica.log().generation();
+      if (generation <= version && generation != generations.getOrDefault(partitionId, -1L)) {
+        byPartition.remove(partitionId);
+        hosted.delete();
+        produce.onReplicaDeleted(partitionId);
+        deleted.add(partitionId);
+      }
+    }
+    all.removeIf(hosted -> hosted.replica.isDeleted());
+    replicas.removeIf(Replica::isDeleted);
+    anyReceived |= !deleted.isEmpty();
+    return deleted;
+  }
+
+  /** On a crowded node this takes several cycles, and holds up none. */
+  void describe(Consumer<ReplicaManager.Description> done) {
+    var described = new ArrayList<ReplicaStatus>(replicas.size());
+    Slices.forEach(
+        loop,
+        replicas,
+        replica -> {
+          if (!replica.isDeleted()) {
+            described.add(ReplicaReports.status(replica));
+          }
+        },
+        () ->
+            done.accept(
+                new ReplicaManager.Description(
+                    described,
+                    repairs.count(),
+                    conflicts.divergences(),
+                    ReplicaReports.waiting(replicas, links))));
+  }
+
+  boolean leadsAnyFollower() {
+    return replicas.stream().anyMatch(replica -> !replica.raft().followers().isEmpty());
+  }
+
+  /** The replicas that have a turn in the next tick. */
+  List<Replica> activeReplicas() {
+    return active.due().stream().map(Hosted::replica).toList();
+  }
+
+  private void receive(int from, RaftCodec.Envelope envelope) {
+    Hosted hosted = byPartition.get(envelope.partitionId());
+    if (hosted != null) {
+      anyReceived = true;
+      hosted.receive(from, envelope);
+    }
+    replication.onHeardFrom(from);
+  }
+
+  /**
+   * Tells the replicas that a link has come up or gone down. Telling tens of thousands at once
+   * would hold up publishes for too long. So most hear of the change on their next turn, or before
+   * their next message. A leader with uncommitted entries cannot be told later: it must stop
+   * counting on what the peer had acknowledged, before its own disk completes a majority.
+   */
+  private void onLinkChanged(int peer) {
+    linkChangeByNode.put(peer, ++latestLinkChange);
+    int told = 0;
+    for (Hosted hosted : all) {
+      Replica replica = hosted.replica;
+      boolean committing =
+          hosted.isAwake()
+              && replica.raft().isLeader()
+              && replica.log().commitIndex() < replica.log().lastIndex();
+      active.wake(hosted);
+      if (committing || replica.isController() || told++ < active.maxPerTick()) {
+        hosted.catchUpOnLinks();
+      }
+    }
+  }
+
+  /** Runs the timers of the replicas whose turn it is. */
+  private void tick() {
+    producers.tick(anyReceived || !active.due().isEmpty());
+    anyReceived = false;
+    conflicts.tick();
+    budget.tick();
+    elections.review(loop.nanos(), Hosted::retryElection);
+    anyFull = quorum.isAnyDiskFull();
+    if (anyFull || !links.health().fitness().canLead()) {
+      all.stream().filter(hosted -> hosted.replica.raft().isLeader()).forEach(active::wake);
+    }
+    for (int i = 0; i < active.due().size(); i++) {
+      active.due().get(i).tick();
+    }
+    balancer.tick(toBalance, active.ticksPerRotation());
+    toBalance.clear();
+    produce.tick(node.isCutOff.getAsBoolean());
+    replication.tick();
+    active.endTick();
+  }
+
+  /**
+   * One replica, with the parts that work on it. They report their activity here, so none of them
+   * has to remember to wake it.
+   */
+  private final class Hosted extends ActiveReplicas.Sleeper
+      implements Replica.Listener, LeaderAppender.Listener {
+    private final Replica replica;
+    private final LeaderAppender appender;
+    private final Replication.Followers followers;
+    private final Leaderships.Known known;
+    private final Runnable notifyWaiters = this::notifyWaiters;
+    private final Runnable settle = this::settle;
+    private @Nullable LocalLeader leadership;
+    private Membership linkedFor = Membership.NONE;
+    private int[] linkedNodes = NO_NODES;
+    private long linkChangeSeen = latestLinkChange;
+    private boolean settleDue;
+    private boolean notifyDue;
+
+    /**
+     * Whether the election under way is a leadership transfer, for which no ELECTED event is
+     * emitted.
+     */
+    private boolean handedLeadership;
+
+    Hosted(StoredLog log, boolean isNew) {
+
+      replica = new Replica(loop, links, node.directory, log, isNew, this);
+      appender = new LeaderAppender(loop, node.store, links.self(), replica, this);
+      followers = replication.followersOf(replica);
+      known = node.leaderships.add(log.id());
+    }
+
+    @Override
+    Replica replica() {
+      return replica;
+    }
+
+    @Override
+    boolean isQuiet() {
+      return replica.raft().isQuiet()
+          && appender.isQuiet()
+          && (!replica.raft().isLeader() || Reconfiguration.isSettled(replica, links));
+    }
+
+    @Override
+    void onWake() {
+      appender.onWake();
+    }
+
+    /** A follower that only appends has no use for ticks, so a routine message does not wake it. */
+    void receive(int from, RaftCodec.Envelope envelope) {
+      if (linkChangeSeen == latestLinkChange && replica.isRoutine(from, envelope)) {
+        replica.receive(from, envelope);
+      } else if (replica.accepts(envelope)) {
+        active.wake(this);
+        catchUpOnLinks();
+        handedLeadership |= envelope.message() instanceof Message.TimeoutNow;
+        if (envelope.message() instanceof Message.PreVoteResponse vote && !vote.granted()) {
+          elections.onRefused(this);
+        }
+        replica.receive(from, envelope);
+      }
+    }
+
+    void tick() {
+      if (replica.isDeleted()) {
+        return;
+      }
+      catchUpOnLinks();
+      replica.raft().tick();
+      appender.tick(leadership);
+      if (replica.raft().isLeader()) {
+        appender.setOutOfSpace(anyFull && quorum.isOutOfSpace(replica));
+        if (active.hasPeriodEnded(this, TICKS_PER_RECONFIGURATION)) {
+          boolean reportDue = active.hasPeriodEnded(this, TICKS_PER_SETTLED_REPORT);
+          if (reportDue || !Reconfiguration.isSettled(replica, links)) {
+            reconfigure(reportDue);
+          }
+        }
+        if (balancer.mayAct(replica)) {
+          toBalance.add(replica);
+        }
+      }
+    }
+
+    /**
+     * The {@link ElectionThrottle} has room for this replica. On a tick Raft asks to campaign
+     * again, unless it has found a leader meanwhile.
+     */
+    void retryElection() {
+      catchUpOnLinks();
+      replica.raft().tick();
+    }
+
+    /** Tells Raft of the links that have changed since this replica was last told. */
+    void catchUpOnLinks() {
+      long seen = linkChangeSeen;
+      linkChangeSeen = latestLinkChange;
+      if (seen != linkChangeSeen) {
+        replica.onLinksChanged(peer -> linkChangeByNode.get(peer) > seen);
+      }
+    }
+
+    void reconfigure(boolean reportDue) {
+      Assignment assignment = replica.assignment();
+      if (replica.raft().isLeader()
+          && Reconfiguration.advance(replica, links)
+          && assignment != null
+          && reportDue) {
+        node.directory.settled(replica.partitionId(), assignment.version());
+      }
+    }
+
+    /** Asks for links to the other replicas' nodes, in place of those that it asked for before. */
+    void reviewLinks() {
+      int[] wanted = replica.isDeleted() ? NO_NODES : replica.nodes();
+      if (!Arrays.equals(linkedNodes, wanted)) {
+        node.onLinksWanted.accept(linkedNodes, wanted);
+      }
+      linkedNodes = wanted;
+    }
+
+    void delete() {
+      replica.delete(
+          () -> {
+            endLeadership();
+            appender.close();
+          });
+      reviewLinks();
+      node.leaderships.remove(replica.partitionId());
+    }
+
+    @Override
+    public void onActivity() {
+      loop.requireCurrent();
+      active.wake(this);
+    }
+
+    @Override
+    public void onChanged() {
+      active.wake(this);
+      if (!settleDue) {
+        settleDue = true;
+        loop.atCycleEnd(settle);
+      }
+    }
+
+    /** Acts on a change of role or membership, once Raft has finished making it. */
+    private void settle() {
+      settleDue = false;
+      if (replica.isDeleted()) {
+        return;
+      }
+      Raft raft = replica.raft();
+      followers.prune();
+      known.leaderNode = replica.leaderNode();
+      if (!linkedFor.equals(raft.membership())) {
+        linkedFor = raft.membership();
+        reviewLinks();
+      }
+      if (leadership != null && !leadership.continues()) {
+        endLeadership();
+        if (!reachesMajority()) {
+          emit(NodeEvent.Kind.LOST_QUORUM);
+          giveUpLater();
+        }
+      }
+      if (leadership == null && raft.isEstablished()) {
+        leadership = new LocalLeader(loop, replica, appender, produce, node.coldReads);
+        if (!handedLeadership) {
+          emit(NodeEvent.Kind.ELECTED);
+        }
+        node.leaderships.set(known, leadership);
+        node.onLeadership.accept(leadership);
+      }
+      handedLeadership &= leadership == null && (raft.isLeader() || raft.isCandidate());
+      appender.drain();
+    }
+
+    private void giveUpLater() {
+      loop.schedule(GIVE_UP_AFTER_NANOS, this::giveUpUnlessLed);
+    }
+
+    private void giveUpUnlessLed() {
+      if (!replica.isDeleted() && replica.leaderNode() < 0) {
+        appender.giveUpAfter(0);
+      }
+    }
+
+    private boolean reachesMajority() {
+      Raft raft = replica.raft();
+      return raft.membership().isMajority(m -> m == raft.self() || replica.isReachable(m));
+    }
+
+    private void emit(NodeEvent.Kind kind) {
+      node.events.accept(new NodeEvent(kind, replica.partitionId(), -1));
+    }
+
+    private void endLeadership() {
+      LocalLeader ended = leadership;
+      leadership = null;
+      if (ended != null) {
+        node.leaderships.set(known, null);
+        ended.end();
+      }
+    }
+
+    @Override
+    public void onEntriesFor(Progress follower, int entryBytes) {
+      followers.onEntriesFor(follower, entryBytes);
+    }
+
+    @Override
+    public void onCommit() {
+      if (leadership != null) {
+        leadership.onCommit();
+      }
+      if (leadership != null || appender.isWaiting()) {
+        notifySoon();
+      }
+    }
+
+    @Override
+    public void onReadIndex(long round) {
+      if (leadership != null && leadership.onReadIndexConfirmed(round)) {
+        notifySoon();
+      }
+    }
+
+    /** Waiters are told only after Raft has returned, because they may publish again at once. */
+    @Override
+    public void notifySoon() {
+      if (!notifyDue) {
+        notifyDue = true;
+        loop.atCycleEnd(notifyWaiters);
+      }
+    }
+
+    void notifyWaiters() {
+      notifyDue = false;
+      appender.onCommit();
+      if (leadership != null) {
+        leadership.notifyWaiting();
+      }
+    }
+
+    @Override
+    public void onEntriesLost(long afterIndex) {
+      appender.giveUpAfter(afterIndex);
+    }
+
+    @Override
+    public void onDamage(long index) {
+      repairs.begin(replica, index);
+    }
+
+    @Override
+    public void onConflict(int leaderNode, long index, boolean proven) {
+      conflicts.onConflict(replica, leaderNode, index, proven);
+    }
+
+    @Override
+    public long electionDelayNanos() {
+      return balancer.electionDelayNanos(replica);
+    }
+
+    @Override
+    public boolean admitElection() {
+
+      return elections.admit(this, loop.nanos());
+    }
+
+    @Override
+    public void onAppending(int payloadBytes) {
+      publishedBytes.setRelease(publishedBytes.getPlain() + payloadBytes);
+    }
+
+    @Override
+    public void onMayTakeMore() {
+      produce.drain(replica.partitionId());
     }
   }
 }

@@ -8,7 +8,8 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Keeps a link to each node with which this one shares a partition. It counts the replicas that
- * need each link, so a change to one replica does not take a walk over them all.
+ * need each link, so a change to one replica does not take a walk over them all. It belongs to the
+ * control loop.
  */
 final class WantedLinks {
   private final Loop loop;

@@ -5,8 +5,8 @@ import static dev.keelson.partition.replica.QuorumHealth.STUCK_NANOS;
 import static dev.keelson.partition.replica.QuorumHealth.STUCK_WHILE_BUSY_NANOS;
 import static dev.keelson.partition.replica.QuorumHealth.isWell;
 
-import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.NodeEvent;
@@ -16,6 +16,7 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
 import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
 import java.util.ArrayList;
@@ -29,11 +30,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides who should lead each partition: which replica campaigns first when the leader is lost,
  * when a leader transfers leadership (away from an unfit node, or back to the preferred leader),
- * and when it steps down.
+ * and when it steps down. Each shard has one.
  */
 public final class LeaderBalancer {
   /** More than the leaders that a node of ordinary size inherits when a peer dies. */
-  public static final int MAX_ELECTIONS_AT_ONCE = 256;
+  private static final int MAX_ELECTIONS_AT_ONCE = 256;
 
   private static final long PER_RANK_NANOS = Nanos.millis(60);
   private static final long UNFIT_NANOS = Nanos.millis(200);
@@ -60,8 +61,8 @@ public final class LeaderBalancer {
   private static final Comparator<Replica> QUIETEST_FIRST =
       Comparator.comparingLong(replica -> replica.log().lastIndex());
 
-  private final Loop loop;
-  private final Links links;
+  private final ShardLoop loop;
+  private final LoopLinks links;
   private final Directory directory;
   private final Consumer<NodeEvent> events;
   private final Map<Integer, Long> linkedAtNanos = new HashMap<>();
@@ -78,11 +79,17 @@ public final class LeaderBalancer {
   private boolean couldLead;
   private long couldLeadAtNanos;
 
-  public LeaderBalancer(Loop loop, Links links, Directory directory, Consumer<NodeEvent> events) {
+  public LeaderBalancer(
+      ShardLoop loop, LoopLinks links, Directory directory, Consumer<NodeEvent> events) {
     this.loop = loop;
     this.links = links;
     this.directory = directory;
     this.events = events;
+  }
+
+  /** This shard's slice of the node's limit. */
+  public int maxElectionsAtOnce() {
+    return MAX_ELECTIONS_AT_ONCE / loop.loops().shards().size();
   }
 
   public void onLinkUp(int peer) {
@@ -140,13 +147,13 @@ public final class LeaderBalancer {
         own.canLead()
             ? 1 + (long) movable.size() * ticksPerRotation / WAITING_PER_HAND_BACK
             : Math.ceilDiv((long) led.size() * ticksPerRotation, ticksLeftToHandOff());
-    allowance = Math.min(allowance, MAX_ELECTIONS_AT_ONCE);
+    allowance = Math.min(allowance, maxElectionsAtOnce());
     for (int i = 0; i < movable.size() && allowance > 0; i++) {
       allowance -= tryTransfer(movable.get(i), own) ? 1 : 0;
     }
   }
 
-  /** False if {@link #tick} would do nothing for this leader. Unlike that, a lane may ask. */
+  /** False if {@link #tick} would do nothing for this leader. */
   public boolean mayAct(Replica replica) {
     return !links.health().fitness().canLead()
         || replica.raft().stuckNanos() > STUCK_NANOS / 2
@@ -255,7 +262,9 @@ public final class LeaderBalancer {
     Progress preferred = preferred(replica, slotsOf(replica));
     if (preferred != null) {
       HandBackThrottle throttle =
-          handBacks.computeIfAbsent(nodeOf(preferred.member()), _ -> new HandBackThrottle());
+          handBacks.computeIfAbsent(
+              nodeOf(preferred.member()),
+              _ -> new HandBackThrottle(loop.index(), loop.loops().shards().size(), loop.nanos()));
       return throttle.tryStep(loop.nanos())
           && handOff(replica, preferred, Kind.HANDED_BACK, RETRY_HAND_BACK_NANOS);
     }

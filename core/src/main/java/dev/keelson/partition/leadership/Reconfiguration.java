@@ -5,7 +5,7 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 import dev.keelson.partition.Assignment;
 import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Membership;
 import dev.keelson.raft.Progress;
 import dev.keelson.raft.Raft;
@@ -27,9 +27,9 @@ public final class Reconfiguration {
   private final Raft raft;
   private final Membership now;
   private final Assignment assignment;
-  private final Links links;
+  private final LoopLinks links;
 
-  private Reconfiguration(Replica replica, Assignment assignment, Links links) {
+  private Reconfiguration(Replica replica, Assignment assignment, LoopLinks links) {
     this.raft = replica.raft();
     this.now = raft.membership();
     this.assignment = assignment;
@@ -37,7 +37,7 @@ public final class Reconfiguration {
   }
 
   /** Takes the next step, if there is one. Returns whether a move has been completed. */
-  public static boolean advance(Replica replica, Links links) {
+  public static boolean advance(Replica replica, LoopLinks links) {
     Assignment assignment = replica.assignment();
     // A leader whose metadata is behind must not undo the changes that an earlier leader made.
     return assignment != null
@@ -47,7 +47,7 @@ public final class Reconfiguration {
   }
 
   /** Whether the leader has no slot, and the next step is to remove it. */
-  static boolean awaitsOnlyLeader(Replica replica, Links links) {
+  static boolean awaitsOnlyLeader(Replica replica, LoopLinks links) {
     Assignment assignment = replica.assignment();
     if (assignment == null) {
       return false;
@@ -63,7 +63,7 @@ public final class Reconfiguration {
    * Whether the voters are just the slots, with nobody leaving, and the leader is in the first slot
    * or has no link to it.
    */
-  public static boolean isSettled(Replica replica, Links links) {
+  public static boolean isSettled(Replica replica, LoopLinks links) {
     Assignment assignment = replica.assignment();
     Membership now = replica.raft().membership();
     return assignment != null

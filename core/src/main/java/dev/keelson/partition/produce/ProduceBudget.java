@@ -3,17 +3,20 @@ package dev.keelson.partition.produce;
 import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.Tally;
 import dev.keelson.partition.Partitions.ForwardedListener;
 import dev.keelson.partition.replica.QuorumHealth;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory for publishes that this node has taken and not yet answered.
+ * The memory for publishes that this node has taken and not yet answered. Each loop charges it
+ * through an object of its own, and they share the {@link Totals}.
  *
  * <p>A partition is <i>stalled</i> if it saves far more slowly than others on this node can, or not
  * at all. Stalled partitions together may fill only half of the budget, so that they never make the
@@ -23,24 +26,50 @@ public final class ProduceBudget {
   private static final long STUCK_AFTER_NANOS = Nanos.seconds(1);
   private static final int STUCK_AFTER_SYNCS = 4;
 
-  private final Links links;
-  private final QuorumHealth quorum;
-  private final HeapAccount.Share unanswered;
-  private final AtomicLong stalledBytes = new AtomicLong();
-  private volatile long savedAtNanos;
-  private final AtomicLong newestSavedArrivedNanos = new AtomicLong();
-  private long patienceNanos = STUCK_AFTER_NANOS;
-  private long attainableNanos;
-  private ForwardedListener forwardedListener = (_, _) -> {};
+  /** Times that all shards share move in steps of this size, to spare their cache line. */
+  private static final long SHARED_STEP_NANOS = Nanos.millis(1);
 
-  public ProduceBudget(Links links, QuorumHealth quorum, HeapAccount account, long budgetBytes) {
-    this.links = links;
-    this.quorum = quorum;
-    unanswered = account.share(budgetBytes + budgetBytes / 2);
+  /** What the loops have in common. Any loop may call. */
+  public static final class Totals {
+    private final HeapAccount.Share unanswered;
+    private final AtomicLong stalledBytes = new AtomicLong();
+    private final AtomicLong savedAtNanos = new AtomicLong();
+    private final AtomicLong newestSavedArrivedNanos = new AtomicLong();
+    private volatile ForwardedListener forwardedListener = (_, _) -> {};
+
+    public Totals(HeapAccount account, long budgetBytes) {
+      unanswered = account.share(budgetBytes + budgetBytes / 2);
+    }
+
+    public long unansweredBytes() {
+      return unanswered.usedBytes();
+    }
+
+    public void onForwardedSaved(ForwardedListener listener) {
+      forwardedListener = listener;
+    }
   }
 
-  public long unansweredBytes() {
-    return unanswered.usedBytes();
+  private final LoopLinks links;
+  private final QuorumHealth quorum;
+  private final Totals totals;
+  private final HeapAccount.Share unanswered;
+  private final AtomicLong stalledBytes;
+  private final Tally tally;
+  private long patienceNanos = STUCK_AFTER_NANOS;
+  private long attainableNanos;
+
+  public ProduceBudget(Loop loop, LoopLinks links, Totals totals) {
+    this.links = links;
+    this.totals = totals;
+    quorum = new QuorumHealth(links);
+    unanswered = totals.unanswered;
+    stalledBytes = totals.stalledBytes;
+    tally = new Tally(loop, unanswered::charge);
+  }
+
+  private long unansweredBytes() {
+    return unanswered.usedBytes() + tally.unreportedBytes();
   }
 
   /** Whether the listeners should stop reading from their clients. */
@@ -87,8 +116,8 @@ public final class ProduceBudget {
     return stalledBytes.get() > stalledShareBytes() + stalledShareBytes() / 2;
   }
 
-  void charge(long bytes) {
-    unanswered.charge(bytes);
+  public void charge(long bytes) {
+    tally.add(bytes);
   }
 
   /** Counts bytes that are already charged toward the stalled partitions' share. */
@@ -96,21 +125,18 @@ public final class ProduceBudget {
     stalledBytes.addAndGet(bytes);
   }
 
-  public void onForwardedSaved(ForwardedListener listener) {
-    forwardedListener = listener;
-  }
-
   void onSaved(PendingProduce saved, long nowNanos) {
     long arrivedNanos = saved.arrivedNanos;
     if (saved.cameFromPeer()) {
-      forwardedListener.saved(saved.sizeBytes, nowNanos - arrivedNanos);
+      totals.forwardedListener.saved(saved.sizeBytes, nowNanos - arrivedNanos);
     }
-    // All lanes come here for each publish, and a write would take the cache line from the others.
-    if (savedAtNanos != nowNanos) {
-      savedAtNanos = nowNanos;
-    }
-    if (arrivedNanos > newestSavedArrivedNanos.get()) {
-      newestSavedArrivedNanos.accumulateAndGet(arrivedNanos, Math::max);
+    advance(totals.savedAtNanos, nowNanos);
+    advance(totals.newestSavedArrivedNanos, arrivedNanos);
+  }
+
+  private static void advance(AtomicLong shared, long nanos) {
+    if (nanos - shared.get() > SHARED_STEP_NANOS) {
+      shared.accumulateAndGet(nanos, Math::max);
     }
   }
 
@@ -120,8 +146,8 @@ public final class ProduceBudget {
    * long, and refusing them would only add their retries to the load.
    */
   boolean isStuck(@Nullable Replica replica, long sinceNanos, long nowNanos) {
-    return (newestSavedArrivedNanos.get() - sinceNanos > patienceNanos
-            || nowNanos - Math.max(sinceNanos, savedAtNanos) > patienceNanos)
+    return (totals.newestSavedArrivedNanos.get() - sinceNanos > patienceNanos
+            || nowNanos - Math.max(sinceNanos, totals.savedAtNanos.get()) > patienceNanos)
         && (replica == null || !quorum.awaitsOnlyCredit(replica));
   }
 

@@ -1,6 +1,5 @@
 package dev.keelson.partition.produce;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Outcome.Duplicate;
 import dev.keelson.partition.Outcome.OutOfSequence;
@@ -9,7 +8,7 @@ import dev.keelson.partition.Outcome.Refused;
 import dev.keelson.partition.Outcome.Saved;
 import dev.keelson.partition.Outcome.Unknown;
 import dev.keelson.partition.state.Payload;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongFunction;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * stays in charge of the order. It then returns the partition's later publishes from that node too,
  * even if it has become the leader meanwhile: they would overtake the first.
  */
-public final class ProduceForwarder {
+final class ProduceForwarder {
   private static final int SAVED = 0;
   private static final int DUPLICATE = 1;
   private static final int OUT_OF_SEQUENCE = 2;
@@ -72,55 +70,47 @@ public final class ProduceForwarder {
     }
   }
 
-  private final Links links;
-  private final LongFunction<ProduceService> services;
+  private final LoopLinks links;
+  private final ProduceService service;
 
   /** The node that took a publish, and the one from which it came here: the same, or a relay. */
   private record Source(int origin, int from) {}
 
-  /** For each source, those of one lane's partitions whose publishes are being sent back to it. */
-  static final class SentBack {
-    private final Map<Source, LongHashSet> partitions = new HashMap<>();
+  /** For each source, the partitions whose publishes are being sent back to it. */
+  private final Map<Source, LongHashSet> sentBack = new HashMap<>();
 
-    void forget(int peer) {
-      partitions.keySet().removeIf(source -> source.from == peer);
-    }
+  ProduceForwarder(LoopLinks links, ProduceService service) {
+    this.links = links;
+    this.service = service;
+    links.rpc().respond(Service.FORWARD, Request::decode, this::receive);
   }
 
-  /** {@code services} gives the service that has a partition. */
-  public ProduceForwarder(Links links, LongFunction<ProduceService> services) {
-    this.links = links;
-    this.services = services;
-    links.rpc().respond(Service.FORWARD, Request::decode, this::receive);
-    links.rpc().handleInLane(Service.FORWARD);
+  void onLinkDown(int peer) {
+    sentBack.keySet().removeIf(source -> source.from == peer);
   }
 
   /** {@code isFirst} if no other publish to the partition is on its way from this node. */
   void send(int leader, long partitionId, ByteBuffer payload, boolean isFirst, Callback done) {
-    Lane lane = services.apply(partitionId).lane();
     Consumer<@Nullable Reply> onReply =
-        reply ->
-            lane.post(
-                () -> {
-                  if (reply == null) {
-                    done.accept(new Unknown(), -1);
-                  } else {
-                    done.accept(reply.outcome, reply.leader);
-                  }
-                });
+        reply -> {
+          if (reply == null) {
+            done.accept(new Unknown(), -1);
+          } else {
+            done.accept(reply.outcome, reply.leader);
+          }
+        };
     int length = 13 + payload.remaining();
     long timeoutNanos = ProduceRouter.ANSWER_WITHIN_NANOS;
-    boolean inLane = Lane.current() != null;
+    boolean isDirect = links.isUp(leader);
     ByteBuffer request =
-        inLane
+        isDirect
             ? links
                 .rpc()
-                .composeCall(
-                    lane, leader, Service.FORWARD, length, timeoutNanos, Reply::decode, onReply)
+                .composeCall(leader, Service.FORWARD, length, timeoutNanos, Reply::decode, onReply)
             : ByteBuffer.allocate(length);
     request.putInt(links.self()).putLong(partitionId).put((byte) (isFirst ? 1 : 0));
     request.put(payload.duplicate());
-    if (!inLane) {
+    if (!isDirect) {
       links
           .rpc()
           .call(leader, Service.FORWARD, request.flip(), timeoutNanos, Reply::decode, onReply);
@@ -128,21 +118,9 @@ public final class ProduceForwarder {
   }
 
   private void receive(int from, Request request, Consumer<ByteBuffer> reply) {
-    ProduceService service = services.apply(request.partitionId);
-    // A relay's reply goes through node-wide state.
-    Consumer<ByteBuffer> safeReply =
-        from == request.origin ? reply : answer -> Lane.serially(() -> reply.accept(answer));
-    service.lane().post(() -> take(service, from, request, safeReply));
-  }
-
-  private static void take(
-      ProduceService service, int from, Request request, Consumer<ByteBuffer> reply) {
     long partitionId = request.partitionId;
     LongHashSet turnedAway =
-        service
-            .sentBack()
-            .partitions
-            .computeIfAbsent(new Source(request.origin, from), _ -> new LongHashSet());
+        sentBack.computeIfAbsent(new Source(request.origin, from), _ -> new LongHashSet());
     if (request.isFirst) {
       turnedAway.remove(partitionId);
     }

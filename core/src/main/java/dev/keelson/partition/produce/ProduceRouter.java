@@ -1,12 +1,11 @@
 package dev.keelson.partition.produce;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.PeerRpc;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
@@ -37,7 +36,7 @@ final class ProduceRouter implements PendingProduce.Owner {
 
   private final long partitionId;
   private final Loop loop;
-  private final Links links;
+  private final LoopLinks links;
   private final Directory directory;
   private final ProduceBudget budget;
   private final ProduceForwarder forwarder;
@@ -63,13 +62,13 @@ final class ProduceRouter implements PendingProduce.Owner {
   private boolean stalled;
   private boolean waitsForTick;
   private boolean draining;
-  private boolean serialDrainDue;
+
   private boolean tickDue;
 
   ProduceRouter(
       long partitionId,
       Loop loop,
-      Links links,
+      LoopLinks links,
       Directory directory,
       ProduceBudget budget,
       ProduceForwarder forwarder,
@@ -245,34 +244,13 @@ final class ProduceRouter implements PendingProduce.Owner {
     sentBack.clear();
   }
 
-  /** Whether the local replica names a leader. If not, the router must run as serial code. */
-  boolean knowsLeader() {
-    Replica replica = replica();
-    return replica != null && replica.leaderNode() >= 0;
-  }
-
-  /** Looking for the leader may open links, which only serial code can do. */
-  private void drainSerially() {
-    if (!serialDrainDue) {
-      serialDrainDue = true;
-      Lane.serially(
-          () -> {
-            serialDrainDue = false;
-            drain();
-          });
-    }
-  }
-
   private boolean dispatchFirst() {
     if (queue.getFirst().isAnswered()) {
       queue.removeFirst();
       return true;
     }
     LeaderAppender appender = appenders.apply(partitionId);
-    if (Lane.current() != null && !knowsLeader()) {
-      drainSerially();
-      return false;
-    }
+
     int leader = leader(appender == null ? null : appender.replica());
     PeerRpc.Path path = leader < 0 || leader == links.self() ? null : links.rpc().pathTo(leader);
     if (leader < 0

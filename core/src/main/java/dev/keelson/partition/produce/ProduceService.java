@@ -1,10 +1,9 @@
 package dev.keelson.partition.produce;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.ReplicaManager.Directory;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,91 +15,38 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the publishes for one lane's partitions, with a {@link ProduceRouter} for each that has
+ * Takes the publishes for one shard's partitions, with a {@link ProduceRouter} for each that has
  * any.
  */
 public final class ProduceService {
   private final Loop loop;
-  private final Lane lane;
-  private final Links links;
+
+  private final LoopLinks links;
   private final Directory directory;
   private final ProduceBudget budget;
   private final ProduceForwarder forwarder;
   private final LongFunction<@Nullable LeaderAppender> appenders;
   private final Long2ObjectHashMap<ProduceRouter> routers = new Long2ObjectHashMap<>();
   private final List<ProduceRouter> dueForTick = new ArrayList<>();
-  private final ProduceForwarder.SentBack sentBack = new ProduceForwarder.SentBack();
-
-  /**
-   * Publishes that serial code or the lane itself has posted. The lane's next must not overtake
-   * them.
-   */
-  private int queuedPublishes;
 
   /** {@code appenders} has one for each partition with a replica here, whether or not it leads. */
   public ProduceService(
       Loop loop,
-      Lane lane,
-      Links links,
+      LoopLinks links,
       Directory directory,
       ProduceBudget budget,
-      ProduceForwarder forwarder,
       LongFunction<@Nullable LeaderAppender> appenders) {
     this.loop = loop;
-    this.lane = lane;
+
     this.links = links;
     this.directory = directory;
     this.budget = budget;
-    this.forwarder = forwarder;
+    this.forwarder = new ProduceForwarder(links, this);
     this.appenders = appenders;
   }
 
-  Lane lane() {
-    return lane;
-  }
-
-  ProduceForwarder.SentBack sentBack() {
-    return sentBack;
-  }
-
   public void onLinkDown(int peer) {
-    sentBack.forget(peer);
-  }
-
-  /** As {@link #publish}, from any lane. {@code done} may be called in this one. */
-  public void publishInLane(long partitionId, ByteBuffer payload, Consumer<Outcome> done) {
-    Lane from = Lane.current();
-    if (from == lane && queuedPublishes == 0) {
-      publish(partitionId, payload, done);
-      return;
-    }
-    budget.charge(payload.remaining());
-    int counted = from == null || from == lane ? 1 : 0; // Other lanes may not touch the count.
-    if (counted > 0) {
-      queuedPublishes++;
-    }
-    lane.post(new PostedPublish(partitionId, payload, done, counted));
-  }
-
-  private final class PostedPublish implements Runnable {
-    private final long partitionId;
-    private final ByteBuffer payload;
-    private final Consumer<Outcome> done;
-    private final int counted;
-
-    PostedPublish(long partitionId, ByteBuffer payload, Consumer<Outcome> done, int counted) {
-      this.partitionId = partitionId;
-      this.payload = payload;
-      this.done = done;
-      this.counted = counted;
-    }
-
-    @Override
-    public void run() {
-      queuedPublishes -= counted;
-      budget.charge(-payload.remaining());
-      publish(partitionId, payload, done);
-    }
+    forwarder.onLinkDown(peer);
   }
 
   /** Saves a client's batch, here or wherever the leader is. */
@@ -123,9 +69,7 @@ public final class ProduceService {
       ByteBuffer payload,
       Consumer<Outcome> done) {
     PendingProduce publish =
-        router(appender.replica().partitionId())
-            .admit(
-                kind, payload, epoch, null, outcome -> Lane.serially(() -> done.accept(outcome)));
+        router(appender.replica().partitionId()).admit(kind, payload, epoch, null, done);
     if (publish != null) {
       appender.offer(publish);
     }
@@ -170,36 +114,23 @@ public final class ProduceService {
   }
 
   /**
-   * Runs the routers' timers, in the lane. {@code isCutOff} is true if this node cannot expect to
-   * reach any leader.
+   * Runs the routers' timers. {@code isCutOff} is true if this node cannot expect to reach any
+   * leader.
    */
   public void tick(boolean isCutOff) {
     if (!dueForTick.isEmpty()) {
       List<ProduceRouter> due = List.copyOf(dueForTick);
       dueForTick.clear();
-      due.forEach(router -> tickInLane(router, isCutOff));
+      for (ProduceRouter router : due) {
+        if (!router.tick(isCutOff) && appenders.apply(router.partitionId()) == null) {
+          routers.remove(router.partitionId(), router);
+        }
+      }
     }
-  }
-
-  private void tickInLane(ProduceRouter router, boolean isCutOff) {
-    if (router.knowsLeader()) {
-      router.tick(isCutOff);
-    } else {
-      tickSerially(router, isCutOff);
-    }
-  }
-
-  private void tickSerially(ProduceRouter router, boolean isCutOff) {
-    Lane.serially(
-        () -> {
-          if (!router.tick(isCutOff) && appenders.apply(router.partitionId()) == null) {
-            routers.remove(router.partitionId(), router);
-          }
-        });
   }
 
   private ProduceRouter router(long partitionId) {
-    lane.requireOwner();
+    loop.requireCurrent();
     ProduceRouter router = routers.get(partitionId);
     if (router == null) {
       router =

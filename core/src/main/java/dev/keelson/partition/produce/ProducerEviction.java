@@ -1,15 +1,11 @@
 package dev.keelson.partition.produce;
 
-import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
-
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.replica.Replica;
-import dev.keelson.partition.state.PartitionCommand;
 import dev.keelson.peer.node.Links;
 import dev.keelson.peer.transport.Service;
-import dev.keelson.raft.Entry;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -19,63 +15,58 @@ import org.slf4j.LoggerFactory;
  * Bounds the producers that all of a node's replicas remember together. A replica must not forget
  * by itself: a producer that one leader has told to start again at 0 would have its new messages
  * taken for duplicates by the next. So the node asks the leaders, which append a {@link
- * Command.ForgetProducers} to the log.
+ * Command.ForgetProducers} to the log. It belongs to the control loop.
  */
 public final class ProducerEviction {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerEviction.class);
-  private static final int TICKS_PER_COUNT = 8;
-  private static final int REPLICAS_PER_COUNT = 5_000;
+
   private static final long BETWEEN_WARNINGS_NANOS = Nanos.seconds(600);
+
+  private static final long BETWEEN_REVIEWS_NANOS = Nanos.millis(200);
 
   private final Loop loop;
   private final Links links;
-  private final List<Replica> replicas;
+  private final List<RememberedProducers> shards;
   private final LongSupplier maxProducers;
-  private long ticks;
-  private boolean mayBeTooMany;
-  private long lastCounted;
+  private boolean reviewing;
+  private long reviewAfterNanos;
   private long warnAfterNanos;
 
   public ProducerEviction(
-      Loop loop, Links links, List<Replica> replicas, LongSupplier maxProducers) {
+      Loop loop, Links links, List<RememberedProducers> shards, LongSupplier maxProducers) {
     this.loop = loop;
     this.links = links;
-    this.replicas = replicas;
+    this.shards = shards;
     this.maxProducers = maxProducers;
     links.rpc().receive(Service.EVICT_PRODUCERS, ByteBuffer::getInt, this::proposeEviction);
   }
 
-  public long remembered() {
-    return replicas.stream().mapToLong(replica -> replica.state().producerCount()).sum();
-  }
-
   public long lastCounted() {
-    return lastCounted;
+    return shards.stream().mapToLong(RememberedProducers::lastCounted).sum();
   }
 
-  /**
-   * Counting the producers takes a walk over all replicas, so the more replicas there are, the
-   * rarer it is.
-   */
-  public void tick(boolean anyReplicaIsActive) {
-    mayBeTooMany |= anyReplicaIsActive;
-    if (++ticks % (TICKS_PER_COUNT * (1L + replicas.size() / REPLICAS_PER_COUNT)) == 0
-        && mayBeTooMany) {
-      mayBeTooMany = review(loop.nanos());
+  public void tick() {
+    if (!reviewing
+        && loop.nanos() >= reviewAfterNanos
+        && lastCounted() > maxProducers.getAsLong()) {
+      reviewing = true;
+      loop.loops()
+          .<int[]>askShards(
+              (shard, reply) -> reply.accept(shards.get(shard.index()).count()),
+              counts -> review(counts.stream().flatMapToInt(Arrays::stream).sorted().toArray()));
     }
   }
 
-  /**
-   * Counts the producers, and asks the leaders to evict some if the node is over its bound. Returns
-   * whether it is.
-   */
-  private boolean review(long nowNanos) {
-    lastCounted = remembered();
+  /** Asks the leaders to evict some producers, if the replicas' counts add up to too many. */
+  private void review(int[] counts) {
+    long nowNanos = loop.nanos();
+    reviewing = false;
+    reviewAfterNanos = nowNanos + BETWEEN_REVIEWS_NANOS;
     long most = maxProducers.getAsLong();
-    if (lastCounted <= most) {
-      return false;
+    if (Arrays.stream(counts).asLongStream().sum() <= most) {
+      return;
     }
-    int kept = fairShare(most);
+    int kept = fairShare(counts, most);
     if (nowNanos >= warnAfterNanos) {
       warnAfterNanos = nowNanos + BETWEEN_WARNINGS_NANOS;
       LOG.warn(
@@ -90,12 +81,10 @@ public final class ProducerEviction {
           .rpc()
           .send(peer, Service.EVICT_PRODUCERS, ByteBuffer.allocate(Integer.BYTES).putInt(0, kept));
     }
-    return true;
   }
 
   /** The most that each partition may keep, given that those with fewer keep all of theirs. */
-  private int fairShare(long most) {
-    int[] counts = replicas.stream().mapToInt(r -> r.state().producerCount()).sorted().toArray();
+  private static int fairShare(int[] counts, long most) {
     long left = most;
     int small = 0;
     while (counts[small] <= left / (counts.length - small)) {
@@ -104,20 +93,9 @@ public final class ProducerEviction {
     return (int) (left / (counts.length - small));
   }
 
-  /**
-   * Evicts all but {@code kept} producers from the partitions that this node leads and that have a
-   * replica on {@code node}.
-   */
   private void proposeEviction(int node, int kept) {
-    for (Replica replica : replicas) {
-      if (replica.state().producerCount() > kept
-          && replica.raft().isAccepting()
-          && !replica.state().isForgetting()
-          && replica.raft().membership().members().stream().anyMatch(m -> nodeOf(m) == node)) {
-        replica
-            .raft()
-            .propose(Entry.Kind.COMMAND, 0, 0, new PartitionCommand.ForgetProducers(kept).encode());
-      }
-    }
+    loop.loops()
+        .shards()
+        .forEach(shard -> shard.execute(() -> shards.get(shard.index()).evict(node, kept)));
   }
 }

@@ -5,7 +5,7 @@ import static dev.keelson.partition.Assignment.ReplicaSlot.nodeOf;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.DiskReport.Fitness;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import java.util.function.LongPredicate;
 
 /**
@@ -18,9 +18,9 @@ public final class QuorumHealth {
   /** The same, for a leader whose followers seem only to be short of credit. */
   public static final long STUCK_WHILE_BUSY_NANOS = Nanos.seconds(15);
 
-  private final Links links;
+  private final LoopLinks links;
 
-  public QuorumHealth(Links links) {
+  public QuorumHealth(LoopLinks links) {
     this.links = links;
   }
 

@@ -37,13 +37,6 @@ public final class RaftCodec {
     public static Envelope decode(ByteBuffer in) {
       return new Envelope(in.getLong(), in.getInt(), in.getInt(), RaftCodec.decode(in));
     }
-
-    /** A copy that does not share the buffer which this came in. */
-    public Envelope copy() {
-      var bytes = ByteBuffer.allocate(encodedBytes(message));
-      encode(message, bytes);
-      return new Envelope(partitionId, from, to, RaftCodec.decode(bytes.flip()));
-    }
   }
 
   private RaftCodec() {}

@@ -13,7 +13,7 @@ import dev.keelson.partition.ReplicaManager.Directory;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.peer.identity.RestartWait;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Host;
@@ -82,7 +82,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   private static final long INCOMPLETE_DELAY_NANOS = Nanos.millis(300);
 
   private final Loop loop;
-  private final Links links;
+  private final LoopLinks links;
   private final Directory directory;
   private final Listener listener;
   private final long partitionId;
@@ -106,7 +106,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
   /** {@code isNew} if the log has just been created, and was not found on the disk. */
   public Replica(
       Loop loop,
-      Links links,
+      LoopLinks links,
       Directory directory,
       StoredLog log,
       boolean isNew,
@@ -129,7 +129,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
       membership = Membership.decode(in);
       state = PartitionState.decode(snapshot.index(), in);
     }
-    raft = new Raft(member(), links.ceiling().bootTerm(), membership, log, this, this);
+    raft = new Raft(member(), links.bootTerm(), membership, log, this, this);
     log.replay(
         entry -> {
           raft.recovered(entry);
@@ -286,8 +286,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   /**
    * Whether the message is the next step of steady replication: an acknowledgment, or new messages
-   * that continue this log. Such a step changes nothing outside the partition, so a lane may take
-   * it.
+   * that continue this log. Such a step gives ticks nothing new to do.
    */
   public boolean isRoutine(int fromNode, RaftCodec.Envelope envelope) {
     if (!takesPart || !accepts(envelope) || envelope.message().term() != raft.term()) {
@@ -319,7 +318,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
    */
   public boolean takesPart() {
     if (!takesPart) {
-      RestartWait wait = links.restartWait();
+      RestartWait.Progress wait = links.restartWait();
       takesPart =
           wait.hasWaitedForReachablePeers() && (wait.isOver() || hasHeardTheOtherReplicas());
     }
@@ -435,7 +434,7 @@ public final class Replica implements Host, StateMachine, StoredLog.Owner {
 
   @Override
   public void sawTerm(long term) {
-    links.ceiling().sawTerm(term);
+    links.sawTerm(term);
   }
 
   @Override

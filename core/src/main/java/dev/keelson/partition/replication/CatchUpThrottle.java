@@ -25,33 +25,41 @@ final class CatchUpThrottle {
   private static final long TOLERANCE_NANOS = Nanos.millis(3);
 
   private final Loop loop;
-  private double bytesPerNano = 4 * SLOWEST_BYTES_PER_NANO;
-  private double shareBytesPerNano = FASTEST_BYTES_PER_NANO;
-  private double allowanceBytes = BURST_BYTES;
+  private final double slowestBytesPerNano;
+  private final long burstBytes;
+  private double bytesPerNano;
+  private double shareBytesPerNano;
+  private double allowanceBytes;
   private long refilledAtNanos;
 
-  CatchUpThrottle(Loop loop) {
+  /** Each of so many {@code shards} has a throttle, and gets its slice of the limits. */
+  CatchUpThrottle(Loop loop, int shards) {
     this.loop = loop;
+    slowestBytesPerNano = SLOWEST_BYTES_PER_NANO / shards;
+    burstBytes = BURST_BYTES / shards;
+    bytesPerNano = 4 * slowestBytesPerNano;
+    shareBytesPerNano = FASTEST_BYTES_PER_NANO / shards;
+    allowanceBytes = (double) burstBytes;
   }
 
   /** Called each tick, with the age of the oldest unsynced write on either node. */
   void adjust(long pendingNanos, long usualNanos) {
     bytesPerNano *= pendingNanos > 2 * usualNanos + TOLERANCE_NANOS ? SLOW_DOWN : SPEED_UP;
-    bytesPerNano = Math.clamp(bytesPerNano, SLOWEST_BYTES_PER_NANO, shareBytesPerNano);
+    bytesPerNano = Math.clamp(bytesPerNano, slowestBytesPerNano, shareBytesPerNano);
   }
 
   /** Divides the highest rate among the leaders that are sending to the same node. */
   void shareAmong(int leaders) {
-    shareBytesPerNano = Math.max(FASTEST_BYTES_PER_NANO / leaders, SLOWEST_BYTES_PER_NANO);
+    shareBytesPerNano = Math.max(FASTEST_BYTES_PER_NANO / leaders, slowestBytesPerNano);
   }
 
   /** Called each tick, with how much the partitions that are behind have grown since the last. */
   void fellBehindBy(long bytes, int largestEntryBytes) {
-    gain((double) bytes, BURST_BYTES + Math.max(2 * bytes, BURST_ENTRIES * largestEntryBytes));
+    gain((double) bytes, burstBytes + Math.max(2 * bytes, BURST_ENTRIES * largestEntryBytes));
   }
 
   boolean allows() {
-    gain(bytesPerNano * (double) (loop.nanos() - refilledAtNanos), BURST_BYTES);
+    gain(bytesPerNano * (double) (loop.nanos() - refilledAtNanos), burstBytes);
     refilledAtNanos = loop.nanos();
     return allowanceBytes > 0;
   }
@@ -65,6 +73,6 @@ final class CatchUpThrottle {
    * long.
    */
   void spend(int bytes) {
-    allowanceBytes = Math.max(allowanceBytes - bytes, -4.0 * BURST_BYTES);
+    allowanceBytes = Math.max(allowanceBytes - bytes, -4.0 * (double) burstBytes);
   }
 }

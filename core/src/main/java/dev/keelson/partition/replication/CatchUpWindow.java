@@ -11,7 +11,8 @@ final class CatchUpWindow {
   private static final int TICKS_PER_REVIEW = 40;
   private static final double LEAST_SENT_PER_GROWN = 1.25;
 
-  private int limitBytes = NARROWEST_BYTES;
+  private final int narrowestBytes;
+  private int limitBytes;
   private long inLinkBytes;
   private boolean refused;
   private long grownAtLastTickBytes;
@@ -21,6 +22,12 @@ final class CatchUpWindow {
   private int ticksWithRefusals;
   private long grownBytes;
   private long sentBytes;
+
+  /** Each of so many {@code shards} has a window in the same link. */
+  CatchUpWindow(int shards) {
+    narrowestBytes = NARROWEST_BYTES / shards;
+    limitBytes = narrowestBytes;
+  }
 
   /** Two chunks fit in the window, so that one is read while the other travels. */
   int chunkBytes() {
@@ -57,7 +64,7 @@ final class CatchUpWindow {
       return;
     }
     if (!catchingUp) {
-      limitBytes = NARROWEST_BYTES;
+      limitBytes = narrowestBytes;
     } else if (2 * ticksWithRefusals > ticks && sentBytes < LEAST_SENT_PER_GROWN * grownBytes) {
       limitBytes = Math.min(2 * limitBytes, WIDEST_BYTES);
     }

@@ -6,7 +6,7 @@ import dev.keelson.partition.Assignment.ReplicaSlot;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.Store;
@@ -52,7 +52,7 @@ public final class DamageRepair {
   private record PeerCopy(Base base, List<Entry> entries) implements Reply {}
 
   private final Loop loop;
-  private final Links links;
+  private final LoopLinks links;
   private final LongFunction<@Nullable Replica> replicas;
   private final Consumer<NodeEvent> events;
   private final RetainedDataCopier copier;
@@ -61,7 +61,7 @@ public final class DamageRepair {
   public DamageRepair(
       Loop loop,
       Store store,
-      Links links,
+      LoopLinks links,
       LongFunction<@Nullable Replica> replicas,
       Consumer<NodeEvent> events) {
     this.loop = loop;

@@ -1,14 +1,14 @@
 package dev.keelson.partition.replication;
 
 import dev.keelson.loop.CoalescedTask;
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.NodeEvent;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.replica.Replica;
 import dev.keelson.peer.health.DiskReport;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.health.DiskReport.Fitness;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.raft.Entry;
 import dev.keelson.raft.Progress;
 import dev.keelson.store.Store;
@@ -17,20 +17,25 @@ import dev.keelson.store.StoredLog.Read;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends entries to one other node, for all the partitions that this node leads and the other
- * follows, as far as the link's credit allows. Entries that have yet to commit go first. Partitions
- * that have committed without the follower then take turns, limited by a {@link CatchUpThrottle}
- * and a {@link CatchUpWindow}, unless a commit is waiting.
+ * Sends entries to one other node, for all the partitions that one shard leads and that node
+ * follows, as far as the link's credit allows. Followers that keep up go first. Those that have
+ * fallen behind then take turns, limited by a {@link CatchUpThrottle} and a {@link CatchUpWindow},
+ * unless a commit is waiting.
  */
 final class Replicator {
-  static final int CHUNK_BYTES = 128 << 10;
+  private static final int CHUNK_BYTES = 128 << 10;
   private static final int MAX_READS = 2;
+
+  /** Credit may come in another shard's frame, so a shard that waits for it must look. */
+  private static final long LOOK_FOR_CREDIT_NANOS = Nanos.millis(1);
+
   private static final long WAIT_FOR_REPAIR_NANOS = Nanos.millis(200);
 
   /** One follower of one partition, and where it stands in this replicator's queues. */
-  static final class FollowerCursor {
+  final class FollowerCursor {
     private final Replica replica;
     private final Progress follower;
     private Queue queue = Queue.NONE;
@@ -40,70 +45,62 @@ final class Replicator {
     private int grownBytes;
 
     private int lastEntryBytes;
-    private boolean cameBehind;
+
+    /** Whether it has had to catch up since it last had nothing to be sent. */
+    private boolean wasBehind;
 
     /** Set while a read is under way, and for a while after a read that found damage. */
     private long busyUntilNanos;
 
-    FollowerCursor(Replica replica, Progress follower) {
+    private FollowerCursor(Replica replica, Progress follower) {
       this.replica = replica;
       this.follower = follower;
     }
 
-    /**
-     * Returns true if the cursor was in no queue, and must now be given to its {@link LiveSender}.
-     */
-    boolean onEntries(int bytes) {
-      boolean wasResting = queue == Queue.NONE;
-      if (wasResting) {
-        queue = Queue.IN_LANE;
-        cameBehind = isBehind();
+    void onEntries(int bytes) {
+      if (queue == Queue.NONE) {
+        wasBehind = isBehind();
+        queue = Queue.LIVE;
+        live.addLast(this);
+        drain.ask();
       } else if (queue == Queue.CATCH_UP) {
         grownBytes += bytes;
         lastEntryBytes = bytes;
       }
-      return wasResting;
     }
 
-    /** Leaves the {@link LiveSender}, unless there is more to send. */
-    boolean tryRest() {
-      boolean rests = !hasEntriesToSend();
-      if (rests) {
-        queue = Queue.NONE;
-      }
-      return rests;
-    }
-
-    List<Entry> cached(int maxBytes) {
+    private List<Entry> cached(int maxBytes) {
       return replica.cached(follower.nextIndex(), replica.log().lastIndex(), maxBytes);
     }
 
-    void send(List<Entry> entries) {
+    private void send(List<Entry> entries) {
       if (entries.isEmpty()) {
         throw new AssertionError("broken invariant: uncommitted entries are in memory");
       }
       replica.raft().send(follower, entries);
     }
 
-    /** Whether it was behind when it joined its lane's queue, as it is after a restart or a cut. */
-    boolean cameBehind() {
-      return cameBehind;
-    }
-
-    boolean isNextInMemory() {
-      return replica.log().cached(follower.nextIndex()) != null;
+    /**
+     * Under load the other follower is often a commit ahead, and pacing this one would only set it
+     * further back. So it counts as keeping up while its disk is fit and its entries are in memory.
+     */
+    private boolean keepsUp() {
+      return !isBehind()
+          || (!wasBehind
+              && peerFitness == Fitness.FIT
+              && replica.log().cached(follower.nextIndex()) != null);
     }
 
     Progress follower() {
       return follower;
     }
 
-    boolean hasEntriesToSend() {
+    private boolean hasEntriesToSend() {
       return follower.isStreaming() && follower.nextIndex() <= replica.log().lastIndex();
     }
 
     /** Whether the partition has committed without this follower. */
-    boolean isBehind() {
+    private boolean isBehind() {
       return follower.nextIndex() <= replica.log().commitIndex();
     }
 
@@ -115,26 +112,30 @@ final class Replicator {
 
   private enum Queue {
     NONE,
-    IN_LANE,
+
     LIVE,
     CATCH_UP
   }
 
   private final Loop loop;
   private final Store store;
-  private final Links links;
-  private final CatchUpAcks acks;
+  private final LoopLinks links;
+
   private final Consumer<NodeEvent> events;
   private final int peer;
   private final CatchUpThrottle throttle;
   private final CoalescedTask drain;
-  private boolean heardFrom;
-  private final CatchUpWindow window = new CatchUpWindow();
+  private final CoalescedTask lookForCredit;
+  private final CatchUpWindow window;
+  private final int shards;
   private final ArrayDeque<FollowerCursor> live = new ArrayDeque<>();
   private final ArrayDeque<FollowerCursor> behind = new ArrayDeque<>();
   private long bytesSinceAckAsked;
   private int reads;
-  private boolean peerIsFull;
+  private @Nullable Fitness peerFitness;
+
+  /** The credit that this drain leaves to the other shards. */
+  private long othersCreditBytes;
 
   /**
    * A partition becomes stalled only at a tick, so most cycles need not look at those that are
@@ -144,47 +145,28 @@ final class Replicator {
 
   private boolean mayHaveUrgent;
 
-  Replicator(
-      Loop loop, Store store, Links links, CatchUpAcks acks, Consumer<NodeEvent> events, int peer) {
+  Replicator(Loop loop, Store store, LoopLinks links, Consumer<NodeEvent> events, int peer) {
     this.loop = loop;
     this.store = store;
     this.links = links;
-    this.acks = acks;
+
     this.events = events;
     this.peer = peer;
-    throttle = new CatchUpThrottle(loop);
+    shards = loop.loops().shards().size();
+    throttle = new CatchUpThrottle(loop, shards);
+    window = new CatchUpWindow(shards);
     drain = new CoalescedTask(loop, 0, this::drain);
+    lookForCredit = new CoalescedTask(loop, LOOK_FOR_CREDIT_NANOS, drain::ask);
   }
 
-  /** Takes over a follower that its {@link LiveSender} could not send everything. */
-  void add(FollowerCursor cursor) {
-    cursor.queue = Queue.LIVE;
-    live.addLast(cursor);
-    drain.ask();
+  FollowerCursor newCursor(Replica replica, Progress follower) {
+    return new FollowerCursor(replica, follower);
   }
 
-  /** A message has come from the peer, and with it fresh credit. Called in the link's lane. */
-  void onHeardFrom() {
-    if (hasBacklog() && !heardFrom) {
-      heardFrom = true;
-      drainSerially();
+  void drainIfBacklogged() {
+    if (!live.isEmpty() || !behind.isEmpty()) {
+      drain.ask();
     }
-  }
-
-  private void drainSerially() {
-    Lane.serially(
-        () -> {
-          heardFrom = false;
-          drain.ask();
-        });
-  }
-
-  boolean hasUrgentCatchUp() {
-    return mayHaveUrgent && !behind.isEmpty();
-  }
-
-  private boolean hasBacklog() {
-    return !live.isEmpty() || !behind.isEmpty();
   }
 
   void tick() {
@@ -200,21 +182,26 @@ final class Replicator {
     window.fellBehindBy(grownBytes);
     tickPassed = true;
     DiskReport disk = links.diskOf(peer);
-    peerIsFull = disk != null && disk.fitness() == DiskReport.Fitness.FULL;
+
     if (disk != null && !behind.isEmpty()) {
       long pendingNanos = Math.max(disk.pendingNanos(), store.oldestPendingWriteNanos());
       throttle.adjust(pendingNanos, links.health().peersNanos());
     }
     window.tick(!behind.isEmpty());
-    if (hasBacklog()) {
-      drain.ask();
-    }
+    drainIfBacklogged();
+  }
+
+  private long creditBytes() {
+    return links.rpc().creditBytes(peer) - othersCreditBytes;
   }
 
   private void drain() {
+    DiskReport disk = links.diskOf(peer);
+    peerFitness = disk == null ? null : disk.fitness();
+    long creditBytes = Math.max(0, links.rpc().creditBytes(peer));
+    othersCreditBytes = creditBytes - Math.ceilDiv(creditBytes, shards);
     // Live entries could take all the credit for ever, so a waiting commit gets one turn first.
-    int turns =
-        tickPassed || (mayHaveUrgent && links.rpc().creditBytes(peer) > 0) ? behind.size() : 0;
+    int turns = tickPassed || (mayHaveUrgent && creditBytes() > 0) ? behind.size() : 0;
     mayHaveUrgent &= turns == 0;
     for (; turns > 0; turns--) {
       FollowerCursor cursor = behind.removeFirst();
@@ -226,15 +213,17 @@ final class Replicator {
     sendLive();
     tickPassed = false;
     for (int idle = 0;
-        idle < behind.size()
-            && links.rpc().creditBytes(peer) > 0
-            && (mayHaveUrgent || isCatchUpAllowed()); ) {
+        idle < behind.size() && creditBytes() > 0 && (mayHaveUrgent || isCatchUpAllowed()); ) {
       FollowerCursor cursor = behind.removeFirst();
       idle = !cursor.hasEntriesToSend() || catchUp(cursor) ? 0 : idle + 1;
       requeue(cursor);
     }
+    othersCreditBytes = 0;
     if (bytesSinceAckAsked > 0) {
       askForAck();
+    }
+    if (!live.isEmpty() || (mayHaveUrgent && !behind.isEmpty())) {
+      lookForCredit.ask();
     }
   }
 
@@ -245,7 +234,9 @@ final class Replicator {
   private void askForAck() {
     long bytes = bytesSinceAckAsked;
     bytesSinceAckAsked = 0;
-    acks.ask(
+    CatchUpAcks.ask(
+        links.rpc(),
+        loop,
         peer,
         leaders -> {
           window.arrived(bytes);
@@ -261,12 +252,10 @@ final class Replicator {
     FollowerCursor cutShort = null;
 
     // With no credit nothing can be sent, and the tick is soon enough to see who has fallen behind.
-    for (int turns = live.size();
-        turns > 0 && (tickPassed || links.rpc().creditBytes(peer) > 0);
-        turns--) {
+    for (int turns = live.size(); turns > 0 && (tickPassed || creditBytes() > 0); turns--) {
       FollowerCursor cursor = live.removeFirst();
       boolean sent = false;
-      while (cursor.hasEntriesToSend() && !cursor.isBehind() && mayBeSent(cursor)) {
+      while (cursor.hasEntriesToSend() && cursor.keepsUp() && mayBeSent(cursor)) {
         cursor.send(cursor.cached(chunkBytes()));
         sent = true;
       }
@@ -289,7 +278,8 @@ final class Replicator {
         events.accept(
             new NodeEvent(NodeEvent.Kind.CATCH_UP_ENDED, cursor.replica.partitionId(), peer));
       }
-    } else if (cursor.isBehind()) {
+    } else if (!cursor.keepsUp()) {
+      cursor.wasBehind = true;
       cursor.queue = Queue.CATCH_UP;
       mayHaveUrgent |= cursor.isUrgent();
       behind.addLast(cursor);
@@ -301,7 +291,7 @@ final class Replicator {
 
   /** A full disk keeps some space in reserve, for what cannot commit without it. */
   private boolean mayBeSent(FollowerCursor cursor) {
-    return links.rpc().creditBytes(peer) > 0 && (!peerIsFull || cursor.isUrgent());
+    return creditBytes() > 0 && (peerFitness != Fitness.FULL || cursor.isUrgent());
   }
 
   /** Returns whether anything was done. */
@@ -359,7 +349,7 @@ final class Replicator {
   }
 
   private int chunkBytes() {
-    return Math.clamp(links.rpc().creditBytes(peer), 1, CHUNK_BYTES);
+    return Math.clamp(creditBytes(), 1, CHUNK_BYTES);
   }
 
   private int pacedChunkBytes(FollowerCursor cursor) {

@@ -1,6 +1,5 @@
 package dev.keelson.partition.replication;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Assignment;
@@ -9,7 +8,7 @@ import dev.keelson.partition.replica.Replica;
 import dev.keelson.partition.state.BatchFilter;
 import dev.keelson.partition.state.Payload;
 import dev.keelson.peer.health.DiskReport;
-import dev.keelson.peer.node.Links;
+import dev.keelson.peer.node.LoopLinks;
 import dev.keelson.peer.transport.Service;
 import dev.keelson.store.CleanerMarks;
 import dev.keelson.store.Rebuild;
@@ -28,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the retained data of compacted partitions from their other replicas, for a replica that
- * has been given a snapshot or has found damage. It needs no leader. The node's copies take turns,
- * a piece at a time, at the pace of a {@link CatchUpThrottle}.
+ * has been given a snapshot or has found damage. It needs no leader. A shard's copies take turns, a
+ * piece at a time, at the pace of a {@link CatchUpThrottle}.
  */
 final class RetainedDataCopier {
   private static final int PIECE_BYTES = 128 << 10;
@@ -65,7 +64,7 @@ final class RetainedDataCopier {
 
   private final Loop loop;
   private final Store store;
-  private final Links links;
+  private final LoopLinks links;
   private final LongFunction<@Nullable Replica> replicas;
   private final CatchUpThrottle throttle;
   private final ArrayDeque<Copy> waiting = new ArrayDeque<>();
@@ -74,12 +73,12 @@ final class RetainedDataCopier {
   private long adjustAtNanos;
 
   RetainedDataCopier(
-      Loop loop, Store store, Links links, LongFunction<@Nullable Replica> replicas) {
+      Loop loop, Store store, LoopLinks links, LongFunction<@Nullable Replica> replicas) {
     this.loop = loop;
     this.store = store;
     this.links = links;
     this.replicas = replicas;
-    this.throttle = new CatchUpThrottle(loop);
+    this.throttle = new CatchUpThrottle(loop, loop.loops().shards().size());
     links
         .rpc()
         .respond(
@@ -107,7 +106,6 @@ final class RetainedDataCopier {
   }
 
   private void drain() {
-    Lane.requireSerial();
     if (loop.nanos() >= adjustAtNanos) {
       adjustAtNanos = loop.nanos() + ADJUST_EVERY_NANOS;
       throttle.adjust(store.oldestPendingWriteNanos(), links.health().peersNanos());

@@ -34,6 +34,13 @@ public final class LeaderEpochs {
 
   private final List<Epoch> epochs = new ArrayList<>(List.of(new Epoch(0, -1, 0)));
 
+  public LeaderEpochs copy() {
+    var copy = new LeaderEpochs();
+    copy.epochs.clear();
+    copy.epochs.addAll(epochs);
+    return copy;
+  }
+
   public Epoch last() {
     return epochs.getLast();
   }

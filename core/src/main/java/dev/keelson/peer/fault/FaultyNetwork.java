@@ -1,26 +1,28 @@
 package dev.keelson.peer.fault;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.fault.Retransmissions.Hold;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Impairs a node's connections to its peers from inside the process, so it needs no privilege. It
  * only ever holds frames back, as TCP would over a bad wire. With no fault they pass straight
- * through. A connection that has moved to a lane holds its frames back in that lane.
+ * through. The control loop holds them, since a fault need not be cheap.
  */
 public final class FaultyNetwork implements Network {
   /**
@@ -38,9 +40,9 @@ public final class FaultyNetwork implements Network {
 
   private final Loop loop;
   private final Network network;
-  private final Set<HeldFrames> holding = Collections.synchronizedSet(new LinkedHashSet<>());
+  private final Set<HeldFrames> holding = new LinkedHashSet<>();
   private Impairment impairment = Impairment.NONE;
-  private boolean impaired;
+  private volatile boolean impaired;
 
   public FaultyNetwork(Loop loop, Network network) {
     this.loop = loop;
@@ -81,33 +83,53 @@ public final class FaultyNetwork implements Network {
     private final ArrayDeque<Held> queue = new ArrayDeque<>(0);
     private final Consumer<@Nullable ByteBuffer> sink;
     private Loop.@Nullable Timer timer;
-    private @Nullable Lane lane;
-    private long bytes;
+    private @Nullable ShardLoop reader;
+
+    /** The frames that are held, and those on their way here or on to the shard that reads. */
+    private final AtomicInteger frames = new AtomicInteger();
+
+    private final AtomicLong bytes = new AtomicLong();
 
     HeldFrames(Consumer<@Nullable ByteBuffer> sink) {
       this.sink = sink;
     }
 
     boolean isClear() {
-      return !impaired && queue.isEmpty();
+      return !impaired && frames.get() == 0;
     }
 
-    void add(@Nullable ByteBuffer frame, Hold hold) {
+    /**
+     * Any loop may call. {@code hold} is asked on the control loop, and with null drops the frame.
+     */
+    void add(@Nullable ByteBuffer frame, Supplier<@Nullable Hold> hold) {
       ByteBuffer copy =
           frame == null
               ? null
               : ByteBuffer.allocate(frame.remaining()).put(frame.duplicate()).flip();
-      queue.add(new Held(loop.nanos() + impairment.delayNanos, hold, copy));
-      bytes += copy == null ? 0 : copy.remaining();
+      count(copy, 1);
+      loop.execute(() -> enqueue(copy, hold.get()));
+    }
+
+    private void enqueue(@Nullable ByteBuffer frame, @Nullable Hold hold) {
+      if (hold == null) {
+        count(frame, -1);
+        return;
+      }
+      queue.add(new Held(loop.nanos() + impairment.delayNanos, hold, frame));
       holding.add(this);
       if (queue.size() == 1 || !queue.getFirst().hold.equals(Hold.NONE)) {
         setTimer();
       }
     }
 
+    private void count(@Nullable ByteBuffer frame, int sign) {
+      frames.addAndGet(sign);
+      bytes.addAndGet(frame == null ? 0 : (long) sign * frame.capacity());
+    }
+
     void clear() {
+      queue.forEach(held -> count(held.frame, -1));
       queue.clear();
-      bytes = 0;
       setTimer();
     }
 
@@ -119,11 +141,7 @@ public final class FaultyNetwork implements Network {
       if (queue.isEmpty()) {
         holding.remove(this);
       } else if (!impairment.cut) {
-        long nanos = Math.max(0, waitNanos());
-        timer =
-            lane == null
-                ? loop.schedule(nanos, this::release)
-                : lane.schedule(nanos, this::release);
+        timer = loop.schedule(Math.max(0, waitNanos()), this::release);
       }
     }
 
@@ -135,11 +153,15 @@ public final class FaultyNetwork implements Network {
     private void release() {
       while (!queue.isEmpty() && waitNanos() <= 0) {
         ByteBuffer frame = queue.remove().frame;
-        bytes -= frame == null ? 0 : frame.remaining();
-        if (frame == null) {
-          Lane.serially(() -> sink.accept(null));
+        Runnable passOn =
+            () -> {
+              sink.accept(frame);
+              count(frame, -1);
+            };
+        if (reader == null || frame == null) {
+          passOn.run();
         } else {
-          sink.accept(frame);
+          reader.execute(passOn);
         }
       }
       setTimer();
@@ -154,51 +176,49 @@ public final class FaultyNetwork implements Network {
         new Retransmissions(new SplittableRandom(loop.random().nextLong()));
 
     /** Null once the real connection has closed. */
-    private @Nullable Connection real;
+    private volatile @Nullable Connection real;
 
     /** Null once the handler has closed the connection, or has heard that it is closed. */
-    private @Nullable Handler handler;
+    private volatile @Nullable Handler handler;
 
-    private long arrivedBytes;
+    private final AtomicLong arrivedBytes = new AtomicLong();
 
     @Override
     public void send(ByteBuffer frame) {
       if (outbound.isClear()) {
         transmit(frame);
-      } else if (real != null && handler != null) {
-        long roundTripNanos = USUAL_ROUND_TRIP_NANOS + 2 * impairment.delayNanos;
-        outbound.add(
-            frame,
-            retransmissions.send(
-                loop.nanos(), frame.remaining(), impairment.lossShare, roundTripNanos));
+      } else {
+        int bytes = frame.remaining();
+        outbound.add(frame, () -> holdOf(bytes));
       }
+    }
+
+    private @Nullable Hold holdOf(int bytes) {
+      long roundTripNanos = USUAL_ROUND_TRIP_NANOS + 2 * impairment.delayNanos;
+      return real == null || handler == null
+          ? null
+          : retransmissions.send(loop.nanos(), bytes, impairment.lossShare, roundTripNanos);
     }
 
     @Override
     public long queuedBytes() {
-      return outbound.bytes + (real == null ? 0 : real.queuedBytes());
+      Connection open = real;
+      return outbound.bytes.get() + (open == null ? 0 : open.queuedBytes());
     }
 
     @Override
     public long arrivedBytes() {
-      if (real != null && inbound.isClear()) {
-        arrivedBytes = Math.max(arrivedBytes, real.arrivedBytes());
-      }
-      return arrivedBytes;
+      Connection open = real;
+      return arrivedBytes.accumulateAndGet(
+          open != null && inbound.isClear() ? open.arrivedBytes() : 0, Math::max);
     }
 
     @Override
-    public void moveTo(Lane lane) {
-      inbound.lane = lane;
-      outbound.lane = lane;
+    public void moveTo(ShardLoop shard) {
+      inbound.reader = shard;
       if (real != null) {
-        real.moveTo(lane);
+        real.moveTo(shard);
       }
-    }
-
-    @Override
-    public long lentBytes() {
-      return real == null ? 0 : real.lentBytes();
     }
 
     @Override
@@ -214,7 +234,7 @@ public final class FaultyNetwork implements Network {
       inbound.clear();
       outbound.clear();
       if (real != null && impaired) {
-        outbound.add(null, Hold.NONE);
+        outbound.add(null, () -> Hold.NONE);
       } else {
         transmit(null);
       }
@@ -222,18 +242,21 @@ public final class FaultyNetwork implements Network {
 
     @Override
     public void received(ByteBuffer frame) {
-      if (handler == null) {
+      Handler told = handler;
+      if (told == null) {
         return;
       }
       if (inbound.isClear()) {
-        handler.received(frame);
-      } else if (inbound.bytes < MAX_QUEUED_BYTES) {
-        inbound.add(frame, Hold.NONE);
+        told.received(frame);
+      } else if (inbound.bytes.get() < MAX_QUEUED_BYTES) {
+        inbound.add(frame, () -> handler == null ? null : Hold.NONE);
       } else {
-        Lane.serially(
+        handler = null;
+        loop.execute(
             () -> {
               transmit(null);
               closed();
+              told.closed();
             });
       }
     }
@@ -245,19 +268,20 @@ public final class FaultyNetwork implements Network {
       if (handler == null || inbound.isClear()) {
         deliver(null);
       } else {
-        inbound.add(null, Hold.NONE);
+        inbound.add(null, () -> Hold.NONE);
       }
     }
 
     private void transmit(@Nullable ByteBuffer frame) {
-      if (real == null) {
+      Connection open = real;
+      if (open == null) {
         return;
       }
       if (frame == null) {
-        real.close();
+        open.close();
         real = null;
       } else {
-        real.send(frame);
+        open.send(frame);
       }
     }
 
@@ -270,7 +294,7 @@ public final class FaultyNetwork implements Network {
         handler = null;
         told.closed();
       } else {
-        arrivedBytes += frame.remaining();
+        arrivedBytes.addAndGet(frame.remaining());
         told.received(frame);
       }
     }

@@ -64,21 +64,11 @@ public final class DiskHealth {
     return detector.fitness() == Fitness.SLOW || node == Fitness.FIT ? detector.fitness() : node;
   }
 
-  /** The median write latency of the peers' disks. */
-  public long peersNanos() {
-    return peersNanos;
+  public OwnHealth now() {
+    return new OwnHealth(report(), peersNanos, secondQuickestPeerNanos, isMemoryShort());
   }
 
-  /**
-   * Whether at least two peers, which is enough for a commit, are far quicker than this latency.
-   * The median would be a poor standard: half the peers may be slow too, while a partition's own
-   * followers are healthy.
-   */
-  public boolean isFarBehindPeers(long latencyNanos) {
-    return SlowDiskDetector.isFarBehind(latencyNanos, secondQuickestPeerNanos);
-  }
-
-  public boolean isMemoryShort() {
+  private boolean isMemoryShort() {
     return store.roomBytes() < store.capacityBytes() / 3;
   }
 
@@ -102,7 +92,7 @@ public final class DiskHealth {
     secondQuickestPeerNanos = theirs.length < 2 ? peersNanos : theirs[1];
     int speedUp = isMemoryShort() ? SPEED_UP_WHEN_MEMORY_IS_SHORT : 1;
     long waitNanos = Math.max(latencyNanos, outOfMemoryNanos());
-    boolean behind = isFarBehindPeers(waitNanos);
+    boolean behind = now().isFarBehindPeers(waitNanos);
     detector.observe(tickNanos * (behind ? speedUp : 1), waitNanos, secondQuickestPeerNanos);
 
     // An idle disk gets a test write, to notice if it fails and to give a slow peer a fair

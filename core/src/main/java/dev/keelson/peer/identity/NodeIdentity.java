@@ -35,6 +35,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
     /** Every link must be closed, since it was opened under the incarnation that is ending. */
     void onIncarnationEnding();
+
+    /** The new incarnation is durable. */
+    void onNewIncarnation();
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
@@ -50,8 +53,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   private final Bootstrap bootstrap;
   private final DuplicateIds duplicateIds;
   private final RecoveryFence fence = new RecoveryFence();
-  private Runnable onNewIncarnation = () -> {};
+
   private boolean renewing;
+  private boolean withdrawn;
 
   /** Must be the first thing to write to the store. */
   public NodeIdentity(
@@ -144,9 +148,9 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     rollbackDetector.save();
   }
 
-  /** Sets what runs once a new incarnation is durable. */
-  public void onNewIncarnation(Runnable callback) {
-    onNewIncarnation = callback;
+  /** While the node is withdrawn, no link to it comes up. */
+  public void setWithdrawn(boolean value) {
+    withdrawn = value;
   }
 
   /** Drops every link, and goes on as a node that has promised nothing. The data is kept. */
@@ -160,7 +164,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
         () -> {
           renewing = false;
           restartWait.onNewIncarnation();
-          onNewIncarnation.run();
+          listener.onNewIncarnation();
         });
   }
 
@@ -194,7 +198,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
 
   @Override
   public boolean mayDial() {
-    return bootstrap.isFounded() && !renewing;
+    return bootstrap.isFounded() && !renewing && !withdrawn;
   }
 
   /** This is also where the node finds out that its own disk has lost writes. */
@@ -203,6 +207,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
     if (!bootstrap.isInSameCluster(hello)
         || hello.node() == settings.node()
         || renewing
+        || withdrawn
         || !compatibility.admits(hello)) {
       return false;
     }

@@ -22,6 +22,18 @@ import org.slf4j.LoggerFactory;
 public final class RestartWait {
   public static final long DEFAULT_NANOS = Nanos.seconds(30);
 
+  /** The wait at one moment, for the shards. See the methods of the same names. */
+  public record Progress(
+      boolean hasWaitedForReachablePeers,
+      boolean isOver,
+      boolean isOverIfAlone,
+      Set<Integer> heard) {
+    /** Whether a replica need no longer wait for this peer. */
+    public boolean isOverFor(int peer) {
+      return isOver || heard.contains(peer);
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(RestartWait.class);
   private static final String NOTE = "restart-wait";
 
@@ -60,13 +72,16 @@ public final class RestartWait {
     return waitedForReachablePeers;
   }
 
-  /** Whether a replica need no longer wait for this peer. */
-  public boolean isOverFor(int peer) {
-    return isOver() || heard.contains(peer);
+  public Progress progress() {
+    return new Progress(
+        waitedForReachablePeers,
+        isOver(),
+        isOverIfAlone(),
+        isOver() ? Set.of() : Set.copyOf(heard));
   }
 
   /** As {@link #isOver}, but also counts the time in which this node had no link at all. */
-  public boolean isOverIfAlone() {
+  private boolean isOverIfAlone() {
     return isOver() || loop.nanos() >= limitEndsNanos;
   }
 
@@ -107,7 +122,10 @@ public final class RestartWait {
     boolean allLinked = !linked.isEmpty() && linked.size() == wanted.size();
     if (!waitedForReachablePeers && (allLinked || loop.nanos() > reachableWaitEndsNanos)) {
       waitedForReachablePeers = true;
-      var absent = wanted.stream().filter(n -> !isOverFor(n) && !linked.contains(n)).toList();
+      var absent =
+          wanted.stream()
+              .filter(n -> !isOver() && !heard.contains(n) && !linked.contains(n))
+              .toList();
       if (!absent.isEmpty()) {
         LOG.warn(
             "The data volume may have been mounted anew, and only a peer can tell whether it was"

@@ -1,6 +1,5 @@
 package dev.keelson.peer.identity;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
 
@@ -37,7 +36,7 @@ public final class TermCeiling {
 
   /** Keeps the ceiling well above a term that is in use here or elsewhere. */
   public void sawTerm(long term) {
-    Lane.requireSerial();
+
     highestTerm = Math.max(highestTerm, term);
     if (term > written - HEADROOM / 2) {
       long raised = Math.addExact(term, HEADROOM);

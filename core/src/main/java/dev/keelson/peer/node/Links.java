@@ -2,6 +2,7 @@ package dev.keelson.peer.node;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.PerLoop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Founding;
 import dev.keelson.peer.Network;
@@ -10,6 +11,7 @@ import dev.keelson.peer.health.DiskHealth;
 import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.health.SickNodeDetector;
 import dev.keelson.peer.health.Sickness;
+import dev.keelson.peer.health.StuckShards;
 import dev.keelson.peer.identity.Compatibility;
 import dev.keelson.peer.identity.DuplicateIds;
 import dev.keelson.peer.identity.NodeIdentity;
@@ -30,8 +32,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's identity, disk health and transport, wired together and driven by one timer. The layers
- * above use this class; each of its methods is answered by the part that owns the state.
+ * A node's identity, disk health and transport, wired together and driven by one timer. It belongs
+ * to the control loop, and keeps every loop's {@link LoopLinks} up to date.
  */
 public final class Links implements Peers {
   /** The period of every timer that a node runs while idle, so that they share one wake-up. */
@@ -48,7 +50,9 @@ public final class Links implements Peers {
   private final NodeIdentity identity;
   private final DiskHealth health;
   private final SickNodeDetector sickNode = new SickNodeDetector();
+  private final StuckShards stuckShards;
   private final LinkManager manager;
+  private final PerLoop<LoopLinks> loopLinks;
   private long lastTickNanos;
   private long ticks;
 
@@ -62,7 +66,20 @@ public final class Links implements Peers {
     health = new DiskHealth(loop, store, TICK_NANOS, identity.isFirstRun(), sickNode);
     manager =
         new LinkManager(
-            loop, network, store, table, bootstrapRpc, identity, identity, health, TICK_NANOS);
+            loop,
+            network,
+            store,
+            table,
+            bootstrapRpc,
+            identity,
+            identity,
+            health,
+            TICK_NANOS,
+            () -> publish(false));
+    stuckShards = new StuckShards(loop.loops());
+    loopLinks =
+        loop.loops()
+            .each(owner -> new LoopLinks(owner, self(), ceiling(), manager.rpcOf(owner), view()));
     identity.start(manager::listen);
     lastTickNanos = loop.nanos();
     loop.every(TICK_NANOS, this::tick);
@@ -73,10 +90,18 @@ public final class Links implements Peers {
     long nowNanos = loop.nanos();
     long lateNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
     lastTickNanos = nowNanos;
+    stuckShards.tick();
+    identity.setWithdrawn(stuckShards.any());
+    if (stuckShards.any()) {
+      manager.closeAll();
+    }
     manager.tick(nowNanos, lateNanos);
     sickNode.observe(
         TICK_NANOS, lateNanos, manager.pinger().verdicts(), manager.pinger().measured());
     boolean fitnessChanged = health.assess(table.up().stream().map(this::diskOf).toList());
+    long awakeNanos = TICK_NANOS + Math.min(lateNanos, TICK_NANOS);
+    identity.restartWait().tick(awakeNanos, table.up(), table.nodes());
+    publish(true);
     if (++ticks % TICKS_PER_HEARTBEAT == 0 || lateNanos > TICK_NANOS || fitnessChanged) {
       manager.sendHeartbeats();
     }
@@ -86,8 +111,32 @@ public final class Links implements Peers {
     if (ticks % TICKS_PER_SAVE == 0) {
       identity.saveMarks();
     }
-    long awakeNanos = TICK_NANOS + Math.min(lateNanos, TICK_NANOS);
-    identity.restartWait().tick(awakeNanos, table.up(), table.nodes());
+  }
+
+  /** The shards come first, since the control loop's own listeners may send them messages. */
+  private void publish(boolean isTick) {
+    LoopLinks.View view = view();
+    loopLinks.all().forEach(each -> each.send(view, isTick));
+  }
+
+  private LoopLinks.View view() {
+    return new LoopLinks.View(
+        table.paths(),
+        incarnation(),
+        identity.votingCeiling(),
+        health.now(),
+        sickness(),
+        restartWait().progress());
+  }
+
+  /** Any loop may call, but only {@code owner} may use the result. */
+  public LoopLinks of(Loop owner) {
+    return loopLinks.of(owner);
+  }
+
+  /** Whether a shard is stuck, so that this node has closed its links. Any loop may ask. */
+  public boolean isWithdrawn() {
+    return stuckShards.any();
   }
 
   @Override
@@ -103,11 +152,6 @@ public final class Links implements Peers {
   /** Drops every link, and goes on as a node that has promised nothing. The data is kept. */
   public void renewIncarnation() {
     identity.renewIncarnation();
-  }
-
-  /** Sets what runs once a new incarnation is durable. */
-  public void onNewIncarnation(Runnable callback) {
-    identity.onNewIncarnation(callback);
   }
 
   public TermCeiling ceiling() {
@@ -173,7 +217,7 @@ public final class Links implements Peers {
 
   @Override
   public PeerRpc rpc() {
-    return manager.rpc();
+    return manager.rpcOf(loop);
   }
 
   @Override
@@ -198,7 +242,7 @@ public final class Links implements Peers {
 
   @Override
   public void addListener(Listener listener) {
-    manager.addListener(listener);
+    of(loop).addListener(listener);
   }
 
   @Override
@@ -225,32 +269,25 @@ public final class Links implements Peers {
 
   @Override
   public @Nullable DiskReport diskOf(int node) {
-    return node == self() ? health.report() : table.diskOf(node);
-  }
-
-  /** The highest term in which a node, which may be this one, can vote; -1 if it cannot now. */
-  public long ceilingOf(int node) {
-    return node == self() ? identity.votingCeiling() : table.ceilingOf(node);
-  }
-
-  /** The incarnation of a node's disk, which may be this one's; null if its link is down. */
-  public @Nullable Integer incarnationOf(int node) {
-    if (node == self()) {
-      return incarnation();
-    }
-    Hello hello = table.helloOf(node);
-    return hello == null ? null : hello.incarnation();
+    return node == self() ? health.report() : table.paths().diskOf(node);
   }
 
   private final class IdentityChanges implements NodeIdentity.Listener {
     @Override
     public void onCeilingRaised() {
+      publish(false);
       manager.sendHeartbeats();
     }
 
     @Override
     public void onIncarnationEnding() {
       manager.closeAll();
+      publish(false);
+    }
+
+    @Override
+    public void onNewIncarnation() {
+      publish(false);
     }
   }
 }

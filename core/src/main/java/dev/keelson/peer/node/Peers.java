@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's links to the others. While a link is up, what is sent on it arrives once and in
- * order. Messages are lost only when it goes down, and both ends then hear of that.
+ * order. Messages are lost only when it goes down, and both ends then hear of that. Only for the
+ * control loop, but any loop may ask which links are up.
  */
 public interface Peers {
   /** A link is closed when more than this waits for its socket. */

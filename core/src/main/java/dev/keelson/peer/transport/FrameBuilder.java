@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /**
- * The messages for one node that will share a frame, whichever partitions they are about.
+ * One loop's messages for one node that will share a frame, whichever partitions they are about.
  *
  * <pre>
  * frame:   checksum(4) durablePosition(8) creditLimit(8) message...
@@ -18,7 +18,8 @@ final class FrameBuilder {
 
   static final int MESSAGE_HEADER_BYTES = 10;
   private static final int FIRST_CAPACITY = 256;
-  private static final int RETAINED_CAPACITY = 1 << 20;
+  private static final int ALWAYS_KEPT_CAPACITY = 16 << 10;
+  private static final int MAX_KEPT_CAPACITY = 1 << 20;
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final List<Service> SERVICES = List.of(Service.values());
 
@@ -29,15 +30,9 @@ final class FrameBuilder {
     REPLY
   }
 
-  /** Takes a frame apart. */
-  interface Reader {
-    void header(long durablePosition, long creditLimit);
-
-    /** Returns whether to go on. */
-    boolean message(Kind kind, Service service, int call, ByteBuffer bytes);
-  }
-
   private ByteBuffer buffer = ByteBuffer.allocate(FIRST_CAPACITY).position(FRAME_HEADER_BYTES);
+
+  private int recentBytes;
 
   /** Starts a message. The caller puts exactly {@code length} bytes into the buffer returned. */
   ByteBuffer add(Kind kind, Service service, int call, int length) {
@@ -59,16 +54,13 @@ final class FrameBuilder {
     return buffer.putInt(0, checksum(buffer.position(4))).position(0);
   }
 
+  /** There is a builder for each loop and peer, so only a busy one keeps a large buffer. */
   void clear() {
-    buffer.clear().position(FRAME_HEADER_BYTES);
-    shrinkTo(RETAINED_CAPACITY);
-  }
-
-  /** Gives up the buffer of an empty builder, if it has grown beyond this. */
-  void shrinkTo(int bytes) {
-    if (buffer.capacity() > bytes) {
-      buffer = ByteBuffer.allocate(FIRST_CAPACITY).position(FRAME_HEADER_BYTES);
+    recentBytes = Math.max(buffer.limit(), recentBytes - recentBytes / 256);
+    if (buffer.capacity() > Math.clamp(8L * recentBytes, ALWAYS_KEPT_CAPACITY, MAX_KEPT_CAPACITY)) {
+      buffer = ByteBuffer.allocate(FIRST_CAPACITY);
     }
+    buffer.clear().position(FRAME_HEADER_BYTES);
   }
 
   /** Throws unless the frame has the right checksum and is made of whole messages. Returns it. */
@@ -88,36 +80,40 @@ final class FrameBuilder {
     return frame.position(start);
   }
 
-  /** Hands out the parts of a frame that has passed {@link #check}. */
-  static void read(ByteBuffer frame, Reader reader) {
-    frame.position(frame.position() + Integer.BYTES);
-    reader.header(frame.getLong(), frame.getLong());
-    boolean more = true;
-    while (more && frame.hasRemaining()) {
-      Kind kind = KINDS.get(frame.get());
-      Service service = SERVICES.get(frame.get());
-      int call = frame.getInt();
-      int length = frame.getInt();
-      ByteBuffer bytes = frame.slice(frame.position(), length);
-      frame.position(frame.position() + length);
-      more = reader.message(kind, service, call, bytes);
-    }
+  // These read a frame that has passed check(). A message is named by its position in the buffer.
+
+  static long durablePosition(ByteBuffer frame) {
+    return frame.getLong(frame.position() + 4);
+  }
+
+  static long creditLimit(ByteBuffer frame) {
+    return frame.getLong(frame.position() + 12);
+  }
+
+  static Kind kind(ByteBuffer frame, int message) {
+    return KINDS.get(frame.get(message));
+  }
+
+  static Service service(ByteBuffer frame, int message) {
+    return SERVICES.get(frame.get(message + 1));
+  }
+
+  static int call(ByteBuffer frame, int message) {
+    return frame.getInt(message + 2);
+  }
+
+  static int length(ByteBuffer frame, int message) {
+    return frame.getInt(message + 6);
+  }
+
+  static int next(ByteBuffer frame, int message) {
+    return message + MESSAGE_HEADER_BYTES + length(frame, message);
   }
 
   private static int checksum(ByteBuffer bytes) {
     var crc = new CRC32C();
     crc.update(bytes);
     return (int) crc.getValue();
-  }
-
-  /** Moves all of another builder's messages to the end of this one. */
-  void takeFrom(FrameBuilder other) {
-    int bytes = other.sizeBytes();
-    makeRoom(bytes);
-    buffer
-        .put(buffer.position(), other.buffer, FRAME_HEADER_BYTES, bytes)
-        .position(buffer.position() + bytes);
-    other.clear();
   }
 
   private void makeRoom(int bytes) {

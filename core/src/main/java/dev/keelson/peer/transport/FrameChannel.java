@@ -1,6 +1,7 @@
 package dev.keelson.peer.transport;
 
-import dev.keelson.loop.Lane;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import java.nio.ByteBuffer;
@@ -8,15 +9,20 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One connection to another node. Its reader is replaced as it goes from handshake to link. */
+/**
+ * One connection to another node. Its reader is replaced as it goes from handshake to link. It
+ * belongs to the control loop, but see {@link Network.Connection#moveTo}.
+ */
 final class FrameChannel implements Network.Handler {
+  private final Loop control;
   private final MalformedWarnings warnings;
-  private Network.@Nullable Connection connection;
-  private Consumer<ByteBuffer> reader = _ -> {};
+  private volatile Network.@Nullable Connection connection;
+  private volatile Consumer<ByteBuffer> reader = _ -> {};
   private Runnable onClosed = () -> {};
   private volatile boolean malformed;
 
   private FrameChannel(MalformedWarnings warnings) {
+    this.control = warnings.loop();
     this.warnings = warnings;
   }
 
@@ -49,8 +55,9 @@ final class FrameChannel implements Network.Handler {
   }
 
   void send(ByteBuffer frame) {
-    if (connection != null) {
-      connection.send(frame);
+    Network.Connection open = connection;
+    if (open != null) {
+      open.send(frame);
     }
   }
 
@@ -60,14 +67,10 @@ final class FrameChannel implements Network.Handler {
     }
   }
 
-  void moveTo(Lane lane) {
+  void moveTo(ShardLoop shard) {
     if (connection != null) {
-      connection.moveTo(lane);
+      connection.moveTo(shard);
     }
-  }
-
-  long lentBytes() {
-    return connection == null ? 0 : connection.lentBytes();
   }
 
   boolean isOpen() {
@@ -75,7 +78,8 @@ final class FrameChannel implements Network.Handler {
   }
 
   long queuedBytes() {
-    return connection == null ? 0 : connection.queuedBytes();
+    Network.Connection open = connection;
+    return open == null ? 0 : open.queuedBytes();
   }
 
   long arrivedBytes() {
@@ -92,7 +96,7 @@ final class FrameChannel implements Network.Handler {
   @Override
   public void received(ByteBuffer frame) {
     try {
-      if (!malformed) {
+      if (isSound()) {
         reader.accept(frame);
       }
     } catch (MalformedException e) {
@@ -100,10 +104,10 @@ final class FrameChannel implements Network.Handler {
     }
   }
 
-  /** Any lane may call this. */
+  /** Any loop may call this. */
   void closeFor(MalformedException e) {
     malformed = true;
-    Lane.serially(
+    control.execute(
         () -> {
           if (isOpen()) {
             warnings.onClosing(e);
@@ -111,6 +115,11 @@ final class FrameChannel implements Network.Handler {
             onClosed.run();
           }
         });
+  }
+
+  /** Whether what still comes may be acted on. Any loop may ask. */
+  boolean isSound() {
+    return !malformed && isOpen();
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.keelson.peer.transport;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.PerLoop;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.health.DiskHealth;
@@ -9,18 +11,19 @@ import dev.keelson.peer.health.Lateness;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import dev.keelson.store.Store;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Opens the links that are wanted, sends heartbeats on them, and closes those that fail or fall
- * idle.
+ * idle. It belongs to the control loop.
  */
-public final class LinkManager {
+public final class LinkManager implements Dialer {
 
   /** The node's identity, as far as it concerns links that are up. */
   public interface Identity {
@@ -57,11 +60,15 @@ public final class LinkManager {
   private final Identity identity;
   private final DiskHealth health;
   private final Handshaker handshaker;
+  private final PerLoop<PeerRpc> rpcs;
   private final PeerRpc rpc;
+  private final Relays relays;
   private final Pinger pinger;
-  private final List<Listener> listeners = new ArrayList<>();
+  private final Runnable onLinksChanged;
+  private int linksPlaced;
   private boolean probeDue;
 
+  /** {@code onLinksChanged} must pass the table's new {@link Paths} on to every loop. */
   public LinkManager(
       Loop loop,
       Network network,
@@ -71,7 +78,9 @@ public final class LinkManager {
       HandshakePolicy policy,
       Identity identity,
       DiskHealth health,
-      long tickNanos) {
+      long tickNanos,
+      Runnable onLinksChanged) {
+    this.onLinksChanged = onLinksChanged;
     this.loop = loop;
     this.store = store;
     this.table = table;
@@ -87,7 +96,9 @@ public final class LinkManager {
             bootstrapRpc,
             () -> firstHeartbeat(),
             this::establish);
-    rpc = new PeerRpc(loop, table, this::reach);
+    rpcs = loop.loops().each(owner -> new PeerRpc(owner, table.self(), this));
+    rpc = rpcs.of(loop);
+    relays = new Relays(loop, table, this, rpc);
     pinger = new Pinger(loop, table, rpc, tickNanos);
     rpc.respond(
         Service.PROBE, ByteBuffer::remaining, (_, _, reply) -> reply.accept(largeMessage()));
@@ -102,12 +113,8 @@ public final class LinkManager {
     return pinger;
   }
 
-  public PeerRpc rpc() {
-    return rpc;
-  }
-
-  public void addListener(Listener listener) {
-    listeners.add(listener);
+  public PeerRpc rpcOf(Loop owner) {
+    return rpcs.of(owner);
   }
 
   /** Keeps links to these nodes, in place of the nodes that {@code service} named before. */
@@ -122,12 +129,24 @@ public final class LinkManager {
     }
   }
 
-  /** Whether the link is up. If it is not, it is opened for next time. */
+  @Override
   public boolean reach(int node) {
     Peer peer = table.peer(node);
     peer.used(loop.nanos());
     open(peer);
     return peer.link() != null;
+  }
+
+  @Override
+  public void seekRoute(int node) {
+    if (!table.isUp(node)) {
+      relays.seek(node);
+    }
+  }
+
+  @Override
+  public void onRouteFailed(int node, Relays.Route route) {
+    relays.onFailed(node, route);
   }
 
   /** Closes every link, including those that are still being opened. */
@@ -137,7 +156,7 @@ public final class LinkManager {
   }
 
   /**
-   * Checks every link, handshake and call for a timeout.
+   * Checks every link and handshake for a timeout.
    *
    * @param lateNanos how much later than planned this tick is, because the node was paused or busy
    */
@@ -145,7 +164,7 @@ public final class LinkManager {
     table.all().forEach(peer -> watch(peer, nowNanos, lateNanos));
     pinger.tick();
     handshaker.expire();
-    rpc.expireCalls(nowNanos);
+    table.setRoutes(relays.routes());
   }
 
   public void sendHeartbeats() {
@@ -190,48 +209,54 @@ public final class LinkManager {
   }
 
   private void establish(Hello hello, FrameChannel control, FrameChannel data, Heartbeat first) {
-    loop.lanes().drain();
     int node = hello.node();
     Peer peer = table.peer(node);
     drop(peer);
-
     PeerProgress progress = identity.onLinkUp(hello);
     table.locate(node, hello.address());
-    table.setLink(
-        peer,
+    var owner = new DataOwner();
+    var link =
         new Link(
             loop,
-            peer.lane(),
-            peer.silenceTimeout(),
+            peer,
             hello,
             control,
-            data,
+            new DataConnection(nextReader(), data, owner),
             first,
-            new LinkOwner(peer),
-            progress));
-    rpc.forgetRouteTo(node);
-    peer.flushSoon();
-    listeners.forEach(listener -> listener.up(node));
+            progress);
+    owner.link = link;
+    table.setLink(peer, link);
+    relays.forget(node);
+    link.data().onCredit(first.creditLimit());
+    onLinksChanged.run();
+    link.startReading(() -> drop(peer));
+  }
+
+  /** Links are dealt out so that those made one after another seldom share a thread. */
+  private ShardLoop nextReader() {
+    List<ShardLoop> shards = loop.loops().shards();
+    linksPlaced = (linksPlaced + 1) % shards.size();
+    return shards.get(linksPlaced);
   }
 
   private void drop(Peer peer) {
-    if (peer.link() != null) {
-      loop.lanes().drain(); // What came over the link counts as having come before its end.
-    }
+
     Link link = peer.link();
     if (link != null) {
-      link.close();
       table.setLink(peer, null);
       identity.onLinkDown(peer.node());
       probeDue |= peer.isWanted(loop.nanos());
-      rpc.abandon(peer);
-      listeners.forEach(listener -> listener.down(peer.node()));
+      link.close();
+      onLinksChanged.run();
     }
   }
 
   private void watch(Peer peer, long nowNanos, long lateNanos) {
     int node = peer.node();
     Link link = peer.link();
+    if (link != null) {
+      link.tick();
+    }
     boolean wanted = peer.isWanted(nowNanos);
     if (link != null) {
       link.discountPause(lateNanos);
@@ -248,15 +273,12 @@ public final class LinkManager {
       } else if (!wanted && !link.lastHeartbeat().wanted()) {
         drop(peer);
       }
-    } else if (peer.unsentBytes() > 0
-        && (nowNanos - peer.unsentSinceNanos() > WAIT_FOR_LINK_NANOS
-            || rpc.hasFoundRouteTo(node))) {
-      rpc.abandon(peer);
+
     } else if (wanted) {
       open(peer);
     } else {
       table.remove(peer);
-      rpc.forgetRouteTo(node);
+      relays.forget(node);
     }
   }
 
@@ -277,8 +299,8 @@ public final class LinkManager {
   private Heartbeat heartbeat(Peer peer, Link link) {
     return new Heartbeat(
         store.durablePosition(),
-        link.sentBytes(),
-        link.finishedBytes() + creditPerLinkBytes(),
+        link.data().sentBytes(),
+        link.data().grantCredit(),
         identity.votingCeiling(),
         identity.highestTerm(),
         health.report(),
@@ -291,19 +313,16 @@ public final class LinkManager {
   /**
    * How many bytes each link may have in flight to this node. A quarter of the store's memory is
    * held back, so that a node whose disk has stopped can go on leading until it has transferred
-   * leadership.
+   * leadership. Any loop may ask.
    */
   private long creditPerLinkBytes() {
     long spareBytes = store.roomBytes() - store.capacityBytes() / 4;
     return Math.clamp(spareBytes / Math.clamp(table.up().size(), 4, 16), 0, MAX_CREDIT_BYTES);
   }
 
-  private final class LinkOwner implements Link.Owner {
-    private final Peer peer;
-
-    LinkOwner(Peer peer) {
-      this.peer = peer;
-    }
+  private final class DataOwner implements DataConnection.Owner {
+    /** Set before anything is read. */
+    private @Nullable Link link;
 
     @Override
     public long durablePosition() {
@@ -316,28 +335,13 @@ public final class LinkManager {
     }
 
     @Override
-    public void onMessage(FrameBuilder.Kind kind, Service service, int call, ByteBuffer bytes) {
-      rpc.deliver(peer, kind, service, call, bytes);
+    public void onMessages(Loop handler, ByteBuffer frame, int from, int to) {
+      rpcs.of(handler).deliver(Objects.requireNonNull(link), frame, from, to);
     }
 
     @Override
-    public void onCreditOwed() {
-      peer.flushSoon();
-    }
-
-    @Override
-    public void onRoundTrip(long nanos) {
-      peer.roundTrips().onHeartbeat(nanos, loop.nanos());
-    }
-
-    @Override
-    public void onLargeFrame() {
-      peer.roundTrips().excuseUnanswered();
-    }
-
-    @Override
-    public void onBroken() {
-      drop(peer);
+    public void onFrame() {
+      Objects.requireNonNull(link).onHeard();
     }
   }
 }

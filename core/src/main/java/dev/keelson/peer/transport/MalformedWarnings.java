@@ -29,4 +29,8 @@ final class MalformedWarnings {
           cause.getMessage());
     }
   }
+
+  Loop loop() {
+    return loop;
+  }
 }

@@ -2,7 +2,7 @@ package dev.keelson.peer.transport;
 
 /** Takes what the node at the other end of one link reports of itself. */
 public interface PeerProgress {
-  /** Called before any serial code can learn of the heartbeat or the frame that gave it. */
+  /** Called for each heartbeat, at each tick, and as the link closes. */
   void onDurablePosition(long position);
 
   /** Called for each heartbeat. */

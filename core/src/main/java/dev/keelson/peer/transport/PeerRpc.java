@@ -1,31 +1,27 @@
 package dev.keelson.peer.transport;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.peer.transport.FrameBuilder.Kind;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends messages and calls to other nodes, and hands out those that arrive.
+ * Sends one loop's messages and calls to other nodes, and hands out those that arrive for it. Each
+ * {@link Service} says which loop that is.
  *
  * <p>Code that receives messages, requests or replies supplies a decoder and a handler. The decoder
  * reads and validates all that the handler will rely on, and changes no state. If it throws, the
  * input is malformed, and the link is closed. If the handler throws, that is a bug, and the node
- * stops. What is decoded may share the bytes that it came in, which are valid until the handler,
- * and any task that it posts to a lane, has returned.
- *
- * <p>Handlers are serial code, except those of services that are {@link #handleInLane}. A lane may
- * {@link #compose}, call, reply, and ask for the path and the credit, all on a link that is up.
+ * stops. What is decoded may share the bytes that it came in, which are valid until the handler
+ * returns.
  */
 public final class PeerRpc {
   /** A link, or a route through a third node. */
@@ -43,27 +39,62 @@ public final class PeerRpc {
     void called(int from, T request, Consumer<ByteBuffer> reply);
   }
 
+  private static final Receiver<ByteBuffer> IGNORE = (_, _) -> {};
   private static final int MAX_WAITING_BYTES = 4 << 20;
 
-  /** One for each lane, and last that of serial code. */
-  private final List<PendingCalls> calls = new ArrayList<>();
+  private static final long WAIT_FOR_LINK_NANOS = Nanos.seconds(2);
+  private static final int FULL_FRAME_BYTES = 256 << 10;
 
-  private final Set<Service> handledInLane = EnumSet.noneOf(Service.class);
+  private final PendingCalls calls;
+  private final Int2ObjectHashMap<Outbox> outboxes = new Int2ObjectHashMap<>();
   private final Map<Service, Receiver<ByteBuffer>> receivers = new EnumMap<>(Service.class);
   private final Map<Service, Responder<ByteBuffer>> responders = new EnumMap<>(Service.class);
   private final Loop loop;
-  private final PeerTable table;
+  private final int self;
   private final Dialer dialer;
-  private final Relays relays;
 
-  PeerRpc(Loop loop, PeerTable table, Dialer dialer) {
+  // The nodes to which a link, or a route, has been asked for since the last tick.
+  private final IntHashSet dialled = new IntHashSet();
+  private final IntHashSet sought = new IntHashSet();
+
+  private Paths paths = Paths.NONE;
+
+  PeerRpc(Loop loop, int self, Dialer dialer) {
     this.loop = loop;
-    this.table = table;
+    this.self = self;
     this.dialer = dialer;
-    while (calls.size() <= loop.lanes().count()) {
-      calls.add(new PendingCalls(calls.size()));
+    calls = new PendingCalls(loop.loops().indexOf(loop));
+  }
+
+  /** The ways to other nodes, as this loop last heard of them. */
+  public Paths paths() {
+    return paths;
+  }
+
+  /** Drops what was on its way over links that have ended, and sends what waited for new ones. */
+  public void update(Paths next) {
+    Paths before = paths;
+    paths = next;
+    if (next != before) {
+      before.upExceptIn(next).forEach(this::abandon);
+      next.upExceptIn(before).forEach(node -> outboxOf(node).flushSoon());
     }
-    relays = new Relays(loop, table, dialer, this);
+  }
+
+  /** Ends the calls that have run out of time, and those that have waited too long for a link. */
+  public void tick() {
+    dialled.clear();
+    sought.clear();
+    for (Outbox outbox : List.copyOf(outboxes.values())) {
+      if (paths.isUp(outbox.node)) {
+        continue;
+      }
+      if (loop.nanos() - outbox.sinceNanos > WAIT_FOR_LINK_NANOS
+          || (outbox.wantsRoute && pathTo(outbox.node) != null)) {
+        abandon(outbox.node);
+      }
+    }
+    calls.expire(loop.nanos());
   }
 
   public <T> void receive(Service service, Function<ByteBuffer, T> decoder, Receiver<T> receiver) {
@@ -75,15 +106,6 @@ public final class PeerRpc {
   public <T> void respond(
       Service service, Function<ByteBuffer, T> decoder, Responder<T> responder) {
     responders.put(service, decoding(decoder, responder));
-  }
-
-  /**
-   * Has a service's messages and requests handled in the lane of the link that they come by. They
-   * may then overtake those of other services. A request that comes through a relay is still
-   * serial.
-   */
-  public void handleInLane(Service service) {
-    handledInLane.add(service);
   }
 
   static <T> Responder<ByteBuffer> decoding(
@@ -98,7 +120,7 @@ public final class PeerRpc {
    */
   public void send(int node, Service service, ByteBuffer message) {
     if (canQueue(node, message)) {
-      add(table.peer(node), Kind.MESSAGE, service, 0, message);
+      add(node, Kind.MESSAGE, service, 0, message);
     }
   }
 
@@ -106,11 +128,11 @@ public final class PeerRpc {
    * As {@link #send} with no copy: the caller fills in {@code length} bytes. The link must be up.
    */
   public ByteBuffer compose(int node, Service service, int length) {
-    return table.peer(node).add(Kind.MESSAGE, service, 0, length);
+    return outboxOf(node).add(Kind.MESSAGE, service, 0, length);
   }
 
   /**
-   * Sends a request, to this node itself or through a third node if need be. {@code done} is called
+   * Sends a request, to this loop itself or through a third node if need be. {@code done} is called
    * once, later: with the decoded reply, or with null if that was malformed, the link failed or the
    * time ran out.
    */
@@ -121,38 +143,43 @@ public final class PeerRpc {
       long timeoutNanos,
       Function<ByteBuffer, T> decoder,
       Consumer<@Nullable T> done) {
-    Lane.requireSerial();
-    if (node != table.self()
-        && Relays.RELAYED.contains(service)
-        && pathTo(node) instanceof Relays.Route route) {
-      relays.call(route, node, service, request, timeoutNanos, decoder, done);
+    loop.requireCurrent();
+    boolean mayRelay = node != self && Relays.RELAYED.contains(service);
+    if (mayRelay && pathTo(node) instanceof Relays.Route route) {
+      Consumer<@Nullable T> endsRouteOnFailure =
+          answer -> {
+            if (answer == null) {
+              onControl(() -> dialer.onRouteFailed(node, route));
+            }
+            done.accept(answer);
+          };
+      Relays.call(this, route, node, service, request, timeoutNanos, decoder, endsRouteOnFailure);
       return;
     }
-    int id = calls.getLast().add(node, loop.nanos() + timeoutNanos, decoder, done);
-    if (node == table.self()) {
+    int id = calls.add(node, loop.nanos() + timeoutNanos, decoder, done);
+    if (node == self) {
       ByteBuffer copy = copyOf(request);
       loop.atCycleEnd(() -> respond(node, service, copy, reply -> answerLater(id, copyOf(reply))));
     } else if (canQueue(node, request)) {
-      add(table.peer(node), Kind.CALL, service, id, request);
+      add(node, Kind.CALL, service, id, request);
+      outboxOf(node).wantsRoute |= mayRelay;
     } else {
       answerLater(id, null);
     }
   }
 
   /**
-   * As {@link #call} with no copy, for a lane: the caller fills in {@code length} bytes. The link
-   * must be up. {@code done} runs in that lane, or as serial code if the call fails.
+   * As {@link #call} with no copy: the caller fills in {@code length} bytes. The link must be up.
    */
   public <T> ByteBuffer composeCall(
-      Lane lane,
       int node,
       Service service,
       int length,
       long timeoutNanos,
       Function<ByteBuffer, T> decoder,
       Consumer<@Nullable T> done) {
-    int id = calls.get(lane.index()).add(node, loop.nanos() + timeoutNanos, decoder, done);
-    return table.peer(node).add(Kind.CALL, service, id, length);
+    int id = calls.add(node, loop.nanos() + timeoutNanos, decoder, done);
+    return outboxOf(node).add(Kind.CALL, service, id, length);
   }
 
   /**
@@ -160,121 +187,91 @@ public final class PeerRpc {
    * then looked for. Calls keep their order for as long as the paths that they take are equal.
    */
   public @Nullable Path pathTo(int node) {
-    Link open = Lane.current() == null ? null : table.link(node);
-    if (open != null) {
-      return new Direct(open);
+    Link link = reach(node);
+    return link != null ? new Direct(link) : routeTo(node);
+  }
+
+  private Relays.@Nullable Route routeTo(int node) {
+    if (sought.add(node)) {
+      onControl(() -> dialer.seekRoute(node));
     }
-    Lane.requireSerial();
-    Link link = dialer.reach(node) ? table.link(node) : null;
-    return link != null ? new Direct(link) : relays.routeTo(node);
+    return paths.route(node);
   }
 
-  /** Whether a route has turned up for calls that are waiting for the node's link. */
-  boolean hasFoundRouteTo(int node) {
-    return relays.isSought(node) && relays.routeTo(node) != null;
+  private @Nullable Link reach(int node) {
+    Link link = paths.link(node);
+    if (link != null) {
+      link.used(loop.nanos());
+    } else if (dialled.add(node)) {
+      dial(node);
+    }
+    return link;
   }
 
-  /** The node has a link again, or is no longer wanted. */
-  void forgetRouteTo(int node) {
-    relays.forget(node);
+  private void dial(int node) {
+    onControl(() -> dialer.reach(node));
+  }
+
+  private void onControl(Runnable task) {
+    loop.loops().control().execute(task);
   }
 
   private boolean canQueue(int node, ByteBuffer message) {
-    Lane.requireSerial();
-    return node != table.self()
-        && (dialer.reach(node)
-            || table.peer(node).unsentBytes() + message.remaining() <= MAX_WAITING_BYTES);
+    return node != self
+        && (reach(node) != null
+            || outboxOf(node).frame.sizeBytes() + message.remaining() <= MAX_WAITING_BYTES);
   }
 
-  /** How many more bytes of log entries a node will take. The last entry sent may exceed this. */
+  /**
+   * How many more bytes of log entries a node will take. The last entry sent may exceed this, and
+   * other shards may find the same credit free.
+   */
   public long creditBytes(int node) {
-    return table.isUp(node) ? table.peer(node).creditBytes() : 0;
+    Link link = paths.link(node);
+    return link == null ? 0 : link.data().creditBytes() - outboxOf(node).frame.sizeBytes();
   }
 
   /** The bytes for a node that its socket has not taken yet. */
   public long queuedBytes(int node) {
-    Link link = table.link(node);
+    Link link = paths.link(node);
     return link == null ? 0 : link.queuedBytes();
   }
 
-  private static void add(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {
-    peer.add(kind, service, call, bytes.remaining()).put(bytes.duplicate());
+  private void add(int node, Kind kind, Service service, int call, ByteBuffer bytes) {
+    outboxOf(node).add(kind, service, call, bytes.remaining()).put(bytes.duplicate());
   }
 
-  /** Drops what has not been sent to the peer, and fails the calls that it has not answered. */
-  void abandon(Peer peer) {
-    peer.discardUnsent();
-    calls.forEach(pending -> pending.failTo(peer.node()));
-  }
-
-  void expireCalls(long nowNanos) {
-    calls.forEach(pending -> pending.expire(nowNanos));
+  /** Drops what has not been sent to the node, and fails the calls that it has not answered. */
+  private void abandon(int node) {
+    outboxes.remove(node);
+    calls.failTo(node);
   }
 
   private void answerLater(int call, @Nullable ByteBuffer reply) {
-    loop.atCycleEnd(() -> calls.getLast().answer(call, reply));
+    loop.atCycleEnd(() -> calls.answer(call, reply));
   }
 
-  /** Called in the peer's lane. */
-  void deliver(Peer peer, Kind kind, Service service, int call, ByteBuffer bytes) {
-    Link link = Objects.requireNonNull(peer.link());
-    if (kind == Kind.REPLY && PendingCalls.callerOf(call) < loop.lanes().count()) {
-      loop.lanes()
-          .get(PendingCalls.callerOf(call))
-          .post(new Delivery(peer, link, kind, service, call, bytes));
-    } else if (kind != Kind.REPLY && handledInLane.contains(service)) {
-      handle(peer, link, kind, service, call, bytes);
-    } else {
-      Lane.serially(new Delivery(peer, link, kind, service, call, copyOf(bytes)));
-    }
-  }
-
-  /** A message on its way to another lane, or to serial code. Its link may go down meanwhile. */
-  private final class Delivery implements Runnable {
-    private final Peer peer;
-    private final Link link;
-    private final Kind kind;
-    private final Service service;
-    private final int call;
-    private final ByteBuffer bytes;
-
-    Delivery(Peer peer, Link link, Kind kind, Service service, int call, ByteBuffer bytes) {
-      this.peer = peer;
-      this.link = link;
-      this.kind = kind;
-      this.service = service;
-      this.call = call;
-      this.bytes = bytes;
-    }
-
-    @Override
-    public void run() {
-      try {
-        if (link.equals(peer.link())) {
-          handle(peer, link, kind, service, call, bytes);
-        }
-      } catch (MalformedException e) {
-        link.closeFor(e);
+  /** Handles some of a frame's messages, unless this loop has heard that their link has ended. */
+  void deliver(Link link, ByteBuffer frame, int from, int to) {
+    int node = link.hello().node();
+    for (int at = from; at < to && isCurrent(link); at = FrameBuilder.next(frame, at)) {
+      Service service = FrameBuilder.service(frame, at);
+      int call = FrameBuilder.call(frame, at);
+      ByteBuffer bytes =
+          frame.slice(at + FrameBuilder.MESSAGE_HEADER_BYTES, FrameBuilder.length(frame, at));
+      switch (FrameBuilder.kind(frame, at)) {
+        case MESSAGE -> receivers.getOrDefault(service, IGNORE).received(node, bytes);
+        case REPLY -> calls.answer(call, bytes);
+        case CALL -> respond(node, service, bytes, new Reply(link, service, call));
       }
     }
-  }
-
-  private void handle(
-      Peer peer, Link link, Kind kind, Service service, int call, ByteBuffer bytes) {
-    switch (kind) {
-      case MESSAGE -> receivers.getOrDefault(service, (_, _) -> {}).received(peer.node(), bytes);
-      case REPLY ->
-          calls.get(Math.min(PendingCalls.callerOf(call), calls.size() - 1)).answer(call, bytes);
-      case CALL -> respond(peer.node(), service, bytes, replyOn(peer, link, service, call));
+    if (link.data().owesCredit() && isCurrent(link)) {
+      outboxOf(node).flushSoon();
     }
   }
 
-  private static Consumer<ByteBuffer> replyOn(Peer peer, Link link, Service service, int call) {
-    return answer -> {
-      if (link.equals(peer.link())) {
-        add(peer, Kind.REPLY, service, call, answer);
-      }
-    };
+  private boolean isCurrent(Link link) {
+    return link == paths.link(link.hello().node());
   }
 
   private void respond(int from, Service service, ByteBuffer request, Consumer<ByteBuffer> reply) {
@@ -283,5 +280,81 @@ public final class PeerRpc {
 
   private static ByteBuffer copyOf(ByteBuffer bytes) {
     return ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
+  }
+
+  private Outbox outboxOf(int node) {
+    Outbox outbox = outboxes.get(node);
+    if (outbox == null) {
+      outbox = new Outbox(node);
+      outboxes.put(node, outbox);
+    }
+    return outbox;
+  }
+
+  /** Sends the answer to a call, if the link that the call came by is still up. */
+  private final class Reply implements Consumer<ByteBuffer> {
+    private final Link link;
+    private final Service service;
+    private final int call;
+
+    Reply(Link link, Service service, int call) {
+      this.link = link;
+      this.service = service;
+      this.call = call;
+    }
+
+    @Override
+    public void accept(ByteBuffer answer) {
+      if (isCurrent(link)) {
+        add(link.hello().node(), Kind.REPLY, service, call, answer);
+      }
+    }
+  }
+
+  /** The messages for one node, until the cycle ends or a link is up. It ends with that link. */
+  private final class Outbox implements Runnable {
+    private final int node;
+    private final long sinceNanos = loop.nanos();
+    private final FrameBuilder frame = new FrameBuilder();
+    private boolean flushDue;
+    private boolean wantsRoute;
+
+    Outbox(int node) {
+      this.node = node;
+    }
+
+    ByteBuffer add(Kind kind, Service service, int call, int length) {
+      if (frame.sizeBytes() >= FULL_FRAME_BYTES) {
+        send();
+      }
+      flushSoon();
+      return frame.add(kind, service, call, length);
+    }
+
+    void flushSoon() {
+      if (!flushDue) {
+        flushDue = true;
+        loop.atCycleEnd(this);
+      }
+    }
+
+    @Override
+    public void run() {
+      flushDue = false;
+      Link link = paths.link(node);
+      // A frame with no messages only renews the other end's credit.
+      if (link != null
+          && outboxes.get(node) == this
+          && (frame.sizeBytes() > 0 || link.data().owesCredit())) {
+        send();
+      }
+    }
+
+    private void send() {
+      Link link = paths.link(node);
+      if (link != null) {
+        link.data().send(frame);
+      }
+    }
   }
 }

@@ -1,21 +1,22 @@
 package dev.keelson.peer.transport;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
-import dev.keelson.peer.health.DiskReport;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The other nodes as this node knows them: their addresses, and the links that are up. It opens and
- * closes nothing; {@link LinkManager} does, and records the outcome here.
+ * closes nothing; {@link LinkManager} does, and records the outcome here. It belongs to the control
+ * loop, but any loop may ask for the {@link #paths}.
  */
 public final class PeerTable {
   /** Time enough to elect leaders for all the partitions of a node that has failed. */
@@ -25,7 +26,7 @@ public final class PeerTable {
   private final int self;
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final Map<Integer, Address> addresses = new HashMap<>();
-  private List<Integer> up = List.of();
+  private volatile Paths paths = Paths.NONE;
 
   public PeerTable(Loop loop, int self) {
     this.loop = loop;
@@ -49,12 +50,12 @@ public final class PeerTable {
   }
 
   public boolean isUp(int node) {
-    return link(node) != null;
+    return paths.isUp(node);
   }
 
   /** The nodes whose links are up, in ascending order. */
   public List<Integer> up() {
-    return up;
+    return paths.up();
   }
 
   /** The nodes to which a link is up or wanted. */
@@ -78,20 +79,15 @@ public final class PeerTable {
 
   /** How the node introduced itself on its present link; null if the link is down. */
   public @Nullable Hello helloOf(int node) {
-    Link link = link(node);
-    return link == null ? null : link.hello();
+    return paths.helloOf(node);
   }
 
-  /** What the node's last heartbeat said of its disk; null if the link is down. */
-  public @Nullable DiskReport diskOf(int node) {
-    Link link = link(node);
-    return link == null ? null : link.lastHeartbeat().disk();
+  public Paths paths() {
+    return paths;
   }
 
-  /** The highest term in which the node can vote, by its last heartbeat; -1 if the link is down. */
-  public long ceilingOf(int node) {
-    Link link = link(node);
-    return link == null ? -1 : link.lastHeartbeat().ceiling();
+  void setRoutes(Map<Integer, Relays.Route> routes) {
+    paths = paths.withRoutes(routes);
   }
 
   /**
@@ -130,7 +126,7 @@ public final class PeerTable {
   Peer peer(int node) {
     Peer peer = peers.get(node);
     if (peer == null) {
-      Lane.requireSerial();
+      loop.requireCurrent();
       peer = new Peer(loop, node);
       peers.put(node, peer);
     }
@@ -138,8 +134,7 @@ public final class PeerTable {
   }
 
   @Nullable Link link(int node) {
-    Peer peer = peers.get(node);
-    return peer == null ? null : peer.link();
+    return paths.link(node);
   }
 
   /** A copy, so that entries may come and go while the caller walks it. */
@@ -154,6 +149,12 @@ public final class PeerTable {
   /** Records that the peer's link has come up or, with null, gone down. */
   void setLink(Peer peer, @Nullable Link link) {
     peer.setLink(link);
-    up = all().stream().filter(each -> each.link() != null).map(Peer::node).sorted().toList();
+    List<Link> open =
+        all().stream()
+            .sorted(Comparator.comparingInt(Peer::node))
+            .map(Peer::link)
+            .filter(Objects::nonNull)
+            .toList();
+    paths = new Paths(open, paths.routes());
   }
 }

@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests to other nodes that one lane, or serial code, has made and that are waiting for
- * their replies. The low bits of a call's ID say whose it is.
+ * The requests to other nodes that one loop has made and that are waiting for their replies. The
+ * low bits of a call's ID say whose it is.
  */
 final class PendingCalls {
   private static final int CALLERS = 64;

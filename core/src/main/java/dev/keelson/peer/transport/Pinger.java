@@ -49,7 +49,6 @@ public final class Pinger {
     this.rpc = rpc;
     this.tickNanos = tickNanos;
     rpc.receive(Service.PING, ByteBuffer::getLong, this::receive);
-    rpc.handleInLane(Service.PING);
   }
 
   /** The round trips to the peers that are linked and pinged. */
@@ -108,6 +107,7 @@ public final class Pinger {
   private void receive(int from, long gapNanos) {
     Peer peer = table.peer(from);
     if (gapNanos < 0) {
+      Objects.requireNonNull(peer.link()).excuseLargeFrame();
       peer.roundTrips().onAnswer(loop.nanos());
     } else {
       Objects.requireNonNull(peer.link()).expectWithin(gapNanos);

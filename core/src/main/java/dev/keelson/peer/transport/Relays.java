@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A route names one link of the third node, and ends with that link. So a route is as orderly as
  * a link: its calls arrive in order, and none arrives behind one that was lost.
+ *
+ * <p>The control loop finds routes, and relays for others. Any loop may {@link #call} by a route.
  */
 final class Relays {
   /** No route is sought sooner, since the direct link may simply still be opening. */
@@ -79,8 +81,8 @@ final class Relays {
     rpc.respond(Service.RELAY, Relayed::decode, (_, call, reply) -> relay(call, reply));
   }
 
-  /** The route to a node whose link is down. If none is known, starts a search and returns null. */
-  @Nullable Route routeTo(int target) {
+  /** Starts or continues the search for a route to a node whose link is down. */
+  void seek(int target) {
     Search search = searches.get(target);
     if (search == null) {
       search = new Search();
@@ -94,11 +96,20 @@ final class Relays {
       search.askAtNanos = loop.nanos() + SEARCH_GAP_NANOS;
       ask(target, search);
     }
-    return search.route;
   }
 
-  boolean isSought(int target) {
-    return searches.containsKey(target);
+  /** The routes that have been found, by their targets. */
+  Map<Integer, Route> routes() {
+    var found = new HashMap<Integer, Route>();
+    searches.forEach((target, search) -> found.compute(target, (_, _) -> search.route));
+    return found;
+  }
+
+  void onFailed(int target, Route route) {
+    Search search = searches.get(target);
+    if (search != null && route.equals(search.route)) {
+      search.route = null;
+    }
   }
 
   /** The node has a link again, or is no longer wanted. */
@@ -134,8 +145,9 @@ final class Relays {
     }
   }
 
-  /** As {@link PeerRpc#call}. A call that gets no reply ends the route. */
-  <T> void call(
+  /** As {@link PeerRpc#call}. */
+  static <T> void call(
+      PeerRpc rpc,
       Route route,
       int target,
       Service service,
@@ -149,14 +161,7 @@ final class Relays {
         new Relayed(target, route.session, service, timeoutNanos, request).encode(),
         timeoutNanos,
         in -> in.get() == 0 ? List.of() : List.of(decoder.apply(in.slice())),
-        reply -> {
-          T answer = reply == null || reply.isEmpty() ? null : reply.getFirst();
-          Search search = searches.get(target);
-          if (answer == null && search != null && route.equals(search.route)) {
-            search.route = null;
-          }
-          done.accept(answer);
-        });
+        reply -> done.accept(reply == null || reply.isEmpty() ? null : reply.getFirst()));
   }
 
   private void offer(int target, Consumer<ByteBuffer> reply) {

@@ -1,11 +1,15 @@
 package dev.keelson.peer.transport;
 
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Loops;
+import java.nio.ByteBuffer;
+
 /** Says which handler a message is for. The ordinal is sent, so new services go last. */
 public enum Service {
-  RAFT,
-  FORWARD,
-  READ,
-  REPAIR,
+  RAFT(0),
+  FORWARD(Integer.BYTES),
+  READ(0),
+  REPAIR(0),
   GOSSIP,
   CONTROLLER,
   GROUPS,
@@ -17,8 +21,29 @@ public enum Service {
   RELAY,
   PROBE,
   RECOVERY,
-  FIND_BY_TIME,
+  FIND_BY_TIME(0),
   LOAD,
   PING,
-  RETAINED_DATA
+  RETAINED_DATA(0);
+
+  private final int partitionIdAt;
+
+  /** A service of the control loop. */
+  Service() {
+    this(-1);
+  }
+
+  /** A service of the shards. Each message has its partition's ID at this byte. */
+  Service(int partitionIdAt) {
+    this.partitionIdAt = partitionIdAt;
+  }
+
+  /** The loop that handles a message. One that is too short goes to a shard, which rejects it. */
+  Loop handlerOf(Loops loops, ByteBuffer frame, int position, int length) {
+    if (partitionIdAt < 0) {
+      return loops.control();
+    }
+    return loops.shardOf(
+        length < partitionIdAt + Long.BYTES ? 0 : frame.getLong(position + partitionIdAt));
+  }
 }

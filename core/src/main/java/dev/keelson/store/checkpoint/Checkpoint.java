@@ -11,7 +11,7 @@ import java.util.Map;
  * @param salt that of the frames which follow
  * @param walFileBytes no file of the write-ahead log is shorter, unless it has been damaged
  * @param replayFrom the start of a frame at or before {@code position}
- * @param serviceMillis the reading of {@link StoreContents#serviceMillis}
+ * @param serviceMillis the reading of {@link NodeRecords#clock}
  */
 public record Checkpoint(
     int incarnation,

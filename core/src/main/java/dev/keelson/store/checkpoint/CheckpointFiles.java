@@ -8,9 +8,6 @@ import dev.keelson.store.UnusableFolderException;
 import dev.keelson.store.disk.Checksum;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.FreeSpace;
-import dev.keelson.store.log.DiskLog;
-import dev.keelson.store.log.LogState;
-import dev.keelson.store.log.StoreContents;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -18,6 +15,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,15 +68,10 @@ public final class CheckpointFiles {
   }
 
   /** About how much space the drafts of a checkpoint of {@code contents} would take. */
-  static long estimateBytes(StoreContents contents) {
-    long bytes = FreeSpace.BLOCK_BYTES;
-    for (byte[] note : contents.notes().values()) {
+  static long estimateBytes(Map<String, byte[]> notes, long logBytes) {
+    long bytes = FreeSpace.BLOCK_BYTES + logBytes;
+    for (byte[] note : notes.values()) {
       bytes += note.length;
-    }
-    for (DiskLog log : contents.logs()) {
-      LogState state = log.state();
-      bytes += state.unflushedBytes() + 2L * state.snapshot().state().length;
-      bytes += 64L * (2 + state.allSegments().size());
     }
     return DRAFTS.size() * bytes;
   }

@@ -2,14 +2,10 @@ package dev.keelson.store.checkpoint;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.loop.Slices;
 import dev.keelson.store.StoreSettings;
-import dev.keelson.store.disk.BinarySearch;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
-import dev.keelson.store.log.DiskLog;
-import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.StoreContents;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.SegmentFiles;
@@ -25,16 +21,17 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Bounds the write-ahead log, and so the time that a start takes. A checkpoint collects snapshots,
  * applies retention, records the store at one position, syncs the segments that this refers to, and
  * only then lets log files and dropped segments go.
+ *
+ * <p>It belongs to the control loop, and each shard does its part in a {@link ShardCheckpoint}.
  */
 public final class Checkpointer {
   private static final int FLUSHES_BETWEEN_CHECKPOINTS = 30;
-  private static final int SNAPSHOTS_PER_CYCLE = 16;
-  private static final int SNAPSHOT_BYTES_PER_CYCLE = 64 << 10;
 
   /** A crash forgets the time in service since the last checkpoint, which delays retention. */
   private static final long MAX_IDLE_NANOS = Nanos.seconds(3_600);
@@ -88,7 +85,8 @@ public final class Checkpointer {
   private final StoreSettings settings;
   private final DiskWorkers workers;
   private final Wal wal;
-  private final StoreContents contents;
+  private final NodeRecords node;
+  private final List<ShardCheckpoint> shards;
   private final FreeSpace space;
   private final CheckpointFiles files;
   private final SegmentFiles segmentFiles;
@@ -104,9 +102,9 @@ public final class Checkpointer {
   private long cutNanos;
   private long earlierCutPosition;
   private long earlierCutNanos;
-  private long committedPosition;
+  private volatile long committedPosition;
   private long dueNanos;
-  private long distanceBytes;
+  private volatile long distanceBytes;
 
   /**
    * The longest recent distance. It falls slowly, so that log files are not deleted and made again.
@@ -121,7 +119,8 @@ public final class Checkpointer {
       StoreSettings settings,
       DiskWorkers workers,
       Wal wal,
-      StoreContents contents,
+      NodeRecords node,
+      List<StoreContents> contents,
       FreeSpace space,
       CheckpointFiles files) {
     this.loop = loop;
@@ -129,7 +128,11 @@ public final class Checkpointer {
     this.settings = settings;
     this.workers = workers;
     this.wal = wal;
-    this.contents = contents;
+    this.node = node;
+    this.shards =
+        loop.loops().shards().stream()
+            .map(shard -> new ShardCheckpoint(shard, contents.get(shard.index()), wal.memory()))
+            .toList();
     this.space = space;
     this.files = files;
     this.segmentFiles = new SegmentFiles(disk, settings);
@@ -142,7 +145,7 @@ public final class Checkpointer {
     this.retentionCheckedNanos = cutNanos;
   }
 
-  /** How much more the log may grow before a checkpoint must finish. */
+  /** How much more the log may grow before a checkpoint must finish. Any loop may ask. */
   public long roomBytes() {
     long maxBytes =
         settings.memoryBytes()
@@ -239,38 +242,41 @@ public final class Checkpointer {
       resume.run();
     } else if (isDue()) {
       begin(resume, whenOver);
-    } else if (!isTimeForRetention()) {
-      resume.run();
     } else {
-      retentionCheckedNanos = loop.nanos();
-      boolean[] found = {false};
-      Slices.forEach(
-          loop,
-          contents.logs(),
-          log -> found[0] |= hasSegmentsToDrop(log),
-          () -> {
-            if (found[0]) {
-              begin(resume, whenOver);
-            } else {
-              resume.run();
-            }
-          });
+      boolean checkRetention = isTimeForRetention();
+      retentionCheckedNanos = checkRetention ? loop.nanos() : retentionCheckedNanos;
+      loop.loops()
+          .<Boolean>askShards(
+              (shard, reply) -> shards.get(shard.index()).hasFilesToFree(checkRetention, reply),
+              found -> {
+                if (found.contains(true)) {
+                  begin(resume, whenOver);
+                } else {
+                  resume.run();
+                }
+              });
     }
   }
 
   private void begin(Runnable resume, Runnable whenOver) {
-    long draftBytes = CheckpointFiles.estimateBytes(contents);
-    if (!space.claim(draftBytes)) {
-      resume.run();
-      return;
-    }
     running = true;
-    takeSnapshots(new ArrayDeque<>(contents.logs()), () -> draft(draftBytes, resume, whenOver));
+    loop.loops()
+        .<Long>askShards(
+            (shard, reply) -> shards.get(shard.index()).prepare(reply),
+            sizes -> {
+              long logBytes = sizes.stream().mapToLong(Long::longValue).sum();
+              long draftBytes = CheckpointFiles.estimateBytes(node.notes(), logBytes);
+              running = space.claim(draftBytes);
+              if (running) {
+                cut(draftBytes, resume, whenOver);
+              } else {
+                resume.run();
+              }
+            });
   }
 
   private boolean isDue() {
     return isUrgent()
-        || contents.hasDiscarded()
         || loop.nanos() >= dueNanos + MAX_IDLE_NANOS
         || (loop.nanos() >= dueNanos && wal.end() > cutPosition);
   }
@@ -285,29 +291,69 @@ public final class Checkpointer {
     return space.isFull() || loop.nanos() - Math.max(cutNanos, retentionCheckedNanos) >= gapNanos;
   }
 
-  private boolean hasSegmentsToDrop(DiskLog log) {
-    return log.state().hasFoundNewBase()
-        || log.retention().expired(log.state(), contents.serviceMillis()) > 0;
+  /** Records the node's own part at one position, and collects the shards' parts as of there. */
+  private void cut(long draftBytes, Runnable resume, Runnable whenOver) {
+    WalFrame.Place replayFrom = wal.durable();
+    int incarnation = node.incarnation();
+    var notes = new TreeMap<>(node.notes());
+    List<Runnable> served = List.copyOf(waiters);
+    waiters.clear();
+    var parts = new ArrayList<ShardCheckpoint.Part>();
+    Consumer<ShardCheckpoint.Part> collect =
+        loop.loops()
+            .replyHere(
+                part -> {
+                  parts.add(part);
+                  if (parts.size() == shards.size()) {
+                    Checkpoint checkpoint = checkpointOf(incarnation, replayFrom, notes, parts);
+                    draft(
+                        checkpoint,
+                        takePending(checkpoint, draftBytes, parts, served),
+                        resume,
+                        whenOver);
+                  }
+                });
+    earlierCutPosition = cutPosition;
+    earlierCutNanos = cutNanos;
+    cutPosition = wal.cut(shard -> collect.accept(shards.get(shard.index()).capture()));
+    cutNanos = loop.nanos();
+    dueNanos = loop.nanos() + FLUSHES_BETWEEN_CHECKPOINTS * settings.flushIntervalNanos();
   }
 
-  private void takeSnapshots(Queue<DiskLog> left, Runnable then) {
-    int count = 0;
-    long bytes = 0;
-    int visits = Slices.ITEMS_PER_CYCLE;
-    while (!left.isEmpty()
-        && count < SNAPSHOTS_PER_CYCLE
-        && bytes < SNAPSHOT_BYTES_PER_CYCLE
-        && visits-- > 0) {
-      int size = left.remove().refreshSnapshot();
-      count += size > 0 ? 1 : 0;
-      bytes += size;
-    }
-    loop.schedule(0, left.isEmpty() ? then : () -> takeSnapshots(left, then));
+  private Checkpoint checkpointOf(
+      int incarnation,
+      WalFrame.Place replayFrom,
+      Map<String, byte[]> notes,
+      List<ShardCheckpoint.Part> parts) {
+    return new Checkpoint(
+        incarnation,
+        cutPosition,
+        wal.salt(),
+        settings.walFileBytes(),
+        replayFrom,
+        node.nextSegmentSerial().get(),
+        node.clock().millis(),
+        notes,
+        parts.stream().flatMap(part -> part.logs().stream()).toList());
   }
 
-  private void draft(long draftBytes, Runnable resume, Runnable whenOver) {
-    Checkpoint checkpoint = cut();
-    Pending pending = takePending(checkpoint, draftBytes);
+  private Pending takePending(
+      Checkpoint checkpoint,
+      long draftBytes,
+      List<ShardCheckpoint.Part> parts,
+      List<Runnable> served) {
+    var discarded = new ArrayDeque<Segment>();
+    parts.forEach(part -> discarded.addAll(part.discarded()));
+    discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
+    long costBytes =
+        draftBytes + (long) unsyncedFrom.size() * settings.chunkBytes() / SYNCS_PER_CHUNK;
+    awaitedFrom.putAll(unsyncedFrom);
+    unsyncedFrom.clear();
+    return new Pending(
+        checkpoint.position(), costBytes, checkpoint.replayFrom(), discarded, served);
+  }
+
+  private void draft(Checkpoint checkpoint, Pending pending, Runnable resume, Runnable whenOver) {
     workers
         .flush
         .getFirst()
@@ -317,54 +363,6 @@ public final class Checkpointer {
               syncSegments(pending, whenOver);
               resume.run();
             });
-  }
-
-  private Checkpoint cut() {
-    List<LogState.Image> images = new ArrayList<>();
-    for (DiskLog log : contents.logs()) {
-      LogState state = log.state();
-      contents.discard(state.moveToNewBase());
-      List<Segment> segments = state.segments();
-      long covered = state.snapshot().index();
-      int droppable =
-          state.retained().segments().size()
-              + BinarySearch.last(segments.size(), i -> segments.get(i).lastIndex() <= covered)
-              + 1;
-      int expired = log.retention().expired(state, contents.serviceMillis());
-      contents.discard(state.dropOldest(Math.min(expired, droppable)));
-      images.add(state.image(wal.memory().view()));
-    }
-    earlierCutPosition = cutPosition;
-    earlierCutNanos = cutNanos;
-    cutPosition = wal.end();
-    cutNanos = loop.nanos();
-    dueNanos = loop.nanos() + FLUSHES_BETWEEN_CHECKPOINTS * settings.flushIntervalNanos();
-    return new Checkpoint(
-        contents.incarnation(),
-        cutPosition,
-        wal.salt(),
-        settings.walFileBytes(),
-        wal.durable(),
-        contents.nextSegmentSerial(),
-        contents.serviceMillis(),
-        new TreeMap<>(contents.notes()),
-        images);
-  }
-
-  private Pending takePending(Checkpoint checkpoint, long draftBytes) {
-    List<Segment> discarded = contents.takeDiscarded();
-    discarded.forEach(segment -> unsyncedFrom.remove(segment.fileName()));
-    Pending pending =
-        new Pending(
-            checkpoint.position(),
-            draftBytes + (long) unsyncedFrom.size() * settings.chunkBytes() / SYNCS_PER_CHUNK,
-            checkpoint.replayFrom(),
-            new ArrayDeque<>(discarded),
-            List.copyOf(waiters));
-    awaitedFrom.putAll(unsyncedFrom);
-    unsyncedFrom.clear();
-    waiters.clear();
-    return pending;
   }
 
   /**

@@ -8,8 +8,6 @@ import dev.keelson.store.Rebuild;
 import dev.keelson.store.RecordFormat;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.StoredLog;
-import dev.keelson.store.disk.Disk;
-import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
 import dev.keelson.store.log.DiskLog;
 import dev.keelson.store.log.LogState;
@@ -25,7 +23,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Compacts the logs that are due, one at a time and in turn, and begins rebuilds. */
+/**
+ * Compacts one shard's logs that are due, one at a time, and begins rebuilds. The shards take
+ * turns, since they share the {@link CleanerThread} and its map of keys.
+ */
 public final class Cleaner {
   // Periods, in flush intervals. One interval is 2 s on a real disk.
 
@@ -57,9 +58,8 @@ public final class Cleaner {
   /** {@code checkpoint} takes one soon, and runs its argument once that is durable. */
   public Cleaner(
       Loop loop,
-      Disk disk,
       StoreSettings settings,
-      DiskWorkers.Worker worker,
+      CleanerThread thread,
       StoreContents contents,
       FreeSpace space,
       Consumer<Runnable> checkpoint) {
@@ -67,15 +67,10 @@ public final class Cleaner {
     this.settings = settings;
     this.contents = contents;
     this.checkpoint = checkpoint;
-    this.context =
-        new Replacement.Context(new CleanerThread(loop, disk, settings, worker), contents, space);
+    this.context = new Replacement.Context(thread, contents, space);
   }
 
-  public void start() {
-    loop.schedule(settings.flushIntervalNanos(), this::findDueLogs);
-  }
-
-  private void findDueLogs() {
+  public void cleanDueLogs(Runnable whenOver) {
     Slices.forEach(
         loop,
         contents.compactedLogs(),
@@ -84,19 +79,19 @@ public final class Cleaner {
             due.add(log);
           }
         },
-        this::cleanNext);
+        () -> cleanNext(whenOver));
   }
 
-  private void cleanNext() {
+  private void cleanNext(Runnable whenOver) {
     DiskLog log = due.poll();
     if (log == null) {
-      start();
+      whenOver.run();
       return;
     }
     Plan plan = plan(log);
     StoredLog.Compaction compaction = log.compaction();
     if (plan == null || compaction == null) {
-      loop.schedule(0, this::cleanNext);
+      loop.schedule(0, () -> cleanNext(whenOver));
       return;
     }
     Consumer<Boolean> done =
@@ -105,7 +100,7 @@ public final class Cleaner {
             long restNanos = INTERVALS_AFTER_FAILURE * settings.flushIntervalNanos();
             loop.schedule(restNanos, () -> resting.remove(log.id()));
           }
-          cleanNext();
+          cleanNext(whenOver);
         };
     new CleaningPass(context, log, compaction.format(), plan.inputs, plan.purgeBelowOffset, done)
         .start();

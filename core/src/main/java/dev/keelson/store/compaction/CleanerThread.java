@@ -1,6 +1,8 @@
 package dev.keelson.store.compaction;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Loops;
+import dev.keelson.loop.PerLoop;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
@@ -13,25 +15,28 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The disk thread on which all retained data is written, with its memory and its pace. */
-final class CleanerThread {
+/**
+ * The disk thread on which all retained data is written, with its memory and its pace. Any shard
+ * may give it work.
+ */
+public final class CleanerThread {
 
   final StoreSettings settings;
   final SegmentFiles files;
 
-  private final Loop loop;
+  private final Loops loops;
   private final Disk disk;
-  private final DiskWorkers.Worker worker;
+  private final PerLoop<DiskWorkers.Worker> worker;
 
   // Made and used by the thread alone, so a node that compacts nothing never has them.
   private @Nullable ByteBuffer writeBuffer;
   private @Nullable ByteBuffer mapMemory;
 
-  CleanerThread(Loop loop, Disk disk, StoreSettings settings, DiskWorkers.Worker worker) {
-    this.loop = loop;
+  public CleanerThread(Loops loops, Disk disk, StoreSettings settings, DiskWorkers workers) {
+    this.loops = loops;
     this.disk = disk;
     this.settings = settings;
-    this.worker = worker;
+    this.worker = loops.each(loop -> workers.reportingTo(loop).cleaner);
     this.files = new SegmentFiles(disk, settings);
   }
 
@@ -40,7 +45,10 @@ final class CleanerThread {
    * most, and the slower the disk gets, the less is asked of it.
    */
   <T> void step(DiskWorkers.Task<T> task, Consumer<T> done) {
-    worker.time(task, (result, tookNanos) -> loop.schedule(tookNanos, () -> done.accept(result)));
+    Loop loop = loops.current();
+    worker
+        .of(loop)
+        .time(task, (result, tookNanos) -> loop.schedule(tookNanos, () -> done.accept(result)));
   }
 
   /** Only inside a step. The map that was made before this one can no longer be used. */

@@ -1,58 +1,45 @@
 package dev.keelson.store.disk;
 
-import dev.keelson.loop.Lane;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * The real {@link DiskQueue}s, each with a thread of its own that starts with its first job. The
- * loop shares no lock with those threads.
+ * The real {@link DiskQueue}s, each with a thread of its own that starts with its first job. No
+ * loop shares a lock with those threads.
  */
 public final class DiskThreads implements DiskQueue.Factory {
-  private final Executor loop;
-
-  /** {@code loop} is called from any thread, and runs its tasks on the loop in order. */
-  public DiskThreads(Executor loop) {
-    this.loop = loop;
-  }
+  private record Submitted(DiskQueue.Job job, long dueNanos, Executor completions) {}
 
   @Override
   public DiskQueue open(String name) {
-    return open(name, loop);
-  }
-
-  @Override
-  public DiskQueue open(String name, Lane lane) {
-    return open(name, (Executor) lane::post);
-  }
-
-  private static DiskQueue open(String name, Executor completions) {
-    Queue<DiskQueue.Job> jobs = new ConcurrentLinkedQueue<>();
-    Thread thread =
-        Thread.ofPlatform().name("disk-" + name).daemon().unstarted(() -> work(jobs, completions));
-    return job -> {
-      jobs.add(job);
-      if (thread.getState() == Thread.State.NEW) {
+    Queue<Submitted> jobs = new ConcurrentLinkedQueue<>();
+    Thread thread = Thread.ofPlatform().name("disk-" + name).daemon().unstarted(() -> work(jobs));
+    var started = new AtomicBoolean();
+    return (job, delayNanos, completions) -> {
+      jobs.add(new Submitted(job, System.nanoTime() + delayNanos, completions));
+      if (!started.get() && started.compareAndSet(false, true)) {
         thread.start();
-      } else {
-        LockSupport.unpark(thread);
       }
+      LockSupport.unpark(thread);
     };
   }
 
-  private static void work(Queue<DiskQueue.Job> jobs, Executor completions) {
+  private static void work(Queue<Submitted> jobs) {
     while (true) {
-      DiskQueue.Job job = jobs.poll();
-      if (job == null) {
-        LockSupport.park();
-        continue;
-      }
+      Submitted next = jobs.peek();
       long startNanos = System.nanoTime();
-      DiskQueue.Completion completion = job.run();
-      long tookNanos = System.nanoTime() - startNanos;
-      completions.execute(() -> completion.run(tookNanos));
+      if (next == null) {
+        LockSupport.park();
+      } else if (next.dueNanos - startNanos > 0) {
+        LockSupport.parkNanos(next.dueNanos - startNanos);
+      } else {
+        DiskQueue.Completion completion = jobs.remove().job.run();
+        long tookNanos = System.nanoTime() - startNanos;
+        next.completions.execute(() -> completion.run(tookNanos));
+      }
     }
   }
 }

@@ -1,12 +1,19 @@
 package dev.keelson.store.disk;
 
-import dev.keelson.loop.Lane;
+import dev.keelson.loop.Loop;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/** The store's disk threads. The first job that fails stops them all: nothing is ever retried. */
+/**
+ * The store's disk threads, as one loop uses them: each job's result comes back to that loop. The
+ * first job that fails stops all the threads: nothing is ever retried.
+ */
 public final class DiskWorkers {
   /** Work for a disk thread. */
   public interface Task<T> {
@@ -28,16 +35,16 @@ public final class DiskWorkers {
    */
   public static final int WAL_THREADS = 2;
 
-  private static final int FLUSH_THREADS = 8;
+  public static final int FLUSH_THREADS = 8;
 
-  /** These write and sync the write-ahead log, and nothing else. They report to the log's lane. */
-  public final List<Worker> wal = new ArrayList<>();
+  /** These write and sync the write-ahead log, and nothing else. */
+  public final List<Worker> wal;
 
   /**
    * These copy entries from memory to segments. They never sync, so memory is freed at the page
    * cache's speed. All but the first are used only while flushing is behind.
    */
-  public final List<Worker> flush = new ArrayList<>();
+  public final List<Worker> flush;
 
   /**
    * Syncs, deletes, scrubs and repairs. These share one thread, so that they stay in order and a
@@ -57,43 +64,56 @@ public final class DiskWorkers {
   public final Worker urgentReads;
   public final Worker backgroundReads;
 
+  private final Function<String, DiskQueue> queues;
+  private final AtomicBoolean stopped;
   private final Consumer<Throwable> onFatal;
-  private volatile boolean stopped;
-  private boolean reported;
+  private final Executor completions;
 
-  public DiskWorkers(DiskQueue.Factory queues, Lane logLane, Consumer<Throwable> onFatal) {
+  /** {@code onFatal} is told of the first failure, on the control loop. */
+  public static DiskWorkers open(
+      DiskQueue.Factory factory, Loop control, Consumer<Throwable> onFatal) {
+    var opened = new HashMap<String, DiskQueue>();
+    return new DiskWorkers(
+        name -> opened.computeIfAbsent(name, factory::open),
+        new AtomicBoolean(),
+        failure -> control.execute(() -> onFatal.accept(failure)),
+        control);
+  }
+
+  /** The same threads, with their results going to {@code other}. Only for start-up. */
+  public DiskWorkers reportingTo(Executor other) {
+    return new DiskWorkers(queues, stopped, onFatal, other);
+  }
+
+  private DiskWorkers(
+      Function<String, DiskQueue> queues,
+      AtomicBoolean stopped,
+      Consumer<Throwable> onFatal,
+      Executor completions) {
+    this.queues = queues;
+    this.stopped = stopped;
     this.onFatal = onFatal;
-    while (wal.size() < WAL_THREADS) {
-      wal.add(new Worker(queues.open("wal" + wal.size(), logLane)));
-    }
-    while (flush.size() < FLUSH_THREADS) {
-      flush.add(new Worker(queues.open("flush" + flush.size())));
-    }
-    this.maintenance = new Worker(queues.open("maintenance"));
-    this.memory = new Worker(queues.open("memory"));
-    this.urgentReads = new Worker(queues.open("urgent"));
-    this.backgroundReads = new Worker(queues.open("read"));
-    this.cleaner = new Worker(queues.open("cleaner"));
+    this.completions = completions;
+    wal = IntStream.range(0, WAL_THREADS).mapToObj(i -> new Worker("wal" + i)).toList();
+    flush = IntStream.range(0, FLUSH_THREADS).mapToObj(i -> new Worker("flush" + i)).toList();
+    maintenance = new Worker("maintenance");
+    memory = new Worker("memory");
+    urgentReads = new Worker("urgent");
+    backgroundReads = new Worker("read");
+    cleaner = new Worker("cleaner");
   }
 
   /** No further job starts or completes. */
   public void stop() {
-    stopped = true;
-  }
-
-  private void report(Throwable failure) {
-    if (!reported) {
-      reported = true;
-      onFatal.accept(failure);
-    }
+    stopped.set(true);
   }
 
   /** One disk thread. */
   public final class Worker {
     private final DiskQueue queue;
 
-    private Worker(DiskQueue queue) {
-      this.queue = queue;
+    private Worker(String name) {
+      queue = queues.apply(name);
     }
 
     public void run(VoidTask action, Runnable done) {
@@ -110,20 +130,23 @@ public final class DiskWorkers {
     }
 
     public <T> void time(Task<T> task, TimedCallback<T> done) {
-      queue.submit(() -> stopped ? _ -> {} : attempt(task, done));
+      timeAfter(0, task, done);
+    }
+
+    public <T> void timeAfter(long delayNanos, Task<T> task, TimedCallback<T> done) {
+      queue.submit(() -> stopped.get() ? _ -> {} : attempt(task, done), delayNanos, completions);
     }
 
     private <T> DiskQueue.Completion attempt(Task<T> task, TimedCallback<T> done) {
       try {
         T result = task.run();
         return tookNanos -> {
-          if (!stopped) {
+          if (!stopped.get()) {
             done.accept(result, tookNanos);
           }
         };
       } catch (IOException | RuntimeException | Error failure) {
-        stopped = true;
-        return _ -> Lane.serially(() -> report(failure));
+        return stopped.getAndSet(true) ? _ -> {} : _ -> onFatal.accept(failure);
       }
     }
   }

@@ -2,17 +2,18 @@ package dev.keelson.store.disk;
 
 import dev.keelson.store.StoreSettings;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The file system's free space, as last seen by a disk thread. */
+/** The file system's free space, as last seen by a disk thread. Any loop may claim some. */
 public final class FreeSpace {
   public static final int BLOCK_BYTES = 4096;
 
   private final Disk disk;
   private final DiskWorkers.Worker worker;
   private final long reserveBytes;
-  private long freeBytes;
-  private boolean full;
-  private boolean wasShort;
+  private final AtomicLong freeBytes = new AtomicLong();
+  private volatile boolean full;
+  private volatile boolean wasShort;
 
   /** Blocks while it reads the free space for the first time. */
   public FreeSpace(Disk disk, StoreSettings settings, DiskWorkers.Worker worker)
@@ -24,7 +25,7 @@ public final class FreeSpace {
   }
 
   public long freeBytes() {
-    return freeBytes;
+    return freeBytes.get();
   }
 
   public boolean isFull() {
@@ -36,11 +37,10 @@ public final class FreeSpace {
    * reserve, and it is better to wait for room than to fail a write, which ends the node.
    */
   public boolean claim(long bytes) {
-    if (bytes > freeBytes) {
+    if (freeBytes.getAndUpdate(free -> bytes > free ? free : free - bytes) < bytes) {
       wasShort = true;
       return false;
     }
-    freeBytes -= bytes;
     return true;
   }
 
@@ -49,6 +49,7 @@ public final class FreeSpace {
     return wasShort;
   }
 
+  /** Only for the control loop. */
   public void refresh(Runnable done) {
     worker.call(
         disk::freeBytes,
@@ -63,7 +64,7 @@ public final class FreeSpace {
    * flap.
    */
   private void update(long bytes) {
-    freeBytes = bytes;
+    freeBytes.set(bytes);
     wasShort = false;
     full = bytes < reserveBytes + (full ? reserveBytes / 4 : 0);
   }

@@ -1,7 +1,7 @@
 package dev.keelson.store.engine;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.ServiceClock;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.schema.Feature;
 import dev.keelson.schema.Range;
 import dev.keelson.store.Rebuild;
@@ -12,7 +12,9 @@ import dev.keelson.store.StoredLog;
 import dev.keelson.store.checkpoint.Checkpoint;
 import dev.keelson.store.checkpoint.CheckpointFiles;
 import dev.keelson.store.checkpoint.Checkpointer;
+import dev.keelson.store.checkpoint.NodeRecords;
 import dev.keelson.store.compaction.Cleaner;
+import dev.keelson.store.compaction.CleanerThread;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskQueue;
 import dev.keelson.store.disk.DiskWorkers;
@@ -27,8 +29,11 @@ import dev.keelson.store.wal.Wal;
 import dev.keelson.store.wal.WalRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,16 +43,29 @@ import org.jspecify.annotations.Nullable;
  * part that owns the answer.
  */
 public final class DiskStore implements Store {
+  /** The parts that one shard owns. */
+  private record ShardStore(
+      StoreContents contents,
+      Wal.Appender wal,
+      LogReader reader,
+      Scrubber scrubber,
+      Cleaner cleaner) {
+    DiskLog add(LogState state) {
+      var log = new DiskLog(state, wal, contents, reader, scrubber);
+      contents.addLog(log);
+      return log;
+    }
+  }
+
   private final Loop loop;
   private final StoreSettings settings;
   private final DiskWorkers workers;
-  private final StoreContents contents;
+  private final NodeRecords node;
+  private final List<ShardStore> shards = new ArrayList<>();
   private final Wal wal;
   private final FreeSpace space;
   private final SegmentFlusher flusher;
-  private final Scrubber scrubber;
-  private final LogReader reader;
-  private final Cleaner cleaner;
+
   private final boolean hasNewIncarnation;
   private final long mountId;
   private int incarnation;
@@ -59,28 +77,62 @@ public final class DiskStore implements Store {
     this.settings = settings;
     this.workers = workers;
     Checkpoint checkpoint = start.checkpoint();
-    this.contents =
-        new StoreContents(
-            new ServiceClock(loop, checkpoint.serviceMillis()),
-            checkpoint.notes(),
-            checkpoint.incarnation(),
-            start.firstNewSegmentSerial(),
-            checkpoint.nextSegmentSerial());
-    this.incarnation = contents.incarnation();
+    this.node = new NodeRecords(loop, checkpoint);
+    List<StoreContents> contents =
+        loop.loops().shards().stream()
+            .map(
+                _ ->
+                    new StoreContents(
+                        node.clock(), start.firstNewSegmentSerial(), node.nextSegmentSerial()))
+            .toList();
+    this.incarnation = checkpoint.incarnation();
     this.hasNewIncarnation = start.hasNewIncarnation();
     this.mountId = start.mountId();
     this.wal = new Wal(loop, disk, settings, workers, checkpoint.salt(), checkpoint.replayFrom());
     this.space = new FreeSpace(disk, settings, workers.flush.getFirst());
     var checkpointFiles = new CheckpointFiles(disk, settings, start.fingerprintNumber());
     var checkpointer =
-        new Checkpointer(loop, disk, settings, workers, wal, contents, space, checkpointFiles);
+        new Checkpointer(
+            loop, disk, settings, workers, wal, node, contents, space, checkpointFiles);
     this.flusher =
-        new SegmentFlusher(loop, disk, settings, workers.flush, wal, contents, space, checkpointer);
+        new SegmentFlusher(loop, disk, settings, workers, wal, contents, space, checkpointer);
     SegmentFiles files = new SegmentFiles(disk, settings);
-    this.scrubber = new Scrubber(loop, settings, workers.maintenance, files, contents);
-    this.reader = new LogReader(loop, workers, files, wal.memory(), scrubber);
-    this.cleaner =
-        new Cleaner(loop, disk, settings, workers.cleaner, contents, space, flusher::checkpointNow);
+    var cleanerThread = new CleanerThread(loop.loops(), disk, settings, workers);
+    for (ShardLoop shard : loop.loops().shards()) {
+      DiskWorkers own = workers.reportingTo(shard);
+      StoreContents logs = contents.get(shard.index());
+      var scrubber = new Scrubber(shard, settings, own.maintenance, files, logs);
+      var reader = new LogReader(shard, own, files, wal.memory(), scrubber);
+      Consumer<Runnable> checkpointSoon =
+          done -> loop.execute(() -> flusher.checkpointNow(() -> shard.execute(done)));
+      var cleaner = new Cleaner(shard, settings, cleanerThread, logs, space, checkpointSoon);
+      shards.add(new ShardStore(logs, wal.appenderOf(shard), reader, scrubber, cleaner));
+    }
+  }
+
+  private void start(List<LogState> recovered) {
+    recovered.forEach(state -> shardOf(state.id()).add(state));
+    flusher.start(!recovered.isEmpty());
+    shards.forEach(shard -> shard.scrubber.checkLengths());
+    takeTurns(Scrubber.INTERVALS_BETWEEN_ROUNDS, (shard, done) -> shard.scrubber.scrub(done));
+    takeTurns(1, (shard, done) -> shard.cleaner.cleanDueLogs(done));
+  }
+
+  /** Gives each shard its turn again and again, with a rest of some flush intervals in between. */
+  private void takeTurns(int restIntervals, BiConsumer<ShardStore, Runnable> turn) {
+    loop.schedule(
+        restIntervals * settings.flushIntervalNanos(),
+        () ->
+            loop.loops()
+                .inTurns(
+                    (shard, done) -> turn.accept(shards.get(shard.index()), done),
+                    () -> takeTurns(restIntervals, turn)));
+  }
+
+  private ShardStore shardOf(long logId) {
+    ShardLoop owner = loop.loops().shardOf(logId);
+    owner.requireCurrent();
+    return shards.get(owner.index());
   }
 
   /** Opens a folder at any feature level that this build supports. */
@@ -112,12 +164,8 @@ public final class DiskStore implements Store {
       throws IOException {
     StoreRecovery.Result start = new StoreRecovery(loop, disk, settings, featureLevels).run();
     DiskStore store =
-        new DiskStore(
-            loop, disk, settings, new DiskWorkers(queues, loop.lanes().forLog(), onFatal), start);
-    start.logs().forEach(store::add);
-    store.flusher.start();
-    store.scrubber.start();
-    store.cleaner.start();
+        new DiskStore(loop, disk, settings, DiskWorkers.open(queues, loop, onFatal), start);
+    store.start(start.logs());
     return store;
   }
 
@@ -141,8 +189,8 @@ public final class DiskStore implements Store {
   @Override
   public void renewIncarnation(Runnable whenDurable) {
     int drawn = loop.random().nextInt();
-    contents.setIncarnation(drawn);
-    wal.write(new WalRecord.Incarnation(drawn));
+    node.setIncarnation(drawn);
+    wal.appenderOf(loop).write(new WalRecord.Incarnation(drawn));
     wal.whenDurable(
         () -> {
           incarnation = drawn;
@@ -162,39 +210,39 @@ public final class DiskStore implements Store {
 
   @Override
   public Collection<StoredLog> logs() {
-    return List.copyOf(contents.logs());
+    loop.loops().shards().forEach(Loop::requireCurrent);
+    return shards.stream()
+        .<StoredLog>flatMap(shard -> shard.contents.logs().stream())
+        .sorted(Comparator.comparingLong(StoredLog::id))
+        .toList();
   }
 
   @Override
   public StoredLog create(long id, long generation) {
-    if (contents.hasLog(id)) {
+    ShardStore shard = shardOf(id);
+    if (shard.contents.hasLog(id)) {
       throw new IllegalStateException("log " + id + " exists already");
     }
-    wal.write(new WalRecord.Create(id, generation));
-    return add(LogState.created(id, generation));
+    shard.wal.write(new WalRecord.Create(id, generation));
+    return shard.add(LogState.created(id, generation));
   }
 
   @Override
   public @Nullable Rebuild rebuild(long logId, long damagedIndex, RecordFormat format) {
-    DiskLog log = contents.log(logId);
-    return log == null ? null : cleaner.rebuild(log, damagedIndex, format);
-  }
-
-  private DiskLog add(LogState state) {
-    DiskLog log = new DiskLog(state, wal, contents, reader, scrubber);
-    contents.addLog(log);
-    return log;
+    ShardStore shard = shardOf(logId);
+    DiskLog log = shard.contents.log(logId);
+    return log == null ? null : shard.cleaner.rebuild(log, damagedIndex, format);
   }
 
   @Override
   public byte @Nullable [] note(String key) {
-    return contents.notes().get(key);
+    return node.notes().get(key);
   }
 
   @Override
   public void putNote(String key, byte[] value, Runnable whenDurable) {
-    wal.write(new WalRecord.Note(key, ByteBuffer.wrap(value)));
-    contents.putNote(key, value.clone());
+    wal.appenderOf(loop).write(new WalRecord.Note(key, ByteBuffer.wrap(value)));
+    node.putNote(key, value.clone());
     wal.whenDurable(whenDurable);
   }
 
@@ -243,7 +291,7 @@ public final class DiskStore implements Store {
   @Override
   public void probe() {
     if (durablePosition() == appendedPosition()) {
-      wal.write(new WalRecord.Probe());
+      wal.appenderOf(loop).write(new WalRecord.Probe());
     }
   }
 

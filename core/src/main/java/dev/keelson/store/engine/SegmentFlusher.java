@@ -1,135 +1,102 @@
 package dev.keelson.store.engine;
 
 import dev.keelson.loop.Loop;
-import dev.keelson.loop.Slices;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.checkpoint.Checkpointer;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.disk.FreeSpace;
-import dev.keelson.store.log.DiskLog;
-import dev.keelson.store.log.LogState;
 import dev.keelson.store.log.StoreContents;
-import dev.keelson.store.log.Tail;
-import dev.keelson.store.segment.Bodies;
-import dev.keelson.store.segment.Segment;
 import dev.keelson.store.segment.SegmentFiles;
 import dev.keelson.store.wal.Wal;
-import dev.keelson.store.wal.WalMemory;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frees the write-ahead log's memory. A flush goes through all logs in small steps, and appends the
- * entries that are committed and durable to segments, without syncing them. It then releases the
- * oldest memory, and begins a checkpoint if one is due. Only this class releases memory, so its own
- * disk jobs can read that memory in place.
+ * Frees the write-ahead log's memory, from the control loop. A flush has each {@link ShardFlusher}
+ * move its entries to segments. It then releases the oldest memory, and begins a checkpoint if one
+ * is due. Only this class releases memory, so the jobs that it waits for can read that in place.
  *
- * <p>One thread takes the steps, with pauses between them. The further flushing falls behind the
- * write-ahead log, the more threads join in, each with logs of its own.
+ * <p>The shards share one flush thread, and pause between their steps. The further flushing falls
+ * behind the write-ahead log, the more threads join in.
  */
-final class SegmentFlusher {
-  private static final int CHUNKS_PER_STEP = 2;
-  private static final int LOGS_PER_STEP = 32;
-  private static final int PAUSES_PER_INTERVAL = 1000;
-
-  /** In a hurry steps are this much longer, so that less time goes in waiting for the loop. */
-  private static final int HURRIED_STEP_FACTOR = 4;
-
-  /** One thread's part in a flush: a chain of steps, which ends when no log is left. */
-  private final class Chain {
-    final DiskWorkers.Worker worker;
-    boolean active;
-
-    /** Made and used by the chain's thread alone. */
-    private @Nullable ByteBuffer buffer;
-
-    Chain(DiskWorkers.Worker worker) {
-      this.worker = worker;
-    }
-
-    List<Segment> write(List<Write> writes, long nowMillis) throws IOException {
-      if (buffer == null) {
-        buffer = disk.allocate(settings.chunkBytes());
-      }
-      List<Segment> grown = new ArrayList<>(writes.size());
-      for (Write write : writes) {
-        grown.add(files.append(write.segment(), write.bodies(), buffer, nowMillis));
-      }
-      return grown;
-    }
-  }
-
-  /** Entries of one log on their way to the end of {@code segment}. */
-  private record Write(
-      DiskLog log, LogState state, Segment segment, Bodies bodies, long bytes, boolean hasMore) {
-    /** The segment and its index may each begin a block. */
-    long diskBytes() {
-      return bytes + 2 * FreeSpace.BLOCK_BYTES;
-    }
-  }
-
+final class SegmentFlusher implements ShardFlusher.Pace {
   private final Loop loop;
   private final StoreSettings settings;
   private final Disk disk;
-  private final List<Chain> chains;
+  private final List<ShardFlusher> shards;
   private final Wal wal;
-  private final StoreContents contents;
-  private final SegmentFiles files;
   private final Checkpointer checkpointer;
   private final FreeSpace space;
-
-  private final Deque<DiskLog> left = new ArrayDeque<>();
   private final long flushBytes;
+
+  /** Each is made and used by one flush thread alone. */
+  private final @Nullable ByteBuffer[] buffers = new ByteBuffer[DiskWorkers.FLUSH_THREADS];
+
   private boolean running;
-  private boolean outOfSpace;
-  private boolean isPartial;
   private long startedAtNanos;
-
-  /** Whether the last flush began so recently that small steps would mean too many pauses. */
-  private boolean followsClosely;
-
-  private long flushedPosition;
   private long targetPosition;
-  private long heapBytes;
+
+  /** Whether a checkpoint waits for this flush, or the last flush has only just been made. */
+  private volatile boolean beganInHurry;
+
+  private volatile long flushedPosition;
+  private volatile long heapBytes;
 
   SegmentFlusher(
       Loop loop,
       Disk disk,
       StoreSettings settings,
-      List<DiskWorkers.Worker> workers,
+      DiskWorkers workers,
       Wal wal,
-      StoreContents contents,
+      List<StoreContents> contents,
       FreeSpace space,
       Checkpointer checkpointer) {
     this.loop = loop;
     this.settings = settings;
     this.disk = disk;
-    this.chains = workers.stream().map(Chain::new).toList();
     this.wal = wal;
-    this.contents = contents;
     this.space = space;
-    this.files = new SegmentFiles(disk, settings);
     this.checkpointer = checkpointer;
-
     this.flushBytes = Math.min(settings.memoryBytes() / 8, settings.checkpointBytes());
     this.flushedPosition = wal.end();
+    var files = new SegmentFiles(disk, settings);
+    this.shards =
+        loop.loops().shards().stream()
+            .map(
+                shard ->
+                    new ShardFlusher(
+                        shard,
+                        settings,
+                        workers.reportingTo(shard).flush,
+                        this::bufferOf,
+                        wal.memory(),
+                        contents.get(shard.index()),
+                        files,
+                        space,
+                        this))
+            .toList();
+  }
+
+  private ByteBuffer bufferOf(int thread) {
+    ByteBuffer buffer = buffers[thread];
+    if (buffer == null) {
+      buffer = disk.allocate(settings.chunkBytes());
+      buffers[thread] = buffer;
+    }
+    return buffer;
   }
 
   /**
    * Starts the timer at a random phase, so that nodes which start together do not all flush at the
    * same moment.
    */
-  void start() {
+  void start(boolean hasRecoveredLogs) {
     long periodNanos = settings.flushIntervalNanos();
     loop.schedule(loop.random().nextLong(periodNanos), () -> loop.every(periodNanos, this::flush));
     wal.onSync(_ -> flushIfNeeded());
-    if (!contents.logs().isEmpty()) {
+    if (hasRecoveredLogs) {
       // Recovery has written segments that no snapshot covers, so take a checkpoint soon. By the
       // next cycle the logs have owners, which supply the snapshots.
       loop.schedule(0, () -> checkpointNow(() -> {}));
@@ -138,7 +105,7 @@ final class SegmentFlusher {
 
   /**
    * How much more may be appended. Entries that wait on the heap for a commit count for half the
-   * memory at most, so that partitions with no majority cannot stop the others.
+   * memory at most, so that partitions with no majority cannot stop the others. Any loop may ask.
    */
   long roomBytes() {
     long capacity = settings.memoryBytes();
@@ -153,6 +120,7 @@ final class SegmentFlusher {
   /** Runs {@code done} once a checkpoint of everything written so far is durable. */
   void checkpointNow(Runnable done) {
     checkpointer.request(done);
+    beganInHurry = true;
     flush();
   }
 
@@ -160,6 +128,7 @@ final class SegmentFlusher {
     if (wal.durable().position() - flushedPosition >= flushBytes || checkpointer.isUrgent()) {
       flush();
     }
+    wal.reportPromptlyAt(running ? Long.MAX_VALUE : flushedPosition + flushBytes);
   }
 
   private void flush() {
@@ -168,13 +137,19 @@ final class SegmentFlusher {
       // Memory comes back only as a flush ends, so a long one would stop all appends meanwhile.
       targetPosition =
           Math.min(wal.durable().position(), flushedPosition + settings.memoryBytes() / 4);
-      isPartial = targetPosition < wal.durable().position();
-      followsClosely =
-          backlog() >= 1 && loop.nanos() - startedAtNanos < settings.flushIntervalNanos() / 4;
+      long target = targetPosition;
+      boolean isPartial = target < wal.durable().position();
+      beganInHurry =
+          checkpointer.isUrgent()
+              || (backlog() >= 1
+                  && loop.nanos() - startedAtNanos < settings.flushIntervalNanos() / 4);
       startedAtNanos = loop.nanos();
-      left.addAll(contents.logs());
-      outOfSpace = false;
-      space.refresh(() -> step(chains.getFirst()));
+      space.refresh(
+          () ->
+              loop.loops()
+                  .askShards(
+                      (shard, reply) -> shards.get(shard.index()).flush(target, isPartial, reply),
+                      this::onFlushed));
     }
   }
 
@@ -183,126 +158,30 @@ final class SegmentFlusher {
     return (wal.durable().position() - flushedPosition) / (double) flushBytes;
   }
 
-  private boolean isHurried() {
-    return followsClosely
-        || backlog() > 1.25
-        || roomBytes() < settings.memoryBytes() / 2
-        || checkpointer.isUrgent();
+  @Override
+  public boolean isHurried() {
+    return beganInHurry || backlog() > 1.25 || roomBytes() < settings.memoryBytes() / 2;
   }
 
-  private void step(Chain chain) {
-    chain.active = true;
-    List<Write> writes = outOfSpace ? List.of() : planStep(isHurried() ? HURRIED_STEP_FACTOR : 1);
-    outOfSpace |=
-        !writes.isEmpty() && !space.claim(writes.stream().mapToLong(Write::diskBytes).sum());
-    if (outOfSpace || (writes.isEmpty() && left.isEmpty())) {
-      end(chain);
-    } else if (writes.isEmpty()) {
-      loop.schedule(0, () -> step(chain));
-    } else {
-      writes.forEach(write -> write.state().beginFlush());
-      long nowMillis = contents.serviceMillis();
-      chain.worker.call(
-          () -> chain.write(writes, nowMillis), grown -> onWritten(chain, writes, grown));
-      addChainIfBehind();
-    }
+  /** The second thread joins at a backlog of 1.25, and another at each quarter beyond that. */
+  @Override
+  public int threads() {
+    return Math.clamp(1 + (long) (4 * (backlog() - 1)), 1, DiskWorkers.FLUSH_THREADS);
   }
 
-  /** The second chain joins at a backlog of 1.25, and another at each quarter beyond that. */
-  private void addChainIfBehind() {
-    for (int i = 0; i < chains.size() && i <= 4 * (backlog() - 1) && !left.isEmpty(); i++) {
-      if (!chains.get(i).active) {
-        step(chains.get(i));
-        return;
-      }
+  private void onFlushed(List<ShardFlusher.Result> results) {
+    for (ShardFlusher.Result result : results) {
+      result.written().forEach(each -> checkpointer.written(each.segment(), each.bytes()));
     }
-  }
-
-  private void end(Chain chain) {
-    chain.active = false;
-    if (chains.stream().anyMatch(other -> other.active)) {
-      return;
-    }
-    left.clear();
-    if (outOfSpace) {
-      checkpointIfDue();
-    } else {
+    if (results.stream().allMatch(ShardFlusher.Result::isComplete)) {
       release();
+    } else {
+      checkpointIfDue();
     }
   }
 
   private void checkpointIfDue() {
     checkpointer.beginIfDue(this::finish, this::flushIfNeeded);
-  }
-
-  /** A log is out of {@link #left} while it is being written, so no two chains write one log. */
-  private List<Write> planStep(int factor) {
-    List<Write> writes = new ArrayList<>();
-    long budgetBytes = (long) factor * CHUNKS_PER_STEP * settings.chunkBytes();
-    int visits = Slices.ITEMS_PER_CYCLE;
-    while (!left.isEmpty()
-        && budgetBytes > 0
-        && writes.size() < factor * LOGS_PER_STEP
-        && visits-- > 0) {
-      DiskLog log = left.remove();
-      LogState state = log.state();
-      Tail tail = state.tail();
-      long first = state.flushedIndex() + 1;
-      long last = log.flushableIndex();
-      if (first > last || (isPartial && tail.position(first) >= targetPosition)) {
-        continue;
-      }
-      Segment segment = segmentFor(log);
-      long room =
-          log.retention().roomIn(segment, settings.segmentBytes(), contents.serviceMillis());
-      long limit = Math.min(budgetBytes, room);
-      long next = first;
-      long bytes = 0;
-      do {
-        bytes += Segment.RECORD_HEADER_BYTES + tail.length(next++);
-      } while (bytes < limit
-          && next <= last
-          && !(isPartial && tail.position(next) >= targetPosition));
-      budgetBytes -= bytes;
-      Bodies bodies = tail.bodies(first, next - 1, wal.memory().view());
-      boolean hasMore = next <= last && tail.position(next) < targetPosition;
-      writes.add(new Write(log, state, segment, bodies, bytes, hasMore));
-    }
-    return writes;
-  }
-
-  private Segment segmentFor(DiskLog log) {
-    LogState state = log.state();
-    long nowMillis = contents.serviceMillis();
-    Segment last = state.segmentAt(state.flushedIndex());
-    if (last != null
-        && contents.isAppendable(last)
-        && !state.isSealed()
-        && log.retention().roomIn(last, settings.segmentBytes(), nowMillis) > 0) {
-      return last;
-    }
-    return state.nextSegment(contents.takeSegmentSerial(), nowMillis);
-  }
-
-  private void onWritten(Chain chain, List<Write> writes, List<Segment> grown) {
-    for (int i = 0; i < writes.size(); i++) {
-      Write write = writes.get(i);
-      Segment segment = grown.get(i);
-      if (write.log().state() == write.state()) {
-        write.state().flushed(segment);
-        checkpointer.written(segment, segment.bytes() - write.segment().bytes());
-      } else {
-        contents.discard(List.of(segment));
-      }
-      if (write.hasMore()) {
-        left.addFirst(write.log());
-      }
-    }
-    if (isHurried() || left.isEmpty()) {
-      step(chain);
-    } else {
-      loop.schedule(settings.flushIntervalNanos() / PAUSES_PER_INTERVAL, () -> step(chain));
-    }
   }
 
   /**
@@ -337,22 +216,23 @@ final class SegmentFlusher {
     }
   }
 
-  /** Entries that are appended during the walk lie beyond the position that is released. */
+  /**
+   * A consumer's shard reads other shards' entries in place, within one task. So once no log refers
+   * to the memory any more, the tasks that are running then must end before it is used again.
+   */
   private void releaseAllBut(long keptBytes, Runnable then) {
-    WalMemory memory = wal.memory();
-    long position = Math.max(memory.start(), targetPosition - keptBytes);
-    long[] onHeap = {0};
-    Slices.forEach(
-        loop,
-        contents.logs(),
-        log ->
-            onHeap[0] +=
-                log.state().tail().evictBefore(position, log.state().flushedIndex(), memory.view()),
-        () -> {
-          heapBytes = onHeap[0];
-          memory.release(position);
-          then.run();
-        });
+    long position = Math.max(wal.memory().start(), targetPosition - keptBytes);
+    loop.loops()
+        .<Long>askShards(
+            (shard, reply) -> shards.get(shard.index()).evictBefore(position, reply),
+            onHeap ->
+                loop.loops()
+                    .afterPresentTasks(
+                        () -> {
+                          heapBytes = onHeap.stream().mapToLong(Long::longValue).sum();
+                          wal.memory().release(position);
+                          then.run();
+                        }));
   }
 
   /**

@@ -1,6 +1,6 @@
 package dev.keelson.store.log;
 
-import dev.keelson.loop.Lane;
+import dev.keelson.group.state.Compaction;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.Rebuild;
 import dev.keelson.store.StoredLog;
@@ -9,6 +9,7 @@ import dev.keelson.store.StoredLog.Owner;
 import dev.keelson.store.StoredLog.Priority;
 import dev.keelson.store.StoredLog.Read;
 import dev.keelson.store.StoredLog.Snapshot;
+import dev.keelson.store.disk.BinarySearch;
 import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.wal.Wal;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One log: each change is made to its {@link LogState} and written to the {@link Wal} at once. */
 public final class DiskLog implements StoredLog, Wal.Watcher {
-  private final Wal wal;
+  private final Wal.Appender wal;
   private final StoreContents contents;
   private final LogReader reader;
   private final Scrubber scrubber;
@@ -37,16 +38,22 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private boolean durableIndexRose;
   private boolean deleted;
   private boolean lacksRetainedData;
+  private volatile long startOffset;
 
   /** All that {@code state} holds is durable. */
   public DiskLog(
-      LogState state, Wal wal, StoreContents contents, LogReader reader, Scrubber scrubber) {
+      LogState state,
+      Wal.Appender wal,
+      StoreContents contents,
+      LogReader reader,
+      Scrubber scrubber) {
     this.state = state;
     this.wal = wal;
     this.contents = contents;
     this.reader = reader;
     this.scrubber = scrubber;
     this.durableIndex = state.lastIndex();
+    this.startOffset = state.startOffset();
     this.lacksRetainedData = state.retained().isMissing();
   }
 
@@ -79,6 +86,24 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     return state.snapshot().state().length;
   }
 
+  public boolean hasSegmentsToDrop() {
+    return state.hasFoundNewBase() || retention.expired(state, contents.serviceMillis()) > 0;
+  }
+
+  /** Drops the segments that retention no longer keeps, as far as the snapshot covers them. */
+  public void dropExpired() {
+    contents.discard(state.moveToNewBase());
+    List<Segment> segments = state.segments();
+    long covered = state.snapshot().index();
+    int droppable =
+        state.retained().segments().size()
+            + BinarySearch.last(segments.size(), i -> segments.get(i).lastIndex() <= covered)
+            + 1;
+    int expired = retention.expired(state, contents.serviceMillis());
+    contents.discard(state.dropOldest(Math.min(expired, droppable)));
+    startOffset = state.startOffset();
+  }
+
   public @Nullable Compaction compaction() {
     return compaction;
   }
@@ -90,13 +115,14 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
    * log no longer has those segments.
    */
   public boolean replace(List<Segment> old, Retained replacement) {
-    Lane.requireSerial();
+
     if (owner == null || !state.holds(old)) {
       return false;
     }
 
     contents.discard(old);
     state.replace(old, replacement);
+    startOffset = state.startOffset();
     return true;
   }
 
@@ -160,7 +186,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     if (!tracked) {
       tracked = true;
       pendingPosition = position;
-      wal.track(state.id(), this);
+      wal.track(this);
     }
   }
 
@@ -204,7 +230,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public long startOffset() {
-    return state.startOffset();
+    return startOffset;
   }
 
   @Override
@@ -293,6 +319,13 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   }
 
   @Override
+  public Recent recent() {
+    Tail tail = state.tail();
+    return (offset, lastIndex, visitor) ->
+        tail.visitCommitted(offset, lastIndex, wal.memory(), visitor);
+  }
+
+  @Override
   public void readFromIndex(long index, int maxBytes, Priority priority, Consumer<Read> done) {
     reader.fromIndex(this, index, maxBytes, priority, done);
   }
@@ -304,7 +337,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public void readPiece(long offset, int maxBytes, Consumer<Rebuild.Piece> done) {
-    Lane.requireSerial();
+
     state.setCopiedMillis(contents.serviceMillis());
     reader.piece(this, offset, maxBytes, done);
   }
@@ -317,9 +350,9 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   @Override
   public void reset(Base base, long startOffset, Snapshot snapshot) {
     requireLive();
-    wal.write(new WalRecord.Reset(state.id(), base, startOffset, snapshot));
+    resetEndPosition = wal.write(new WalRecord.Reset(state.id(), base, startOffset, snapshot));
     replaceState(base, startOffset, snapshot);
-    resetEndPosition = wal.end();
+
     track(resetEndPosition - 1);
   }
 
@@ -369,7 +402,9 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   private void replaceState(Base base, long startOffset, Snapshot snapshot) {
     contents.discard(state.allSegments());
+    state.tail().dropThrough(Long.MAX_VALUE / 2); // Its memory will be released without asking.
     state = LogState.reset(state, base, startOffset, snapshot);
+    this.startOffset = state.startOffset();
     lacksRetainedData = state.retained().isMissing();
     durableIndex = 0;
     durableIndexRose = false;

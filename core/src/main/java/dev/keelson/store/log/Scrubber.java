@@ -20,13 +20,14 @@ import java.util.Set;
 
 /**
  * Finds damage in segments before a reader does, by slowly reading them all in rounds, and keeps
- * reporting the damage until it has been repaired. It rebuilds damaged indexes as it goes.
+ * reporting the damage until it has been repaired. It rebuilds damaged indexes as it goes. Each
+ * shard has one, and they take turns.
  */
 public final class Scrubber {
   private static final int CHUNKS_PER_STEP = 2;
   private static final int STEPS_PER_INTERVAL = 8;
   private static final int URGENT_STEPS_PER_INTERVAL = 200;
-  private static final int INTERVALS_BETWEEN_ROUNDS = 15;
+  public static final int INTERVALS_BETWEEN_ROUNDS = 15;
   private static final int INTERVALS_BETWEEN_REMINDERS = 3;
 
   private record LogSegment(DiskLog log, Segment segment) {}
@@ -62,10 +63,10 @@ public final class Scrubber {
   }
 
   /**
-   * Checks at once for files that are short or missing, which needs no reading, and schedules the
-   * first round, which can take days.
+   * Checks at once for files that are short or missing, which needs no reading. A round can take
+   * days.
    */
-  public void start() {
+  public void checkLengths() {
     List<LogSegment> items = allSegments();
     if (!items.isEmpty()) {
       worker.call(
@@ -74,11 +75,6 @@ public final class Scrubber {
               found.forEach(
                   at -> checkUrgently(at.log(), at.segment(), at.segment().start(), () -> {})));
     }
-    scheduleRound();
-  }
-
-  private void scheduleRound() {
-    loop.schedule(INTERVALS_BETWEEN_ROUNDS * flushIntervalNanos, this::beginRound);
   }
 
   private List<LogSegment> allSegments() {
@@ -89,13 +85,14 @@ public final class Scrubber {
     return items;
   }
 
-  private void beginRound() {
+  /** Reads all the shard's segments. */
+  public void scrub(Runnable done) {
     List<LogSegment> items = allSegments();
     Collections.rotate(items, (int) (rotation * items.size()));
-    scrub(new ArrayDeque<>(items));
+    scrub(new ArrayDeque<>(items), done);
   }
 
-  private void scrub(Queue<LogSegment> left) {
+  private void scrub(Queue<LogSegment> left, Runnable done) {
     for (LogSegment item = left.poll(); item != null; item = left.poll()) {
       Segment segment = item.log().state().latest(item.segment());
       if (segment != null) {
@@ -104,11 +101,11 @@ public final class Scrubber {
             segment,
             segment.start(),
             flushIntervalNanos / STEPS_PER_INTERVAL,
-            () -> scrub(left));
+            () -> scrub(left, done));
         return;
       }
     }
-    scheduleRound();
+    done.run();
   }
 
   void rebuildIndex(DiskLog log, Segment segment) {

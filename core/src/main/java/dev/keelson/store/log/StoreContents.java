@@ -1,41 +1,30 @@
 package dev.keelson.store.log;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.ServiceClock;
 import dev.keelson.store.segment.Segment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the running store holds apart from the write-ahead log, which is all that a checkpoint must
- * record: the logs, the notes, the incarnation, and the numbering of segments.
- */
+/** One shard's part of the store: its logs, and the segments that they have discarded. */
 public final class StoreContents {
   private final NavigableMap<Long, DiskLog> logs = new TreeMap<>();
   private final NavigableMap<Long, DiskLog> compactedLogs = new TreeMap<>();
-  private final Map<String, byte[]> notes;
+
   private final List<Segment> discarded = new ArrayList<>();
   private final ServiceClock clock;
   private final long firstNewSegmentSerial;
-  private long nextSegmentSerial;
-  private int incarnation;
+  private final AtomicLong nextSegmentSerial;
 
-  /** Starts with what recovery found, and no logs. */
+  /** Starts with no logs. All shards share the clock and the numbering of segments. */
   public StoreContents(
-      ServiceClock clock,
-      Map<String, byte[]> notes,
-      int incarnation,
-      long firstNewSegmentSerial,
-      long nextSegmentSerial) {
+      ServiceClock clock, long firstNewSegmentSerial, AtomicLong nextSegmentSerial) {
     this.clock = clock;
-    this.notes = new TreeMap<>(notes);
-    this.incarnation = incarnation;
     this.firstNewSegmentSerial = firstNewSegmentSerial;
     this.nextSegmentSerial = nextSegmentSerial;
   }
@@ -51,7 +40,7 @@ public final class StoreContents {
   }
 
   void setCompacted(DiskLog log, boolean isCompacted) {
-    Lane.requireSerial();
+
     if (isCompacted) {
       compactedLogs.put(log.id(), log);
     } else {
@@ -75,36 +64,13 @@ public final class StoreContents {
     logs.remove(id);
   }
 
-  /** A live view, in order of key. */
-  public Map<String, byte[]> notes() {
-    return Collections.unmodifiableMap(notes);
-  }
-
-  public void putNote(String key, byte[] value) {
-    notes.put(key, value);
-  }
-
-  /** The newest incarnation written, which may not be durable, and so in effect, yet. */
-  public int incarnation() {
-    return incarnation;
-  }
-
-  public void setIncarnation(int value) {
-    incarnation = value;
-  }
-
   /** How long this folder has been in service. Segments age by this clock, not the wall clock. */
   public long serviceMillis() {
     return clock.millis();
   }
 
-  /** The serial that the next new segment will get. */
-  public long nextSegmentSerial() {
-    return nextSegmentSerial;
-  }
-
   public long takeSegmentSerial() {
-    return nextSegmentSerial++;
+    return nextSegmentSerial.getAndIncrement();
   }
 
   /**

@@ -1,23 +1,26 @@
 package dev.keelson.store.log;
 
 import dev.keelson.raft.Entry;
+import dev.keelson.store.StoredLog;
 import dev.keelson.store.disk.BinarySearch;
 import dev.keelson.store.segment.Bodies;
 import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.wal.WalMemory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of one log that are in memory. Most are positions in {@link WalMemory}, held in a
- * ring of primitives. An entry that has not been flushed when that memory is released, usually
+ * The entries of one log that are in memory. Most are positions in {@link WalMemory}, held in an
+ * array of primitives. An entry that has not been flushed when that memory is released, usually
  * because it still waits for a commit, is copied to the heap.
  *
- * <p>A consumer's lane may read committed entries while the partition's lane adds others, so those
- * three methods are synchronized. On a leader every other change is made by serial code.
+ * <p>It belongs to the log's shard, but any loop may {@link #visitCommitted}. That needs no lock,
+ * because the slot of a committed entry is never written again: a full array is replaced.
  */
 public final class Tail {
   /** Small, because most of the logs on a crowded node are idle. */
@@ -29,18 +32,23 @@ public final class Tail {
   private static final int LENGTH = 2;
   private static final int FIELDS = 3;
 
-  private long[] ring = new long[FIELDS * MIN_CAPACITY];
-  private int capacity = MIN_CAPACITY;
+  /** The array, the index whose slot is its first, and the first entry that is in WalMemory. */
+  private record Shared(long[] slots, long zeroIndex, long firstIndex) {}
+
+  private long[] slots = new long[FIELDS * MIN_CAPACITY];
+  private volatile @Nullable Shared shared;
 
   /** The bodies of the oldest entries, which are on the heap. Most tails have none. */
   private @Nullable List<byte[]> copies;
 
-  private int head;
+  private long zeroIndex;
   private int count;
   private long firstIndex;
 
   Tail(long firstIndex) {
     this.firstIndex = firstIndex;
+    zeroIndex = firstIndex;
+    share();
   }
 
   long firstIndex() {
@@ -53,19 +61,19 @@ public final class Tail {
 
   /** Where the entry was written in the write-ahead log; -1 if that was before this start. */
   public long position(long index) {
-    return ring[FIELDS * slot(index) + POSITION];
+    return slots[at(index) + POSITION];
   }
 
   long offset(long index) {
-    return ring[FIELDS * slot(index) + OFFSET];
+    return slots[at(index) + OFFSET];
   }
 
   public int length(long index) {
-    return (int) ring[FIELDS * slot(index) + LENGTH];
+    return (int) slots[at(index) + LENGTH];
   }
 
   /** The entry, whose payload is valid only until memory is next released. */
-  synchronized Entry entry(long index, WalMemory.View view) {
+  Entry entry(long index, WalMemory.View view) {
     byte[] copy = onHeap(index);
     return copy != null
         ? EntryBody.decode(ByteBuffer.wrap(copy))
@@ -80,7 +88,7 @@ public final class Tail {
   }
 
   /** The last entry whose records start at {@code offset} or before, or -1. */
-  synchronized long indexOf(long offset) {
+  long indexOf(long offset) {
     int found = BinarySearch.lastNearEnd(count, i -> offset(firstIndex + i) <= offset);
     return found < 0 ? -1 : firstIndex + found;
   }
@@ -94,7 +102,7 @@ public final class Tail {
       return Bodies.NONE;
     }
     int wanted = (int) (toIndex - fromIndex + 1);
-    long[] fields = unrolled(fromIndex, wanted, wanted);
+    long[] fields = Arrays.copyOfRange(slots, at(fromIndex), at(toIndex + 1));
     int skipped = (int) (fromIndex - firstIndex);
     List<byte[]> onHeap =
         copies == null || copies.size() <= skipped
@@ -123,14 +131,14 @@ public final class Tail {
   }
 
   /** Only recovery gives a {@code copy}, and it gives one for every entry. */
-  synchronized void add(long position, long offset, int length, byte @Nullable [] copy) {
-    if (count == capacity) {
+  void add(long position, long offset, int length, byte @Nullable [] copy) {
+    if (at(firstIndex + count) == slots.length) {
       resize();
     }
-    int at = FIELDS * slot(firstIndex + count++);
-    ring[at + POSITION] = position;
-    ring[at + OFFSET] = offset;
-    ring[at + LENGTH] = length;
+    int at = at(firstIndex + count++);
+    slots[at + POSITION] = position;
+    slots[at + OFFSET] = offset;
+    slots[at + LENGTH] = length;
     if (copy != null) {
       putOnHeap(copy);
     }
@@ -140,6 +148,7 @@ public final class Tail {
     count = Math.clamp(index - firstIndex + 1, 0, count);
     if (copies != null && copies.size() > count) {
       copies.subList(count, copies.size()).clear();
+      share();
     }
   }
 
@@ -150,11 +159,13 @@ public final class Tail {
     } else {
       copies = null;
     }
-    head = slot(firstIndex + dropped);
+
     firstIndex += dropped;
     count -= dropped;
-    if (capacity > MIN_CAPACITY && 8L * count < capacity) {
+    if (slots.length > FIELDS * Math.max(MIN_CAPACITY, 8L * count)) {
       resize();
+    } else if (dropped > 0) {
+      share();
     }
   }
 
@@ -189,27 +200,37 @@ public final class Tail {
       copies = new ArrayList<>();
     }
     copies.add(body);
+    share();
   }
 
-  private int slot(long index) {
-    int slot = head + (int) (index - firstIndex);
-    return slot < capacity ? slot : slot - capacity;
+  private int at(long index) {
+    return FIELDS * (int) (index - zeroIndex);
   }
 
   private void resize() {
-    int slots = Math.max(MIN_CAPACITY, 2 * count);
-    ring = unrolled(firstIndex, count, slots);
-    capacity = slots;
-    head = 0;
+    int from = at(firstIndex);
+    slots = Arrays.copyOfRange(slots, from, from + FIELDS * Math.max(MIN_CAPACITY, 2 * count));
+    zeroIndex = firstIndex;
+    share();
   }
 
-  /** The fields of {@code wanted} entries, from the start of a ring with that many slots. */
-  private long[] unrolled(long fromIndex, int wanted, int slots) {
-    long[] fields = new long[FIELDS * slots];
-    int from = slot(fromIndex);
-    int first = Math.min(wanted, capacity - from);
-    System.arraycopy(ring, FIELDS * from, fields, 0, FIELDS * first);
-    System.arraycopy(ring, 0, fields, FIELDS * first, FIELDS * (wanted - first));
-    return fields;
+  private void share() {
+    shared = new Shared(slots, zeroIndex, firstIndex + (copies == null ? 0 : copies.size()));
+  }
+
+  /** See {@link StoredLog.Recent#visit}. */
+  void visitCommitted(long offset, long lastIndex, WalMemory memory, Predicate<Entry> visitor) {
+    Shared now = Objects.requireNonNull(shared);
+    int first = FIELDS * (int) (now.firstIndex - now.zeroIndex);
+    int committed = (int) Math.max(0, lastIndex - now.firstIndex + 1);
+    int found =
+        BinarySearch.lastNearEnd(committed, i -> now.slots[first + FIELDS * i + OFFSET] <= offset);
+    WalMemory.View view = memory.view();
+    for (int i = found; i >= 0 && i < committed; i++) {
+      int at = first + FIELDS * i;
+      if (!visitor.test(view.entry(now.slots[at + POSITION], (int) now.slots[at + LENGTH]))) {
+        return;
+      }
+    }
   }
 }

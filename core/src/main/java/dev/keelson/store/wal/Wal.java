@@ -1,26 +1,36 @@
 package dev.keelson.store.wal;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.PerLoop;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.raft.Entry;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.wal.WalFrame.Place;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The write-ahead log as the loop sees it: records go in, and are durable some time later. Shards
- * append side by side. The log's own lane starts the syncs, and tells the shards of their ends.
+ * The write-ahead log: records go in, and are durable some time later. Each loop appends through
+ * its own {@link Appender}, and asks for a sync as its cycle ends. The disk thread that made the
+ * sync tells the shards directly.
+ *
+ * <p>Any thread may ask for positions. The other methods are for the control loop.
  */
 public final class Wal {
   /** A log that has writes under way. */
@@ -28,9 +38,7 @@ public final class Wal {
     /** Learns the new durable position. Returns true if this log still has writes beyond it. */
     boolean advance(long durablePosition);
 
-    /**
-     * Tells the log's owner. It is called only once every log in the same list has been advanced.
-     */
+    /** Tells the log's owner. It is called only once every log of its shard has been advanced. */
     void announce();
   }
 
@@ -42,6 +50,9 @@ public final class Wal {
 
   private static final long MAX_GAP_NANOS = Nanos.millis(2);
 
+  /** The control loop is not woken for each sync of a busy log, unless it waits for that sync. */
+  private static final long BETWEEN_REPORTS_NANOS = Nanos.millis(25);
+
   private record Waiter(long position, Runnable task) {}
 
   /**
@@ -51,50 +62,67 @@ public final class Wal {
   private static final class PendingSync {
     final long queuedAtNanos;
     WalWriter.@Nullable Synced synced;
+    long tookNanos;
 
     PendingSync(long queuedAtNanos) {
       this.queuedAtNanos = queuedAtNanos;
     }
   }
 
-  private final Loop loop;
+  private final Loop control;
   private final List<DiskWorkers.Worker> workers;
   private final WalMemory memory;
   private final WalFiles files;
   private final WalWriter writer;
   private final long salt;
+  private final PerLoop<Appender> appenders;
+  private final Queue<PendingSync> pendingSyncs = new ConcurrentLinkedQueue<>();
+  private volatile Place durable;
+  private volatile @Nullable Cut cut;
 
-  private final Runnable publish = this::publish;
-  private final Deque<PendingSync> pendingSyncs = new ArrayDeque<>();
-  private final Deque<Waiter> waiters = new ArrayDeque<>();
-  private final List<LongConsumer> syncListeners = new ArrayList<>();
+  /** Set while a job is queued that has yet to start, and so will write all that is appended. */
+  private final AtomicBoolean syncQueued = new AtomicBoolean();
 
-  private final Lane lane;
-  private final Shard[] shards;
+  /** The end of what jobs have taken. */
+  private volatile long takenPosition;
 
-  private long publishedPosition;
+  // Only for the loop that has just set syncQueued.
   private int nextThread;
   private long nextSyncNanos;
-  private long gapNanos;
-  private boolean publishPostedBySerialCode;
-  private volatile Place durable;
 
-  /** When the oldest pending sync was queued, or -1. It is for other lanes to read. */
-  private volatile long pendingSinceNanos = -1;
+  // Written by the log's disk threads, under this object's lock.
+  private volatile long gapNanos;
+  private long reportedAtNanos;
+  private final Queue<PendingSync> unreported = new ConcurrentLinkedQueue<>();
+
+  // Written by the control loop.
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final List<LongConsumer> syncListeners = new ArrayList<>();
+  private volatile long firstAwaitedPosition = Long.MAX_VALUE;
+  private volatile long reportAtPosition = Long.MAX_VALUE;
 
   /** The log goes on at {@code start}, and marks its frames with {@code salt}. */
   public Wal(
-      Loop loop, Disk disk, StoreSettings settings, DiskWorkers workers, long salt, Place start) {
-    this.loop = loop;
-    lane = loop.lanes().forLog();
-    shards = loop.lanes().shards().stream().map(Shard::new).toArray(Shard[]::new);
-    this.workers = workers.wal;
+      Loop control,
+      Disk disk,
+      StoreSettings settings,
+      DiskWorkers workers,
+      long salt,
+      Place start) {
+    DiskWorkers onTheirOwn = workers.reportingTo(Runnable::run);
+    this.control = control;
+    this.workers = onTheirOwn.wal;
     this.salt = salt;
-    this.durable = start;
-    this.publishedPosition = start.position();
-    this.memory = new WalMemory(disk, settings, workers.memory, durable.position());
-    this.files = new WalFiles(disk, settings, workers.maintenance, durable.file());
-    this.writer = new WalWriter(disk, settings, memory, files, salt, durable);
+    durable = start;
+    takenPosition = start.position();
+    memory = new WalMemory(disk, settings, onTheirOwn.memory, start.position());
+    files = new WalFiles(disk, settings, workers.maintenance, start.file());
+    writer = new WalWriter(disk, settings, memory, files, salt, start);
+    appenders = control.loops().each(Appender::new);
+  }
+
+  public Appender appenderOf(Loop loop) {
+    return appenders.of(loop);
   }
 
   public WalMemory memory() {
@@ -118,207 +146,248 @@ public final class Wal {
     return durable;
   }
 
-  /** Returns the position of the entry's body. Lanes may append side by side. */
-  public long append(long log, long commitIndex, Entry entry, long offset) {
-    Shard shard = shardOf(log);
-    shard.beginAppend();
-    ByteBuffer header = shard.header.clear();
-    int bodyBytes = EntryBody.length(entry);
-    WalRecord.Append.putPrefix(header, log, commitIndex, bodyBytes);
-    EntryBody.putHeader(header, entry, offset).flip();
-    long position = memory.reserve(WalRecord.APPEND_PREFIX_BYTES + bodyBytes);
-    memory.put(position, header);
-    memory.put(position + header.limit(), entry.payload());
-    shard.endAppend();
-    return position + WalRecord.APPEND_PREFIX_BYTES;
-  }
-
-  public void write(WalRecord.Control record) {
-    Lane.requireSerial();
-    ByteBuffer bytes = WalRecord.encode(record);
-    memory.put(memory.reserve(bytes.remaining()), bytes);
-    publishFromSerialCode();
-  }
-
-  /**
-   * Tells a log of each sync, in its partition's lane, for as long as it says that it has writes
-   * under way.
-   */
-  public void track(long log, Watcher watcher) {
-    shardOf(log).track(watcher);
-  }
-
-  private Shard shardOf(long log) {
-    return shards[loop.lanes().of(log).index()];
-  }
-
-  /** Runs {@code task} once everything written so far is durable, and never within this call. */
-  public void whenDurable(Runnable task) {
-    Lane.requireSerial();
-    if (durable.position() == end()) {
-      loop.schedule(0, task);
-    } else {
-      waiters.add(new Waiter(end(), task));
-    }
-  }
-
-  /** Listeners are serial code, and may hear of a sync as much as a tick later. */
-  public void onSync(LongConsumer durationNanos) {
-    syncListeners.add(durationNanos);
-  }
-
   /**
    * The age of the oldest pending sync. A sync is queued by the first write that the previous sync
    * does not cover, so this is also the age of the oldest write that is not durable.
    */
   public long oldestPendingWriteNanos() {
-    long sinceNanos = pendingSinceNanos;
-    return sinceNanos < 0 || durable.position() == end() ? 0 : loop.nanos() - sinceNanos;
+    PendingSync oldest = pendingSyncs.peek();
+    return oldest == null || durable.position() == end()
+        ? 0
+        : Math.max(0, control.nanos() - oldest.queuedAtNanos);
   }
 
-  /** Only for serial code. */
-  private void publishFromSerialCode() {
-    if (!publishPostedBySerialCode) {
-      publishPostedBySerialCode = true;
-      lane.post(publish);
+  /** Runs {@code task} once everything written so far is durable, and never within this call. */
+  public void whenDurable(Runnable task) {
+    control.requireCurrent();
+    waiters.add(new Waiter(end(), task));
+    awaitFirstWaiter();
+  }
+
+  private void awaitFirstWaiter() {
+    firstAwaitedPosition = waiters.isEmpty() ? Long.MAX_VALUE : waiters.getFirst().position();
+    if (firstAwaitedPosition <= durable.position()) {
+      control.execute(this::report);
     }
   }
 
-  /** The position before which no shard is still copying a record in. */
-  private long filledPosition() {
-    long position = memory.end();
-    for (Shard shard : shards) {
-      position = Math.min(position, shard.appendingFrom.get());
-    }
-    return position;
+  /** Listeners hear of a busy log's syncs in batches, which are about a tick apart. */
+  public void onSync(LongConsumer durationNanos) {
+    syncListeners.add(durationNanos);
   }
 
-  private void publish() {
-    publishPostedBySerialCode = false;
-    long position = filledPosition();
-    if (position <= publishedPosition) {
-      return;
+  /** Has the listeners told without delay of the sync that reaches this position. */
+  public void reportPromptlyAt(long position) {
+    reportAtPosition = position;
+  }
+
+  /**
+   * Picks a position for a checkpoint, and returns it. No shard stops for that. Instead each runs
+   * {@code atCut} at a moment when its logs reflect all its records before the position and none
+   * after: when it gets a message, or as it appends its first record beyond, whichever is first.
+   */
+  public long cut(Consumer<ShardLoop> atCut) {
+    control.requireCurrent();
+    var next = new Cut(atCut);
+    cut = next;
+    for (ShardLoop shard : control.loops().shards()) {
+      shard.execute(() -> appenders.of(shard).pass(next));
     }
-    publishedPosition = position;
-    if (writer.publish(position)) {
-      PendingSync sync = new PendingSync(loop.nanos());
-      pendingSyncs.add(sync);
-      pendingSinceNanos = pendingSyncs.getFirst().queuedAtNanos;
-      if (loop.nanos() >= nextSyncNanos) {
-        submit(sync);
-      } else {
-        lane.schedule(nextSyncNanos - loop.nanos(), () -> submit(sync));
-      }
+    return next.position();
+  }
+
+  private final class Cut {
+    private final Consumer<ShardLoop> atCut;
+    private final AtomicLong position = new AtomicLong(-1);
+
+    Cut(Consumer<ShardLoop> atCut) {
+      this.atCut = atCut;
+    }
+
+    /**
+     * Whoever asks first decides. That is after the cut was announced, so the position lies beyond
+     * every record whose shard did not see the announcement.
+     */
+    long position() {
+      position.compareAndSet(-1, end());
+      return position.get();
     }
   }
 
   /**
-   * Gives a sync to the next thread, and sets the earliest time for the sync after it. Overlapping
-   * syncs shorten the wait only if they are spread evenly, and without the gap they would start
-   * together.
+   * Queues a job, unless one is queued that will cover this loop's records. So a busy thread goes
+   * from sync to sync. Overlapping syncs shorten the wait only if they are spread evenly, and
+   * without the gap they would start together.
    */
-  private void submit(PendingSync sync) {
-    int thread = nextThread;
-    nextThread = (thread + 1) % workers.size();
-    nextSyncNanos = loop.nanos() + Math.max(MIN_GAP_NANOS, gapNanos);
-    workers
-        .get(thread)
-        .time(
-            () -> writer.writeAndSync(thread),
-            (synced, tookNanos) -> {
-              sync.synced = synced;
-              if (synced.syncs() > 0) {
-                long eachNanos = tookNanos / synced.syncs();
-                Lane.atNextPause(
-                    () -> syncListeners.forEach(listener -> listener.accept(eachNanos)));
-              }
-              gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / workers.size()) - gapNanos) / 8;
-              acceptInOrder();
-            });
-  }
-
-  private void acceptInOrder() {
-    for (PendingSync first = pendingSyncs.peek();
-        first != null && first.synced != null;
-        first = pendingSyncs.peek()) {
-      pendingSyncs.remove();
-      pendingSinceNanos = pendingSyncs.isEmpty() ? -1 : pendingSyncs.getFirst().queuedAtNanos;
-      onSynced(first.synced);
-    }
-  }
-
-  private void onSynced(WalWriter.Synced synced) {
-    long position = synced.next().position();
-    if (position == durable.position()) {
+  private void requestSync() {
+    if (syncQueued.get() || end() <= takenPosition || syncQueued.getAndSet(true)) {
       return;
     }
-    durable = synced.next();
-    writer.confirm(position);
-    for (Shard shard : shards) {
-      if (shard.hasWritesUnderWay) {
-        shard.lane.post(shard.advance);
+    var sync = new PendingSync(control.nanos());
+    long delayNanos = Math.max(0, nextSyncNanos - sync.queuedAtNanos);
+    int thread = nextThread;
+    nextThread = (thread + 1) % workers.size();
+    nextSyncNanos = sync.queuedAtNanos + delayNanos + Math.max(MIN_GAP_NANOS, gapNanos);
+    pendingSyncs.add(sync);
+    workers
+        .get(thread)
+        .timeAfter(
+            delayNanos,
+            () -> writer.writeAndSync(thread, this::takeFilled),
+            (synced, tookNanos) -> onSynced(sync, synced, tookNanos));
+  }
+
+  /**
+   * The position before which no loop is still copying a record in. A loop that holds it back asks
+   * for another sync as its cycle ends.
+   */
+  private long takeFilled() {
+    // In this order, a loop either finds the flag clear or has its records taken here.
+    syncQueued.set(false);
+    long position = memory.end();
+    for (Appender appender : appenders.all()) {
+      position = Math.min(position, appender.appendingFrom.get());
+    }
+    takenPosition = Math.max(takenPosition, position);
+    return takenPosition;
+  }
+
+  /** Only the log's disk threads call this, so no loop waits for the lock. */
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  private synchronized void onSynced(PendingSync sync, WalWriter.Synced synced, long tookNanos) {
+    sync.synced = synced;
+    sync.tookNanos = tookNanos;
+    gapNanos += (Math.min(MAX_GAP_NANOS, tookNanos / workers.size()) - gapNanos) / 8;
+    Place reached = durable;
+    boolean enteredFiles = false;
+    for (PendingSync first; (first = pendingSyncs.peek()) != null && first.synced != null; ) {
+      reached = first.synced.next();
+      enteredFiles |= !first.synced.enteredFiles().isEmpty();
+      unreported.add(pendingSyncs.remove());
+    }
+    if (reached.position() > durable.position()) {
+      durable = reached;
+      writer.confirm(reached.position());
+      appenders.all().forEach(Appender::tellOfSync);
+    }
+    long nowNanos = control.nanos();
+    if (enteredFiles
+        || pendingSyncs.isEmpty()
+        || reached.position() >= Math.min(firstAwaitedPosition, reportAtPosition)
+        || nowNanos - reportedAtNanos >= BETWEEN_REPORTS_NANOS) {
+      reportedAtNanos = nowNanos;
+      control.execute(this::report);
+    }
+  }
+
+  private void report() {
+    for (PendingSync sync; (sync = unreported.poll()) != null; ) {
+      WalWriter.Synced synced = Objects.requireNonNull(sync.synced);
+      if (synced.syncs() > 0) {
+        files.entered(synced.enteredFiles());
+        long eachNanos = sync.tookNanos / synced.syncs();
+        syncListeners.forEach(listener -> listener.accept(eachNanos));
       }
     }
-    Lane.atNextPause(() -> files.entered(synced.enteredFiles()));
-    if (!waiters.isEmpty() && waiters.getFirst().position() <= position) {
-      lane.afterPostedTasks(() -> Lane.serially(() -> runWaitersUpTo(position)));
-    }
-  }
-
-  private void runWaitersUpTo(long position) {
-    while (!waiters.isEmpty() && waiters.getFirst().position() <= position) {
+    long position = durable.position();
+    for (int left = waiters.size(); left > 0 && waiters.getFirst().position() <= position; left--) {
       waiters.removeFirst().task().run();
     }
+    awaitFirstWaiter();
   }
 
-  /** One shard's part in the log. Its last two fields are read by the log's lane. */
-  private final class Shard {
-    private final Lane lane;
+  /** One loop's way into the log. */
+  public final class Appender {
+    private final Loop loop;
     private final ByteBuffer header =
         ByteBuffer.allocate(WalRecord.APPEND_PREFIX_BYTES + EntryBody.HEADER_BYTES);
     private final List<Watcher> watchers = new ArrayList<>();
     private final Runnable advance = this::advance;
-    private final Runnable endRound = this::endRound;
-    private boolean appendedInThisRound;
+    private final Runnable endCycle = this::endCycle;
+    private boolean syncDue;
     private long advancedTo;
+    private @Nullable Cut passedCut;
 
     /** While a record is being copied in, the start of a record that is not after it. */
     private final AtomicLong appendingFrom = new AtomicLong(Long.MAX_VALUE);
 
     private volatile boolean hasWritesUnderWay;
 
-    Shard(Lane lane) {
-      this.lane = lane;
+    private Appender(Loop loop) {
+      this.loop = loop;
     }
 
-    void beginAppend() {
-      lane.requireOwner();
-      // Not only in track(): another shard's sync could cover the record before that is called.
-      if (!hasWritesUnderWay) {
+    public WalMemory memory() {
+      return memory;
+    }
+
+    /** Returns the position of the entry's body. */
+    public long append(long log, long commitIndex, Entry entry, long offset) {
+      int bodyBytes = EntryBody.length(entry);
+      WalRecord.Append.putPrefix(header.clear(), log, commitIndex, bodyBytes);
+      EntryBody.putHeader(header, entry, offset).flip();
+      long position = begin(WalRecord.APPEND_PREFIX_BYTES + bodyBytes);
+      memory.put(position, header);
+      memory.put(position + header.limit(), entry.payload());
+      end(position);
+      return position + WalRecord.APPEND_PREFIX_BYTES;
+    }
+
+    /** Returns the position after the record. The caller changes its state afterwards. */
+    public long write(WalRecord.Control record) {
+      ByteBuffer bytes = WalRecord.encode(record);
+      long position = begin(bytes.remaining());
+      memory.put(position, bytes);
+      end(position);
+      return position + bytes.remaining();
+    }
+
+    /** Tells a log of each sync, for as long as it says that it has writes under way. */
+    public void track(Watcher log) {
+      watchers.add(log);
+    }
+
+    private long begin(int length) {
+      loop.requireCurrent();
+      // Before the record exists, since another loop's sync could cover it at once.
+      if (!hasWritesUnderWay && loop instanceof ShardLoop) {
         hasWritesUnderWay = true;
       }
       appendingFrom.setRelease(memory.end());
+      return memory.reserve(length);
     }
 
-    void endAppend() {
+    private void end(long position) {
       appendingFrom.setRelease(Long.MAX_VALUE);
-      if (Lane.current() == null) {
-        publishFromSerialCode();
-      } else if (!appendedInThisRound) {
-        appendedInThisRound = true;
-        lane.atRoundEnd(endRound);
+      Cut latest = cut;
+      if (latest != passedCut && latest != null && position >= latest.position()) {
+        pass(latest);
+      }
+      if (!syncDue) {
+        syncDue = true;
+        loop.atCycleEnd(endCycle);
       }
     }
 
-    private void endRound() {
-      appendedInThisRound = false;
-      Wal.this.lane.post(publish);
+    private void pass(Cut reached) {
+      if (reached != passedCut) {
+        passedCut = reached;
+        if (loop instanceof ShardLoop shard) {
+          reached.atCut.accept(shard);
+        }
+      }
     }
 
-    void track(Watcher log) {
-      watchers.add(log);
-      if (!hasWritesUnderWay) {
-        hasWritesUnderWay = true;
+    private void endCycle() {
+      syncDue = false;
+      // A job that starts after the flag has been read must see that this loop has done copying.
+      VarHandle.fullFence();
+      requestSync();
+    }
+
+    private void tellOfSync() {
+      if (hasWritesUnderWay) {
+        loop.execute(advance);
       }
     }
 

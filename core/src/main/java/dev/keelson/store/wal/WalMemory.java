@@ -6,15 +6,17 @@ import dev.keelson.store.disk.Disk;
 import dev.keelson.store.disk.DiskWorkers;
 import dev.keelson.store.segment.EntryBody;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The newest stretch of the write-ahead log, addressed by position. It is at once the log's write
- * buffer and the cache of every partition's tail. Lanes may append to it side by side; only serial
- * code releases it.
+ * buffer and the cache of every partition's tail. All loops append to it side by side, with no
+ * lock. The control loop releases it.
  */
 public final class WalMemory {
   /** The chunks held at some moment. Any thread may read the bytes that are not yet released. */
@@ -56,12 +58,23 @@ public final class WalMemory {
           : ByteBuffer.wrap(bytes(position, Integer.BYTES)).getInt();
     }
 
+    private int chunksBefore(long position) {
+      return (int) ((position >> shift) - firstChunk);
+    }
+
+    private View from(long position) {
+      return new View(
+          shift,
+          position >> shift,
+          Arrays.copyOfRange(chunks, chunksBefore(position), chunks.length));
+    }
+
     private long endPosition() {
       return (firstChunk + chunks.length) << shift;
     }
 
     private ByteBuffer chunk(long position) {
-      return chunks[(int) ((position >> shift) - firstChunk)];
+      return chunks[chunksBefore(position)];
     }
 
     private int offset(long position) {
@@ -79,10 +92,13 @@ public final class WalMemory {
   private final DiskWorkers.Worker worker;
   private final int chunkBytes;
   private final long maxChunks;
-  private final Deque<ByteBuffer> free = new ArrayDeque<>();
-  private volatile View view;
-  private int allocating;
-  private long start;
+  private final Deque<ByteBuffer> free = new ConcurrentLinkedDeque<>();
+
+  /** The chunks that are free, or are being made. */
+  private final AtomicInteger spareChunks = new AtomicInteger();
+
+  private final AtomicReference<View> view;
+  private volatile long start;
   private final AtomicLong end;
 
   WalMemory(Disk disk, StoreSettings settings, DiskWorkers.Worker worker, long position) {
@@ -91,9 +107,9 @@ public final class WalMemory {
     this.chunkBytes = settings.memoryChunkBytes();
     this.maxChunks = settings.memoryBytes() / chunkBytes + 1;
     int shift = Integer.numberOfTrailingZeros(chunkBytes);
-    this.view = new View(shift, position >> shift, new ByteBuffer[0]);
+    this.view = new AtomicReference<>(new View(shift, position >> shift, new ByteBuffer[0]));
     this.start = position;
-    free.push(disk.allocate(chunkBytes));
+    addSpare(disk.allocate(chunkBytes));
     this.end = new AtomicLong(position);
   }
 
@@ -106,7 +122,7 @@ public final class WalMemory {
   }
 
   public View view() {
-    return view;
+    return view.get();
   }
 
   /**
@@ -115,15 +131,15 @@ public final class WalMemory {
    */
   long reserve(int length) {
     long position = end.getAndAdd(length);
-    if (position + length > view.endPosition()) {
-      growTo(position + length);
+    for (View now; position + length > (now = view()).endPosition(); ) {
+      grow(now);
     }
     return position;
   }
 
   /** Copies in the bytes from position to limit, leaving {@code bytes} as it is. */
   void put(long position, ByteBuffer bytes) {
-    View now = view;
+    View now = view();
     long at = position;
     for (int from = bytes.position(); from < bytes.limit(); ) {
       int piece = Math.min(bytes.limit() - from, now.leftInChunk(at));
@@ -133,41 +149,40 @@ public final class WalMemory {
     }
   }
 
-  private synchronized void growTo(long position) {
-    while (position > view.endPosition()) {
-      grow(view);
+  /**
+   * Chunks are made only just ahead of need, so a light load never touches the whole budget. Their
+   * page faults can take milliseconds, so a loop makes one itself only if none is ready.
+   */
+  private void grow(View old) {
+    ByteBuffer chunk = free.poll();
+    if (chunk == null) {
+      chunk = disk.allocate(chunkBytes);
+    } else {
+      spareChunks.decrementAndGet();
+    }
+    ByteBuffer[] chunks = Arrays.copyOf(old.chunks, old.chunks.length + 1);
+    chunks[old.chunks.length] = chunk;
+    if (!view.compareAndSet(old, new View(old.shift, old.firstChunk, chunks))) {
+      addSpare(chunk);
+    }
+    while (spareChunks.get() < Math.min(READY_CHUNKS, maxChunks - chunks.length)) {
+      spareChunks.incrementAndGet();
+      worker.call(() -> disk.allocate(chunkBytes), free::push);
     }
   }
 
-  /**
-   * Chunks are made only just ahead of need, so a light load never touches the whole budget. Their
-   * page faults can take milliseconds, so the loop makes one itself only if none is ready.
-   */
-  private void grow(View old) {
-    ByteBuffer[] chunks = Arrays.copyOf(old.chunks, old.chunks.length + 1);
-    chunks[old.chunks.length] = free.isEmpty() ? disk.allocate(chunkBytes) : free.pop();
-    View grown = new View(old.shift, old.firstChunk, chunks);
-    view = grown;
-    while (free.size() + allocating < Math.min(READY_CHUNKS, maxChunks - chunks.length)) {
-      allocating++;
-      worker.call(
-          () -> disk.allocate(chunkBytes),
-          chunk -> {
-            allocating--;
-            free.push(chunk);
-          });
-    }
+  private void addSpare(ByteBuffer chunk) {
+    spareChunks.incrementAndGet();
+    free.push(chunk);
   }
 
   /** Gives up the bytes before {@code position}. No thread may be reading them. */
   public void release(long position) {
     start = position;
-    View old = view;
-    int count = (int) ((position >> old.shift) - old.firstChunk);
-    ByteBuffer[] kept = Arrays.copyOfRange(old.chunks, count, old.chunks.length);
-    for (int i = 0; i < count && free.size() + kept.length < maxChunks; i++) {
-      free.push(old.chunks[i]);
+    View old = view.getAndUpdate(now -> now.from(position));
+    int count = old.chunksBefore(position);
+    for (int i = 0; i < count && spareChunks.get() + old.chunks.length - count < maxChunks; i++) {
+      addSpare(old.chunks[i]);
     }
-    view = new View(old.shift, old.firstChunk + count, kept);
   }
 }

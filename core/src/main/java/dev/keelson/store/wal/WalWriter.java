@@ -8,11 +8,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The work of the write-ahead log's threads. Each job is a group commit: one write and one sync for
- * all that the loop has published so far.
+ * all that has been appended so far.
  */
 final class WalWriter {
 
@@ -32,8 +33,7 @@ final class WalWriter {
   private final long rollOffset;
   private final ByteBuffer buffer;
   private final List<Handle> handles = new ArrayList<>();
-  private volatile boolean syncQueued;
-  private volatile long published;
+
   private volatile long confirmed;
   private Place place;
   private @Nullable WalEndFile endFile;
@@ -48,7 +48,7 @@ final class WalWriter {
     this.frameBytes = settings.chunkBytes();
     this.rollOffset = settings.walFileBytes() - settings.walFileBytes() / 16;
     this.buffer = disk.allocate(sectors.size(frameBytes));
-    this.published = start.position();
+
     this.confirmed = start.position();
     this.place = start;
     while (handles.size() < DiskWorkers.WAL_THREADS) {
@@ -56,37 +56,24 @@ final class WalWriter {
     }
   }
 
-  /**
-   * Called on the loop, to offer everything before {@code position} for writing. Returns true if
-   * the caller must queue a job. Otherwise a job that has yet to start will write these bytes too,
-   * so a busy thread goes from sync to sync without waiting for the loop.
-   */
-  boolean publish(long position) {
-    published = position;
-    if (syncQueued) {
-      return false;
-    }
-    syncQueued = true;
-    return true;
-  }
-
-  /** Called on the loop, once this position and all before it are known to be durable. */
+  /** Called once this position and all before it are known to be durable. */
   void confirm(long position) {
     confirmed = position;
   }
 
-  /** One job. The threads write one at a time, but their syncs may overlap. */
-  Synced writeAndSync(int thread) throws IOException {
+  /**
+   * One job, which writes up to the position that {@code takeEnd} gives when its turn has come. The
+   * threads write one at a time, but their syncs may overlap.
+   */
+  Synced writeAndSync(int thread, LongSupplier takeEnd) throws IOException {
     Handle handle = handles.get(thread);
-    Synced synced = write(handle);
+    Synced synced = write(handle, takeEnd);
     handle.sync();
     return synced;
   }
 
-  private synchronized Synced write(Handle handle) throws IOException {
-    // In this order, the loop either finds the flag clear or has its position read here.
-    syncQueued = false;
-    long end = published;
+  private synchronized Synced write(Handle handle, LongSupplier takeEnd) throws IOException {
+    long end = takeEnd.getAsLong();
     WalMemory.View view = memory.view();
     List<Integer> entered = new ArrayList<>(0);
     int syncs = place.position() < end ? 1 : 0;

@@ -44,7 +44,7 @@ class ReplicaReconcilerTest {
     final SimLoop loop = new SimLoop(scheduler);
     final MetadataCache cache = new MetadataCache();
     final Store store =
-        DiskStore.open(loop, disk, disk.queues(loop), SimDisk.settings(1, 256 << 10), _ -> {});
+        DiskStore.open(loop, disk, disk.queues(), SimDisk.settings(1, 256 << 10), _ -> {});
     final List<Long> recoveredGenerations = generations();
 
     Run() throws IOException {

@@ -35,7 +35,6 @@ class RollbackDetectorTest {
 
   private DiskStore storeOf(int node) throws IOException {
     var disk = new SimDisk(new SimLoop(scheduler));
-    return DiskStore.open(
-        loop, disk, disk.queues(loop), SimDisk.settings(node, 256 << 10), _ -> {});
+    return DiskStore.open(loop, disk, disk.queues(), SimDisk.settings(node, 256 << 10), _ -> {});
   }
 }

@@ -2,8 +2,8 @@ package dev.keelson.sim.network;
 
 import static dev.keelson.loop.Nanos.seconds;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.Network;
 import dev.keelson.peer.fault.Retransmissions;
 import dev.keelson.peer.fault.Retransmissions.Hold;
@@ -42,8 +42,8 @@ final class SimSocket implements Network.Connection {
   private final Runnable pump = this::pump;
   private Network.@Nullable Handler handler;
   private @Nullable SimSocket other;
-  private @Nullable Lane lane;
-  private long lentBytes;
+  private Loop reader;
+  private final ArrayDeque<Runnable> unread = new ArrayDeque<>(2);
   private boolean open = true;
   private boolean pumping;
   private Loop.@Nullable Timer pumpTimer;
@@ -57,6 +57,7 @@ final class SimSocket implements Network.Connection {
     this.network = network;
     this.process = process;
     this.remote = remote;
+    this.reader = process.loop;
     this.retransmissions = new Retransmissions(network.random);
     process.host.sockets.add(this);
   }
@@ -279,43 +280,31 @@ final class SimSocket implements Network.Connection {
   }
 
   private void arrive(byte[] frame, SimSocket sender) {
-    process.loop.deliver(
+    unread.add(
         () -> {
           sender.unreadBytes -= frame.length;
           readBytes += frame.length;
           process.host.readBytes += frame.length;
-          if (lane == null) {
-            receive(frame);
-          } else {
-            lane.post(() -> receive(frame));
+          if (handler != null) {
+            handler.received(ByteBuffer.wrap(frame));
           }
+          // The buffer was only lent: spoil it, so that a handler that kept it is found out.
+          Arrays.fill(frame, (byte) 0xDB);
         });
+    process.loop.deliver(reader, this::readNext);
   }
 
-  private void receive(byte[] frame) {
-    Lane current = Lane.current();
-    if (handler != null) {
-      handler.received(ByteBuffer.wrap(frame));
-    }
-    // The buffer was only lent: spoil it, so that a handler that kept it is found out.
-    Runnable spoil = () -> Arrays.fill(frame, (byte) 0xDB);
-    if (current == null) {
-      spoil.run();
+  private void readNext() {
+    if (reader.equals(reader.loops().current())) {
+      unread.remove().run();
     } else {
-      lentBytes += frame.length;
-      current.afterPostedTasks(spoil);
-      current.afterPostedTasks(() -> lentBytes -= frame.length);
+      reader.execute(this::readNext);
     }
   }
 
   @Override
-  public long lentBytes() {
-    return lentBytes;
-  }
-
-  @Override
-  public void moveTo(Lane newLane) {
-    lane = newLane;
+  public void moveTo(ShardLoop shard) {
+    reader = shard;
   }
 
   private void closedByPeer() {
@@ -326,16 +315,15 @@ final class SimSocket implements Network.Connection {
   }
 
   private void tellClosed() {
-    process.loop.execute(
+    Runnable tell =
         () -> {
-          if (lane != null) {
-            process.loop.lanes().drain();
-          }
           Network.Handler told = handler;
           handler = null;
           if (told != null) {
             told.closed();
           }
-        });
+        };
+    unread.add(() -> process.loop.execute(tell));
+    reader.execute(this::readNext);
   }
 }

@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.store.StoreSettings;
 import dev.keelson.store.segment.Segment;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -82,8 +83,8 @@ public final class SimDisk implements Disk {
   }
 
   /** Disk queues for one process, whose completions run on {@code node}. */
-  public DiskQueue.Factory queues(Loop node) {
-    return _ -> queues.open(node);
+  public DiskQueue.Factory queues() {
+    return _ -> queues.open();
   }
 
   /** Sets how long syncs take from now on; at first, 2 ms. */

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 
 /**
  * The threads and the clock of a simulated disk. A job runs all at once when it starts, but each of
@@ -73,56 +74,51 @@ final class SimDiskQueues {
     return Math.max(0, busyUntilNanos - nowNanos());
   }
 
-  DiskQueue open(Loop node) {
-    return new SimDiskQueue(node);
+  DiskQueue open() {
+    return new SimDiskQueue();
   }
 
+  private record Submitted(DiskQueue.Job job, long dueNanos, Executor completions) {}
+
   private final class SimDiskQueue implements DiskQueue {
-    private final Loop node;
+
     private final int owner = process;
-    private final Queue<Job> jobs = new ArrayDeque<>();
-    private final Queue<Runnable> finished = new ArrayDeque<>();
+    private final Queue<Submitted> jobs = new ArrayDeque<>();
+
     private boolean busy;
 
-    SimDiskQueue(Loop node) {
-      this.node = node;
-    }
-
     @Override
-    public void submit(Job job) {
-      jobs.add(job);
+    public void submit(Job job, long delayNanos, Executor completions) {
+      jobs.add(new Submitted(job, world.nanos() + delayNanos, completions));
       if (!busy) {
         busy = true;
-        long submittedNanos = world.nanos();
-        world.schedule(0, () -> at(0, () -> start(submittedNanos)));
+        startWhenDue();
       }
     }
 
-    private void start(long startNanos) {
-      Job job = jobs.poll();
-      if (job == null) {
+    private void startWhenDue() {
+      Submitted next = jobs.poll();
+      if (next == null) {
         busy = false;
-        return;
+      } else {
+        long startNanos = Math.max(next.dueNanos, world.nanos());
+        world.schedule(startNanos - world.nanos(), () -> at(0, () -> start(next, startNanos)));
       }
+    }
+
+    private void start(Submitted next, long startNanos) {
       jobNanos = nowNanos();
-      Completion completion = job.run();
+      Completion completion = next.job.run();
       long endNanos = jobNanos;
       jobNanos = -1;
       busyUntilNanos = Math.max(busyUntilNanos, endNanos);
-      at(endNanos, () -> finish(completion, world.nanos() - startNanos));
-    }
-
-    private void finish(Completion completion, long tookNanos) {
-      finished.add(() -> completion.run(tookNanos));
-      node.schedule(0, this::deliver);
-      start(world.nanos());
-    }
-
-    /** Takes the oldest, so that order holds however the loop breaks ties between timers. */
-    private void deliver() {
-      if (owner == process) {
-        finished.remove().run();
-      }
+      at(
+          endNanos,
+          () -> {
+            long tookNanos = world.nanos() - startNanos;
+            next.completions.execute(() -> completion.run(tookNanos));
+            startWhenDue();
+          });
     }
 
     private void at(long diskNanos, Runnable task) {

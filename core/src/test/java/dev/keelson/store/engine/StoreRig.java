@@ -60,7 +60,7 @@ final class StoreRig {
 
   private DiskStore open() {
     try {
-      return DiskStore.open(loop, disk, disk.queues(loop), settings, failures::add);
+      return DiskStore.open(loop, disk, disk.queues(), settings, failures::add);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

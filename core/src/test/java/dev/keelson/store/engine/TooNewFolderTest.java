@@ -108,7 +108,7 @@ class TooNewFolderTest {
     assertThatThrownBy(
             () ->
                 DiskStore.open(
-                    rig.loop, rig.disk, rig.disk.queues(rig.loop), rig.settings, levels, _ -> {}))
+                    rig.loop, rig.disk, rig.disk.queues(), rig.settings, levels, _ -> {}))
         .isInstanceOf(UnusableFolderException.class)
         .hasMessageContaining(reason);
 

@@ -1,5 +1,7 @@
 package dev.keelson.partition.host;
 
+import dev.keelson.loop.Loops;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.partition.LogSummary;
 import dev.keelson.partition.ReplicaRecovery;
 import dev.keelson.partition.replica.Replica;
@@ -11,21 +13,22 @@ import dev.keelson.store.StoredLog.Read;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** {@link ReplicaRecovery} on a live view of the node's replicas. */
-record LocalReplicaRecovery(
-    Links links, List<Replica> all, LongFunction<@Nullable Replica> replicas)
-    implements ReplicaRecovery {
-  private static final Logger LOG = LoggerFactory.getLogger(LocalReplicaRecovery.class);
+/** {@link ReplicaRecovery} for the control loop, by messages to the shards. */
+record ShardedRecovery(Loops loops, Links links, List<Shard> shards) implements ReplicaRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardedRecovery.class);
   private static final int READ_BYTES = 1 << 20;
 
   @Override
-  public List<LogSummary> logs() {
-    return all.stream().map(ReplicaReports::summary).toList();
+  public void logs(Consumer<List<LogSummary>> done) {
+    loops.<List<LogSummary>>askShards(
+        (loop, reply) ->
+            reply.accept(
+                shards.get(loop.index()).replicas().stream().map(ReplicaReports::summary).toList()),
+        logs -> done.accept(logs.stream().flatMap(List::stream).toList()));
   }
 
   @Override
@@ -35,7 +38,12 @@ record LocalReplicaRecovery(
 
   @Override
   public void read(long partitionId, long offset, Consumer<List<ByteBuffer>> done) {
-    Replica replica = replicas.apply(partitionId);
+    Consumer<List<ByteBuffer>> reply = loops.replyHere(done);
+    onShard(partitionId, replica -> read(replica, offset, reply));
+  }
+
+  private static void read(
+      @Nullable Replica replica, long offset, Consumer<List<ByteBuffer>> done) {
     long from = replica == null ? 0 : Math.max(offset, replica.startOffset());
     if (replica == null || from >= replica.log().endOffset()) {
       done.accept(List.of());
@@ -43,7 +51,7 @@ record LocalReplicaRecovery(
     }
     long index = replica.log().cachedIndexOf(from);
     if (index >= 0) {
-      done.accept(batchesIn(replica.cached(index, replica.log().lastIndex(), READ_BYTES)));
+      done.accept(copyBatches(replica.cached(index, replica.log().lastIndex(), READ_BYTES)));
       return;
     }
     replica
@@ -54,34 +62,45 @@ record LocalReplicaRecovery(
             Priority.URGENT,
             read -> {
               if (read instanceof Read.Entries found) {
-                done.accept(batchesIn(found.entries()));
+                done.accept(copyBatches(found.entries()));
               } else {
                 LOG.warn(
                     "partition {} cannot be read on this disk from offset {} on",
-                    partitionId,
+                    replica.partitionId(),
                     from);
                 done.accept(List.of());
               }
             });
   }
 
-  private static List<ByteBuffer> batchesIn(List<Entry> entries) {
+  private static List<ByteBuffer> copyBatches(List<Entry> entries) {
     return entries.stream()
         .filter(entry -> entry.kind() == Entry.Kind.DATA)
         .map(entry -> Payload.batch(entry.payload()))
+        .map(batch -> ByteBuffer.allocate(batch.remaining()).put(batch).flip())
         .toList();
   }
 
   @Override
   public void fence(long partitionId, long recoveryVersion) {
-    Replica replica = replicas.apply(partitionId);
-    if (replica != null && replica.log().generation() < recoveryVersion) {
-      replica.fence();
+    if (recoveryVersion > 0) {
+      onShard(
+          partitionId,
+          replica -> {
+            if (replica != null && replica.log().generation() < recoveryVersion) {
+              replica.fence();
+            }
+          });
     }
   }
 
   @Override
   public void renewIncarnation() {
     links.renewIncarnation();
+  }
+
+  private void onShard(long partitionId, Consumer<@Nullable Replica> task) {
+    ShardLoop owner = loops.shardOf(partitionId);
+    owner.execute(() -> task.accept(shards.get(owner.index()).replica(partitionId)));
   }
 }

@@ -1,0 +1,23 @@
+package dev.keelson.peer.health;
+
+/**
+ * How this node's disk was at the last tick, beside its peers'. Any loop may read it.
+ *
+ * @param peersNanos the median write latency of the peers' disks
+ * @param secondQuickestPeerNanos the standard that a disk is held to
+ */
+public record OwnHealth(
+    DiskReport report, long peersNanos, long secondQuickestPeerNanos, boolean isMemoryShort) {
+  public DiskReport.Fitness fitness() {
+    return report.fitness();
+  }
+
+  /**
+   * Whether at least two peers, which is enough for a commit, are far quicker than this latency.
+   * The median would be a poor standard: half the peers may be slow too, while a partition's own
+   * followers are healthy.
+   */
+  public boolean isFarBehindPeers(long latencyNanos) {
+    return SlowDiskDetector.isFarBehind(latencyNanos, secondQuickestPeerNanos);
+  }
+}

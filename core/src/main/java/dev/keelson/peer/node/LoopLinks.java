@@ -1,0 +1,169 @@
+package dev.keelson.peer.node;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.ShardLoop;
+import dev.keelson.peer.health.DiskReport;
+import dev.keelson.peer.health.OwnHealth;
+import dev.keelson.peer.health.Sickness;
+import dev.keelson.peer.identity.RestartWait;
+import dev.keelson.peer.identity.TermCeiling;
+import dev.keelson.peer.transport.HandshakeMessage;
+import dev.keelson.peer.transport.Paths;
+import dev.keelson.peer.transport.PeerRpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links and the node's own state, as one loop knows them. The control loop sends it a {@link
+ * View} at each tick and each change. Those come in order with the links' messages, so a loop hears
+ * of a link before its first message, and acts on none after hearing of its end.
+ */
+public final class LoopLinks {
+  /**
+   * @param votingCeiling the highest term in which this node can vote; -1 if it cannot now
+   */
+  record View(
+      Paths paths,
+      int incarnation,
+      long votingCeiling,
+      OwnHealth health,
+      @Nullable Sickness sickness,
+      RestartWait.Progress restartWait) {}
+
+  private final Loop loop;
+  private final int self;
+  private final TermCeiling ceiling;
+  private final PeerRpc rpc;
+  private final List<Peers.Listener> listeners = new ArrayList<>();
+  private final List<Runnable> tickers = new ArrayList<>();
+  private final AtomicInteger ticksOnTheirWay = new AtomicInteger();
+  private Runnable onNewIncarnation = () -> {};
+  private View view;
+  private long highestTerm;
+
+  LoopLinks(Loop loop, int self, TermCeiling ceiling, PeerRpc rpc, View first) {
+    this.loop = loop;
+    this.self = self;
+    this.ceiling = ceiling;
+    this.rpc = rpc;
+    view = first;
+  }
+
+  /** Called on the control loop. A loop that has fallen behind runs only the last of its ticks. */
+  void send(View next, boolean isTick) {
+    if (isTick) {
+      ticksOnTheirWay.incrementAndGet();
+    }
+    Runnable take =
+        () -> {
+          update(next);
+          if (isTick && ticksOnTheirWay.decrementAndGet() == 0) {
+            rpc.tick();
+            tickers.forEach(Runnable::run);
+          }
+        };
+    if (loop instanceof ShardLoop) {
+      loop.execute(take);
+    } else {
+      take.run();
+    }
+  }
+
+  private void update(View next) {
+    View before = view;
+    view = next;
+    rpc.update(next.paths);
+    if (next.paths != before.paths) {
+      before
+          .paths
+          .upExceptIn(next.paths)
+          .forEach(node -> listeners.forEach(each -> each.down(node)));
+      next.paths.upExceptIn(before.paths).forEach(node -> listeners.forEach(each -> each.up(node)));
+    }
+    if (next.incarnation != before.incarnation) {
+      onNewIncarnation.run();
+    }
+  }
+
+  public void addListener(Peers.Listener listener) {
+    listeners.add(listener);
+  }
+
+  /** Runs {@code task} every {@link Links#TICK_NANOS}, with a fresh view. */
+  public void onTick(Runnable task) {
+    tickers.add(task);
+  }
+
+  /** Sets what runs once a new incarnation is durable. */
+  public void onNewIncarnation(Runnable callback) {
+    onNewIncarnation = callback;
+  }
+
+  public int self() {
+    return self;
+  }
+
+  public PeerRpc rpc() {
+    return rpc;
+  }
+
+  public int incarnation() {
+    return view.incarnation;
+  }
+
+  public OwnHealth health() {
+    return view.health;
+  }
+
+  /** Null unless most peers find this node late. */
+  public @Nullable Sickness sickness() {
+    return view.sickness;
+  }
+
+  public RestartWait.Progress restartWait() {
+    return view.restartWait;
+  }
+
+  /** See {@link TermCeiling#bootTerm}. */
+  public long bootTerm() {
+    return ceiling.bootTerm();
+  }
+
+  /** See {@link TermCeiling#sawTerm}. */
+  public void sawTerm(long term) {
+    if (term > highestTerm) {
+      highestTerm = term;
+      loop.loops().control().execute(() -> ceiling.sawTerm(term));
+    }
+  }
+
+  public boolean isUp(int node) {
+    return view.paths.isUp(node);
+  }
+
+  /** The nodes whose links are up, in ascending order. */
+  public List<Integer> up() {
+    return view.paths.up();
+  }
+
+  /** What a node, which may be this one, last said of its disk; null if its link is down. */
+  public @Nullable DiskReport diskOf(int node) {
+    return node == self ? view.health.report() : view.paths.diskOf(node);
+  }
+
+  /** The highest term in which a node, which may be this one, can vote; -1 if it cannot now. */
+  public long ceilingOf(int node) {
+    return node == self ? view.votingCeiling : view.paths.ceilingOf(node);
+  }
+
+  /** The incarnation of a node's disk, which may be this one's; null if its link is down. */
+  public @Nullable Integer incarnationOf(int node) {
+    if (node == self) {
+      return view.incarnation;
+    }
+    HandshakeMessage.Hello hello = view.paths.helloOf(node);
+    return hello == null ? null : hello.incarnation();
+  }
+}

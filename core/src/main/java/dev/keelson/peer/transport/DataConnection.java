@@ -1,0 +1,186 @@
+package dev.keelson.peer.transport;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Loops;
+import dev.keelson.loop.ShardLoop;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A link's data connection, which all loops share. Each loop sends its own frames. One shard reads
+ * the frames that arrive, and passes every message to the loop that handles it.
+ *
+ * <p>Flow control is by credit: a limit on the total bytes that may be sent. The receiver keeps the
+ * limit ahead of what its loops have dealt with, by as much as it can hold in memory if its disk
+ * stops. Only log entries wait for credit.
+ */
+final class DataConnection {
+  /** What a connection needs from its node. Any loop may call. */
+  interface Owner {
+    long durablePosition();
+
+    /** How many bytes the other end may send beyond those that have been dealt with. */
+    long creditShareBytes();
+
+    /** Called on the loop that the messages are for. They are valid until it returns. */
+    void onMessages(Loop loop, ByteBuffer frame, int from, int to);
+
+    /** A frame has arrived. Called on the shard that reads. */
+    void onFrame();
+  }
+
+  /** A frame of this size takes milliseconds to send, and holds up the pings behind it. */
+  private static final int LARGE_FRAME_BYTES = 1 << 20;
+
+  private final ShardLoop reader;
+  private final FrameChannel channel;
+  private final Owner owner;
+  private final AtomicLong sentBytes = new AtomicLong();
+  private final AtomicLong finishedBytes = new AtomicLong();
+  private volatile long receivedBytes;
+  private volatile long finishedWhenGranted;
+  private volatile long sendLimit;
+  private volatile long durablePosition;
+  private volatile boolean carriedLargeFrame;
+
+  DataConnection(ShardLoop reader, FrameChannel channel, Owner owner) {
+    this.reader = reader;
+    this.channel = channel;
+    this.owner = owner;
+  }
+
+  /** Every loop must have been sent word of the link first, or it would drop the first messages. */
+  void startReading(Runnable whenBroken) {
+    channel.readWith(FrameBuilder::check, this::receive, whenBroken);
+    channel.moveTo(reader);
+  }
+
+  FrameChannel channel() {
+    return channel;
+  }
+
+  /**
+   * Every frame carries this node's durable position. So whoever receives an acknowledgment has
+   * also learned how far the log was durable, and can later prove that the disk was rolled back.
+   */
+  void send(FrameBuilder frame) {
+    noteSize(frame.sizeBytes());
+    sentBytes.addAndGet(frame.sizeBytes());
+    channel.send(frame.seal(owner.durablePosition(), grantCredit()));
+    frame.clear();
+  }
+
+  /** The credit limit to send to the other end now. */
+  long grantCredit() {
+    long finished = finishedBytes.get();
+    finishedWhenGranted = finished;
+    return finished + owner.creditShareBytes();
+  }
+
+  /** Whether the other end may run out of credit before anything else would renew it. */
+  boolean owesCredit() {
+    long shareBytes = owner.creditShareBytes();
+    return shareBytes > 0 && finishedBytes.get() - finishedWhenGranted > shareBytes / 2;
+  }
+
+  void onCredit(long limit) {
+    sendLimit = limit;
+  }
+
+  long creditBytes() {
+    return sendLimit - sentBytes.get();
+  }
+
+  long sentBytes() {
+    return sentBytes.get();
+  }
+
+  long receivedBytes() {
+    return receivedBytes;
+  }
+
+  /** The highest that a frame has given. After the close it covers every frame that is acted on. */
+  long durablePosition() {
+    return durablePosition;
+  }
+
+  /** Whether a frame that holds up everything behind it has gone either way since the last call. */
+  boolean takeLargeFrame() {
+    boolean carried = carriedLargeFrame;
+    carriedLargeFrame = false;
+    return carried;
+  }
+
+  private void noteSize(int frameBytes) {
+    if (frameBytes >= LARGE_FRAME_BYTES) {
+      carriedLargeFrame = true;
+    }
+  }
+
+  /** Messages in a row that are for the same loop are passed on together. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the reader writes these.
+  private void receive(ByteBuffer frame) {
+    durablePosition = Math.max(durablePosition, FrameBuilder.durablePosition(frame));
+    if (!channel.isOpen()) {
+      return; // The control loop may already have taken the last position.
+    }
+    noteSize(frame.remaining());
+    onCredit(FrameBuilder.creditLimit(frame));
+    owner.onFrame();
+    int from = frame.position() + FrameBuilder.FRAME_HEADER_BYTES;
+    receivedBytes += frame.limit() - from;
+    while (from < frame.limit()) {
+      Loop handler = handlerOf(frame, from);
+      int to = FrameBuilder.next(frame, from);
+      while (to < frame.limit() && handler.equals(handlerOf(frame, to))) {
+        to = FrameBuilder.next(frame, to);
+      }
+      if (handler.equals(reader)) {
+        deliver(handler, frame, from, to);
+      } else {
+        byte[] copy = new byte[to - from];
+        frame.get(from, copy);
+        handler.execute(new Delivery(handler, copy));
+      }
+      from = to;
+    }
+  }
+
+  private Loop handlerOf(ByteBuffer frame, int message) {
+    Loops loops = reader.loops();
+    if (FrameBuilder.kind(frame, message) == FrameBuilder.Kind.REPLY) {
+      int caller = PendingCalls.callerOf(FrameBuilder.call(frame, message));
+      return loops.get(Math.min(caller, loops.count() - 1));
+    }
+    return FrameBuilder.service(frame, message)
+        .handlerOf(
+            loops,
+            frame,
+            message + FrameBuilder.MESSAGE_HEADER_BYTES,
+            FrameBuilder.length(frame, message));
+  }
+
+  private void deliver(Loop handler, ByteBuffer frame, int from, int to) {
+    finishedBytes.addAndGet(to - from);
+    try {
+      owner.onMessages(handler, frame, from, to);
+    } catch (MalformedException e) {
+      channel.closeFor(e);
+    }
+  }
+
+  private final class Delivery implements Runnable {
+    private final Loop handler;
+    private final byte[] messages;
+
+    Delivery(Loop handler, byte[] messages) {
+      this.handler = handler;
+      this.messages = messages;
+    }
+
+    @Override
+    public void run() {
+      deliver(handler, ByteBuffer.wrap(messages), 0, messages.length);
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package dev.keelson.store.engine;
+
+import dev.keelson.loop.ShardLoop;
+import dev.keelson.loop.Slices;
+import dev.keelson.store.StoreSettings;
+import dev.keelson.store.disk.DiskWorkers;
+import dev.keelson.store.disk.FreeSpace;
+import dev.keelson.store.log.DiskLog;
+import dev.keelson.store.log.LogState;
+import dev.keelson.store.log.StoreContents;
+import dev.keelson.store.log.Tail;
+import dev.keelson.store.segment.Bodies;
+import dev.keelson.store.segment.Segment;
+import dev.keelson.store.segment.SegmentFiles;
+import dev.keelson.store.wal.WalMemory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * One shard's part in a flush. It goes through the shard's logs in small steps, and has the entries
+ * that are committed and durable appended to segments, without syncing them.
+ */
+final class ShardFlusher {
+  private static final int CHUNKS_PER_STEP = 2;
+  private static final int LOGS_PER_STEP = 32;
+  private static final int PAUSES_PER_INTERVAL = 1000;
+
+  /** In a hurry steps are this much longer, so that less time goes in waiting for the shard. */
+  private static final int HURRIED_STEP_FACTOR = 4;
+
+  /** How far flushing is behind. Any loop may ask. */
+  interface Pace {
+    boolean isHurried();
+
+    /** How many of the flush threads the shards should share. */
+    int threads();
+  }
+
+  /** A segment as it now is, and how much it has gained. */
+  record Written(Segment segment, long bytes) {}
+
+  /** {@code isComplete} unless the disk had no room for some of the entries. */
+  record Result(List<Written> written, boolean isComplete) {}
+
+  /** Entries of one log on their way to the end of {@code segment}. */
+  private record Write(
+      DiskLog log, LogState state, Segment segment, Bodies bodies, long bytes, boolean hasMore) {
+    /** The segment and its index may each begin a block. */
+    long diskBytes() {
+      return bytes + 2 * FreeSpace.BLOCK_BYTES;
+    }
+  }
+
+  private final ShardLoop loop;
+  private final StoreSettings settings;
+  private final List<DiskWorkers.Worker> workers;
+  private final IntFunction<ByteBuffer> bufferOfThread;
+  private final WalMemory memory;
+  private final StoreContents contents;
+  private final SegmentFiles files;
+  private final FreeSpace space;
+  private final Pace pace;
+
+  ShardFlusher(
+      ShardLoop loop,
+      StoreSettings settings,
+      List<DiskWorkers.Worker> workers,
+      IntFunction<ByteBuffer> bufferOfThread,
+      WalMemory memory,
+      StoreContents contents,
+      SegmentFiles files,
+      FreeSpace space,
+      Pace pace) {
+    this.loop = loop;
+    this.settings = settings;
+    this.workers = workers;
+    this.bufferOfThread = bufferOfThread;
+    this.memory = memory;
+    this.contents = contents;
+    this.files = files;
+    this.space = space;
+    this.pace = pace;
+  }
+
+  /** Flushes what lies before {@code targetPosition}, and unless {@code isPartial} what follows. */
+  void flush(long targetPosition, boolean isPartial, Consumer<Result> done) {
+    new Flush(targetPosition, isPartial ? targetPosition : Long.MAX_VALUE, done).step();
+  }
+
+  /**
+   * Stops using the write-ahead log's memory before {@code position}. Entries that are appended
+   * during the walk lie beyond it. {@code done} gets the bytes that the logs now hold on the heap.
+   */
+  void evictBefore(long position, Consumer<Long> done) {
+    long[] onHeap = {0};
+    Slices.forEach(
+        loop,
+        contents.logs(),
+        log ->
+            onHeap[0] +=
+                log.state().tail().evictBefore(position, log.state().flushedIndex(), memory.view()),
+        () -> done.accept(onHeap[0]));
+  }
+
+  private final class Flush {
+    private final long targetPosition;
+    private final long limitPosition;
+    private final Consumer<Result> done;
+    private final Deque<DiskLog> left = new ArrayDeque<>(contents.logs());
+    private final List<Written> written = new ArrayList<>();
+
+    Flush(long targetPosition, long limitPosition, Consumer<Result> done) {
+      this.targetPosition = targetPosition;
+      this.limitPosition = limitPosition;
+      this.done = done;
+    }
+
+    void step() {
+      List<Write> writes = plan(pace.isHurried() ? HURRIED_STEP_FACTOR : 1);
+      if (writes.isEmpty() && !left.isEmpty()) {
+        loop.schedule(0, this::step);
+      } else if (writes.isEmpty()
+          || !space.claim(writes.stream().mapToLong(Write::diskBytes).sum())) {
+        done.accept(new Result(written, writes.isEmpty()));
+      } else {
+        writes.forEach(write -> write.state().beginFlush());
+        long nowMillis = contents.serviceMillis();
+        int thread = loop.index() % pace.threads();
+        workers
+            .get(thread)
+            .call(
+                () -> write(writes, bufferOfThread.apply(thread), nowMillis),
+                grown -> onWritten(writes, grown));
+      }
+    }
+
+    private List<Write> plan(int factor) {
+      List<Write> writes = new ArrayList<>();
+      long budgetBytes = (long) factor * CHUNKS_PER_STEP * settings.chunkBytes();
+      int visits = Slices.ITEMS_PER_CYCLE;
+      while (!left.isEmpty()
+          && budgetBytes > 0
+          && writes.size() < factor * LOGS_PER_STEP
+          && visits-- > 0) {
+        DiskLog log = left.remove();
+        LogState state = log.state();
+        Tail tail = state.tail();
+        long first = state.flushedIndex() + 1;
+        long last = log.flushableIndex();
+        if (first > last || tail.position(first) >= limitPosition) {
+          continue;
+        }
+        Segment segment = segmentFor(log);
+        long room =
+            log.retention().roomIn(segment, settings.segmentBytes(), contents.serviceMillis());
+        long limit = Math.min(budgetBytes, room);
+        long next = first;
+        long bytes = 0;
+        do {
+          bytes += Segment.RECORD_HEADER_BYTES + tail.length(next++);
+        } while (bytes < limit && next <= last && tail.position(next) < limitPosition);
+        budgetBytes -= bytes;
+        Bodies bodies = tail.bodies(first, next - 1, memory.view());
+        boolean hasMore = next <= last && tail.position(next) < targetPosition;
+        writes.add(new Write(log, state, segment, bodies, bytes, hasMore));
+      }
+      return writes;
+    }
+
+    private void onWritten(List<Write> writes, List<Segment> grown) {
+      for (int i = 0; i < writes.size(); i++) {
+        Write write = writes.get(i);
+        Segment segment = grown.get(i);
+        if (write.log().state() == write.state()) {
+          write.state().flushed(segment);
+          written.add(new Written(segment, segment.bytes() - write.segment().bytes()));
+        } else {
+          contents.discard(List.of(segment));
+        }
+        if (write.hasMore()) {
+          left.addFirst(write.log());
+        }
+      }
+      if (pace.isHurried() || left.isEmpty()) {
+        step();
+      } else {
+        // All the shards flush at once, so each pauses for that much longer.
+        int shards = loop.loops().shards().size();
+        loop.schedule(shards * settings.flushIntervalNanos() / PAUSES_PER_INTERVAL, this::step);
+      }
+    }
+  }
+
+  /** Runs on a flush thread. */
+  private List<Segment> write(List<Write> writes, ByteBuffer buffer, long nowMillis)
+      throws IOException {
+    List<Segment> grown = new ArrayList<>(writes.size());
+    for (Write write : writes) {
+      grown.add(files.append(write.segment(), write.bodies(), buffer, nowMillis));
+    }
+    return grown;
+  }
+
+  private Segment segmentFor(DiskLog log) {
+    LogState state = log.state();
+    long nowMillis = contents.serviceMillis();
+    Segment last = state.segmentAt(state.flushedIndex());
+    if (last != null
+        && contents.isAppendable(last)
+        && !state.isSealed()
+        && log.retention().roomIn(last, settings.segmentBytes(), nowMillis) > 0) {
+      return last;
+    }
+    return state.nextSegment(contents.takeSegmentSerial(), nowMillis);
+  }
+}
