@@ -145,7 +145,7 @@ public final class Loops {
   }
 
   /** The time of the caller's cycle. A thread that runs no loop reads the clock. */
-  long nanos() {
+  public long nanos() {
     Loop current = runner.current();
     if (current instanceof ShardLoop shard) {
       return shard.cycleNanos();

@@ -121,12 +121,13 @@ public final class ShardLoop implements Loop {
   /**
    * Runs one cycle: up to {@code maxTasks} from the mailbox, the timers that are due, {@code
    * readSockets}, and the cycle-end tasks. Work that is under way thus comes before new work.
+   * Returns false if it has left tasks for lack of time.
    */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Other threads only read the count.
-  public void runCycle(long nowNanos, int maxTasks, Runnable readSockets) {
+  public boolean runCycle(long nowNanos, int maxTasks, Runnable readSockets) {
     cycleNanos = nowNanos;
-    Posted posted;
-    for (int i = 0; i < maxTasks && (posted = mailbox.poll()) != null; i++) {
+    int tasks = 0;
+    for (Posted posted; tasks < maxTasks && (posted = mailbox.poll()) != null; tasks++) {
       run(posted.task);
     }
     // A timer made here waits for the next cycle, or one with no delay could starve the sockets.
@@ -138,6 +139,7 @@ public final class ShardLoop implements Loop {
       run(cycleEnd.remove());
     }
     cyclesRun++;
+    return tasks < maxTasks;
   }
 
   private boolean isTimerDue(long madeBefore) {

@@ -41,7 +41,7 @@ public final class FaultyCpu {
     this.loop = loop;
   }
 
-  /** Stops the loop for {@code nanos} at a time, at random, for a fifth of the time in all. */
+  /** Stops every loop for {@code nanos} at a time, at random, for a fifth of the time in all. */
   public void stutter(long nanos) {
     heal();
     stallAfter(loop.random().nextLong(nanos), nanos);
@@ -74,10 +74,17 @@ public final class FaultyCpu {
               stallAfter(
                   stallNanos + loop.random().nextLong(MAX_GAP_IN_STALLS * stallNanos), stallNanos);
               long endNanos = System.nanoTime() + stallNanos;
-              for (long left = stallNanos; left > 0; left = endNanos - System.nanoTime()) {
-                LockSupport.parkNanos(left);
-              }
+              loop.loops()
+                  .shards()
+                  .forEach(shard -> shard.execute(() -> standStillUntil(endNanos)));
+              standStillUntil(endNanos);
             });
+  }
+
+  private static void standStillUntil(long endNanos) {
+    for (long left; (left = endNanos - System.nanoTime()) > 0; ) {
+      LockSupport.parkNanos(left);
+    }
   }
 
   /**

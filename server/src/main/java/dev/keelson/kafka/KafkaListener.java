@@ -10,10 +10,6 @@ import dev.keelson.kafka.admin.DescribeClusterApi;
 import dev.keelson.kafka.admin.MetadataApi;
 import dev.keelson.kafka.admin.UpdateFeaturesApi;
 import dev.keelson.kafka.audit.AuditedApi;
-import dev.keelson.kafka.budget.RequestBudget;
-import dev.keelson.kafka.budget.RequestHeap;
-import dev.keelson.kafka.budget.RequestThrottle;
-import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.configs.AlterConfigsApi;
 import dev.keelson.kafka.configs.BrokerSettings;
 import dev.keelson.kafka.configs.ConfigEditor;
@@ -25,11 +21,9 @@ import dev.keelson.kafka.fetch.ListOffsetsApi;
 import dev.keelson.kafka.fetch.OffsetForLeaderEpochApi;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.ApiRegistry;
-import dev.keelson.kafka.network.ConnectionLanes;
+import dev.keelson.kafka.network.Connections;
 import dev.keelson.kafka.network.Dispatcher;
 import dev.keelson.kafka.network.KafkaAuthorizer;
-import dev.keelson.kafka.network.KafkaConnection;
-import dev.keelson.kafka.network.ReadSizes;
 import dev.keelson.kafka.network.SlowResponses;
 import dev.keelson.kafka.produce.InitProducerIdApi;
 import dev.keelson.kafka.produce.ProduceApi;
@@ -53,15 +47,12 @@ import dev.keelson.partition.Partitions;
 import dev.keelson.peer.node.Links;
 import dev.keelson.quota.Quotas;
 import dev.keelson.record.BatchValidator;
-import dev.keelson.socket.DirectSocket;
+import dev.keelson.socket.Poller;
 import io.netty.channel.Channel;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
-/** Speaks Kafka's protocol on the connections that it is given. Only serial code calls it. */
+/** Speaks Kafka's protocol on the connections that it is given. It belongs to the control loop. */
 public final class KafkaListener implements ApiRegistry {
 
   private static final long EVICTION_INTERVAL_NANOS = Nanos.millis(50);
@@ -72,19 +63,13 @@ public final class KafkaListener implements ApiRegistry {
    */
   private static final long CUT_OFF_CHECK_NANOS = Links.TICK_NANOS;
 
-  private final Loop loop;
   private final Partitions partitions;
   private final Cluster cluster;
 
   private final Dispatcher dispatcher;
-  private final RequestBudget requestBudget;
-  private final ResponseBudget responseBudget;
-  private final ConnectionLanes lanes;
-  private final RequestHeap heap;
-  private final RequestThrottle throttle;
+
   private final Quotas quotas;
-  private final Set<KafkaConnection> connections = new LinkedHashSet<>();
-  private final Consumer<KafkaConnection> onClosed = connections::remove;
+  private final Connections connections;
   private final ProduceApi produce;
   private boolean wasReady;
 
@@ -98,8 +83,7 @@ public final class KafkaListener implements ApiRegistry {
    * @param account what requests in progress and fetch sessions borrow from
    * @param background for large batches and answers. It gets at most one task a connection.
    * @param compression likewise, for converting batches to their topics' codecs
-   * @param poller lets lanes read their connections' sockets
-   * @param onLoop runs a task on the loop, from any thread
+   * @param pollers with which the shards read their sockets, if they can
    */
   public KafkaListener(
       Loop loop,
@@ -111,33 +95,29 @@ public final class KafkaListener implements ApiRegistry {
       HeapAccount account,
       Executor background,
       Executor compression,
-      DirectSocket.Poller poller,
-      Executor onLoop) {
-    this.loop = loop;
+      List<Poller> pollers) {
+
     this.partitions = partitions;
     this.cluster = cluster;
 
-    this.requestBudget = new RequestBudget(loop, partitions, limitBytes);
-    this.responseBudget = new ResponseBudget(loop, limitBytes);
-    this.lanes = new ConnectionLanes(loop.lanes(), poller);
-
-    this.heap = new RequestHeap(loop, account.share(limitBytes));
     this.quotas = new Quotas(loop, cluster);
-    this.throttle = new RequestThrottle(loop, quotas.largePublishes()::hasBystanders);
+
     partitions.onForwardedSaved(quotas.largePublishes()::onForwardedSaved);
     var metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
     this.dispatcher = new Dispatcher(routing::isThisNode);
-    var validator = new BatchValidator(loop, background, onLoop);
-    var slowResponses = new SlowResponses(loop, background, onLoop);
+    this.connections =
+        new Connections(loop, pollers, partitions, dispatcher, quotas, limitBytes, account);
+    var validator = new BatchValidator(loop, background, loop);
+    var slowResponses = new SlowResponses(loop, background, loop);
     this.produce =
         new ProduceApi(
             loop,
             partitions,
             routing,
             metadataWaiters,
-            loop.lanes().local(() -> new BatchValidator(loop, background, onLoop)),
-            new Recompressor(compression, onLoop));
+            loop.loops().each(each -> new BatchValidator(each, background, each)),
+            new Recompressor(compression));
     register(produce);
     register(new InitProducerIdApi(loop));
     register(
@@ -145,7 +125,7 @@ public final class KafkaListener implements ApiRegistry {
             loop,
             routing,
             metadataWaiters,
-            responseBudget,
+            connections.responseBudget(),
             account.lastingShare(limitBytes + limitBytes / 4)));
     register(new ListOffsetsApi(loop, routing, validator));
     register(new OffsetForLeaderEpochApi(routing));
@@ -177,7 +157,7 @@ public final class KafkaListener implements ApiRegistry {
     dispatcher.describeFeaturesWith(features::describe);
     register(new DescribeClientQuotasApi(cluster));
     register(new AlterClientQuotasApi(cluster));
-    loop.every(EVICTION_INTERVAL_NANOS, this::evictConnections);
+    loop.every(EVICTION_INTERVAL_NANOS, connections::evict);
     loop.every(CUT_OFF_CHECK_NANOS, this::dismissIfCutOff);
   }
 
@@ -203,21 +183,7 @@ public final class KafkaListener implements ApiRegistry {
       channel.close();
       return;
     }
-    var connection =
-        new KafkaConnection(
-            loop,
-            channel,
-            dispatcher,
-            requestBudget,
-            responseBudget,
-            lanes,
-            heap,
-            throttle,
-            quotas,
-            onClosed);
-    connections.add(connection);
-    channel.config().setRecvByteBufAllocator(new ReadSizes(connection, requestBudget));
-    channel.pipeline().addLast(connection);
+    connections.serve(channel);
   }
 
   /** For a node that is about to stop: sends producers to their leaders, instead of forwarding. */
@@ -235,7 +201,7 @@ public final class KafkaListener implements ApiRegistry {
 
   /** Answers what is pending and closes every connection, so that clients look elsewhere. */
   public void dismissClients() {
-    List.copyOf(connections).forEach(KafkaConnection::dismiss);
+    connections.dismissAll();
   }
 
   /** For the HTTP listener to charge too. */
@@ -245,11 +211,11 @@ public final class KafkaListener implements ApiRegistry {
 
   public KafkaStats stats() {
     return new KafkaStats(
-        connections.size(),
-        requestBudget.waitingConnections() + heap.waitingConnections(),
-        requestBudget.heldBytes(),
-        heap.heldBytes(),
-        responseBudget.heldBytes(),
+        connections.count(),
+        connections.waiting(),
+        connections.requestBytes(),
+        connections.decodedBytes(),
+        connections.responseBudget().heldBytes(),
         dispatcher.failures());
   }
 
@@ -257,12 +223,5 @@ public final class KafkaListener implements ApiRegistry {
     if (partitions.isCutOff()) {
       dismissClients();
     }
-  }
-
-  private void evictConnections() {
-    requestBudget.evictStalled(connections);
-    heap.resumeThoseThatFit();
-    heap.evictHeaviest(connections);
-    responseBudget.evict(connections);
   }
 }

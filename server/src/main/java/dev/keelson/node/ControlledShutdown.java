@@ -43,13 +43,7 @@ record ControlledShutdown(
   }
 
   private void giveNotice(Runnable exit) {
-    long kept = replicaManager.replicas().stream().filter(r -> !r.followers().isEmpty()).count();
-    if (kept > 0) {
-      LOG.warn(
-          "Could not hand off {} of its partitions: their other replicas are down, behind or stopping"
-              + " too. They have no leader until a majority of their replicas is up.",
-          kept);
-    }
+    replicaManager.describeReplicas(ControlledShutdown::warnOfKept);
     ports.stopListening();
     listeners.stopKeepingAlive();
     loop.schedule(
@@ -58,6 +52,16 @@ record ControlledShutdown(
           listeners.refusePublishes();
           awaitAnswers(loop.nanos() + ANSWER_NANOS, exit);
         });
+  }
+
+  private static void warnOfKept(ReplicaManager.Description description) {
+    long kept = description.replicas().stream().filter(r -> !r.followers().isEmpty()).count();
+    if (kept > 0) {
+      LOG.warn(
+          "Could not hand off {} of its partitions: their other replicas are down, behind or stopping"
+              + " too. They have no leader until a majority of their replicas is up.",
+          kept);
+    }
   }
 
   private void awaitAnswers(long deadlineNanos, Runnable exit) {
@@ -76,8 +80,12 @@ record ControlledShutdown(
 
   private void close(Runnable exit) {
     listeners.dismissClients();
-    ports.closeClients();
-    network.close();
+    loop.loops()
+        .afterPresentTasks(
+            () -> {
+              ports.closeClients();
+              network.close();
+            });
     loop.schedule(
         CHECKPOINT_NANOS,
         () -> {

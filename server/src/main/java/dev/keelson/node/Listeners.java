@@ -71,13 +71,12 @@ final class Listeners {
                 settings.data().toAbsolutePath().toString(),
                 settings.data().toFile().getTotalSpace(),
                 store::freeBytes,
-                core.replicaManager()::describeReplicas),
+                done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
             kafkaBytes,
             heap.account(),
             workers,
             threads("keelson-compress-", 2),
-            loop.poller(),
-            loop);
+            loop.pollers());
     var assignor =
         new TargetAssignor(
             threads("keelson-assign-", 1),
@@ -96,8 +95,8 @@ final class Listeners {
         RECOUNT_NANOS,
         () ->
             heap.update(
-                store.logs().size(),
-                core.lastCountedProducers(),
+                core.replicaCount(),
+                core.replicaManager().producers(),
                 groups.stateBytes() + store.heapBytes()));
     GroupApis.register(kafka, groups, core.cluster());
 
@@ -144,8 +143,14 @@ final class Listeners {
     var cycles = new LongestCycle(loop);
     metrics.gauge(
         "loop_longest_cycle_seconds",
-        "The longest that the event loop has been busy at a stretch, in the last minute.",
+        "The longest that the control loop has been busy at a stretch, in the last minute.",
         () -> cycles.nanos() / 1e9);
+    metrics.gauge(
+        "shard_threads", "How many threads the shards are divided among.", loop::shardThreads);
+    metrics.gauge(
+        "shard_longest_wait_seconds",
+        "The age of the oldest task that waits for any shard.",
+        () -> loop.loops().longestWaitNanos() / 1e9);
     metrics.gauge(
         "kafka_connections",
         "Open connections to the Kafka port.",

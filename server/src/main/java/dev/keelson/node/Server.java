@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
-  private static final int MAX_SHARDS = 16;
+  private static final int MAX_SHARDS = 8;
   private static final long READY_POLL_NANOS = Nanos.millis(10);
   private static final long USUAL_START_NANOS = Nanos.seconds(15);
 
@@ -71,7 +71,7 @@ public final class Server {
         DiskStore.open(
             loop,
             faultyDisk == null ? disk : faultyDisk,
-            new DiskThreads(loop),
+            new DiskThreads(),
             StoreSettings.of(settings.id(), settings.memory().storeBytes()),
             settings.cluster().release().featureLevels(),
             Server::onStoreFailure);
@@ -118,10 +118,11 @@ public final class Server {
   }
 
   /**
-   * Makes the calling thread the loop. It comes back only by throwing, if the node cannot start.
+   * Makes the calling thread the control loop. It comes back only by throwing, if the node cannot
+   * start.
    */
   public static void run(NodeSettings settings) throws IOException {
-    Thread.currentThread().setName("keelson-loop");
+    Thread.currentThread().setName("keelson-control");
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash(failure));
     new Server(settings).serve();
   }
@@ -148,7 +149,7 @@ public final class Server {
     // A node with a slow disk forwards its publishes, which wait for no disk here. Spacing out its
     // cycles would only add latency, unless it is so busy that it needs the batches.
     DiskReport disk = core.replicaManager().disk();
-    boolean onlyForwards = disk.fitness() == DiskReport.Fitness.SLOW && loop.laneThreads() == 1;
+    boolean onlyForwards = disk.fitness() == DiskReport.Fitness.SLOW && loop.shardThreads() == 1;
     loop.paceFor(onlyForwards ? 0 : disk.typicalSyncNanos());
     long lateNanos = loop.nanos() - Links.TICK_NANOS - tickedAtNanos;
     if (tickedAtNanos > 0 && lateNanos > NOTABLE_STALL_NANOS) {
@@ -217,14 +218,17 @@ public final class Server {
     Runtime.getRuntime().halt(status);
   }
 
-  /**
-   * The lanes leave a core to the disk threads, the collector and the kernel's network code. The
-   * two properties are for tests, which must reach the threads with a small load.
-   */
+  /** The properties are for tests, which must reach the threads with a small load. */
   private static EventLoop newLoop() {
-    int cores = Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
-    int shards = Integer.getInteger("keelson.shards", Math.min(cores, MAX_SHARDS));
-    int minThreads = Integer.getInteger("keelson.minThreads", 1);
-    return new EventLoop(Server::crash, shards, minThreads, Math.max(cores, minThreads));
+    int cores = Runtime.getRuntime().availableProcessors();
+    int shards =
+        Integer.getInteger("keelson.shards", Integer.highestOneBit(Math.min(cores, MAX_SHARDS)));
+    var threads =
+        new EventLoop.Threads(
+            shards,
+            Integer.getInteger("keelson.minThreads", 1),
+            Integer.getInteger("keelson.maxThreads", shards),
+            Boolean.getBoolean("keelson.shuffleThreads"));
+    return new EventLoop(Server::crash, threads);
   }
 }

@@ -6,13 +6,13 @@ import java.util.function.LongSupplier;
 
 /**
  * Spaces out a node's large publishes, as far as its other clients need that. A batch is one Raft
- * entry, which passes whole through a lane, the links and the write-ahead log, so other publishes
+ * entry, which passes whole through a shard, the links and the write-ahead log, so other publishes
  * wait behind it at each. Those that meet one cannot be spared the wait, but they can be kept few.
  *
  * <p><i>Bystanders</i> are the connections that have sent no large publish, and the clients whose
  * small publishes other nodes forward here. While none is publishing, nothing is paced. Otherwise a
  * large publish is read only once the bystanders have had {@link #QUICK_PER_DELAYED} quick answers
- * for each that the last one delayed, within a slowest and a fastest rate. Any lane may use it.
+ * for each that the last one delayed, within a slowest and a fastest rate. Any loop may use it.
  */
 public final class LargePublishPacer {
   /** Twice what stock clients send at most, unless they are told otherwise. */
@@ -39,12 +39,12 @@ public final class LargePublishPacer {
   private final LongSupplier nanos;
   private final AtomicLong quickOwed = new AtomicLong();
 
-  // Every publish reads these, and few write them, so the lanes do not fight over a cache line.
+  // Every publish reads these, and few write them, so the shards do not fight over a cache line.
   private volatile long sampledAtNanos = -ALONE_AFTER_NANOS;
   private volatile long usualNanos;
   private volatile long nextAtLatestNanos;
 
-  private long nextAtEarliestNanos;
+  private final AtomicLong nextAtEarliestNanos = new AtomicLong();
 
   LargePublishPacer(LongSupplier nanos) {
     this.nanos = nanos;
@@ -88,14 +88,17 @@ public final class LargePublishPacer {
     return nanos.getAsLong() - sampledAtNanos < ALONE_AFTER_NANOS;
   }
 
-  private synchronized boolean tryAdmitLarge(long bytes) {
+  private boolean tryAdmitLarge(long bytes) {
     long nowNanos = nanos.getAsLong();
-    long turnNanos = quickOwed.get() > 0 ? nextAtLatestNanos : nextAtEarliestNanos;
-    if (nowNanos < turnNanos && hasBystanders()) {
+    long earliestNanos = nextAtEarliestNanos.get();
+    long turnNanos = quickOwed.get() > 0 ? nextAtLatestNanos : earliestNanos;
+    if ((nowNanos < turnNanos && hasBystanders())
+        || !nextAtEarliestNanos.compareAndSet(
+            earliestNanos, nowNanos + bytes * FASTEST_NANOS_PER_BYTE)) {
       return false;
     }
     quickOwed.set(0);
-    nextAtEarliestNanos = nowNanos + bytes * FASTEST_NANOS_PER_BYTE;
+
     nextAtLatestNanos = nowNanos + bytes * SLOWEST_NANOS_PER_BYTE;
     return true;
   }
@@ -115,7 +118,7 @@ public final class LargePublishPacer {
   }
 
   /** A moving average, in which a delayed publish counts as barely delayed. */
-  private synchronized void sample(long nowNanos, long tookNanos) {
+  private void sample(long nowNanos, long tookNanos) {
     long before = usualNanos;
     sampledAtNanos = nowNanos;
     usualNanos = before + Math.min(tookNanos - before, DELAY_NANOS) / 8;

@@ -12,10 +12,14 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** This node's allowances. Lanes use them through {@link QuotaMeter}, and all else is serial. */
+/**
+ * This node's allowances. Any loop uses them through a {@link QuotaMeter}, and the rest is for the
+ * control loop.
+ */
 public final class Quotas {
   /** The one user of a cluster that asks nobody to sign in. */
   public static final String ANONYMOUS = "ANONYMOUS";
@@ -29,11 +33,11 @@ public final class Quotas {
   private final Map<String, Allowance> allowances = new ConcurrentHashMap<>();
   private final Map<Quota, LongAdder> throttled = new EnumMap<>(Quota.class);
 
-  // Only serial code changes these.
-  private boolean anySet;
+  // Only the control loop changes these.
+  private volatile boolean anySet;
 
   /** Grows whenever a meter may hold an allowance that is no longer its user's. */
-  private long generation;
+  private final AtomicLong generation = new AtomicLong();
 
   public Quotas(Loop loop, Cluster cluster) {
     this.loop = loop;
@@ -95,7 +99,7 @@ public final class Quotas {
   }
 
   long generation() {
-    return generation;
+    return generation.get();
   }
 
   void countThrottled(Quota quota) {
@@ -121,7 +125,7 @@ public final class Quotas {
 
   private void onMetadata() {
     anySet = Quota.areAnySet(cluster.metadata());
-    generation++;
+    generation.incrementAndGet();
     if (!anySet) {
       allowances.clear();
     }
@@ -134,7 +138,7 @@ public final class Quotas {
         user -> {
           if (user.getValue().isFull(loop.nanos())) {
             allowances.remove(user.getKey(), user.getValue());
-            generation++;
+            generation.incrementAndGet();
           }
         },
         () -> {});

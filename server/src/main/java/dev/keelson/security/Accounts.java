@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The users and rules in this node's copy of the metadata. Each user is decoded when first needed
- * after a change, so that no change costs time in proportion to the number of users. Lanes may ask
- * side by side, since only serial code changes the metadata.
+ * after a change, so that no change costs time in proportion to the number of users. Any loop may
+ * ask. What is decoded in the middle of a change is kept only under the old version.
  */
 public final class Accounts {
   private record Account(List<Credential> credentials, Rules own, Rules everyones) {
@@ -107,18 +107,18 @@ public final class Accounts {
   private @Nullable Account account(String user) {
     Decoded now = decoded.version() == cluster.metadata().version() ? decoded : startOver();
     Account account = now.byUser().get(user);
-    return account != null
-        ? account
-        : now.byUser().computeIfAbsent(user, _ -> decode(user, now.everyones()));
+    if (account == null && (account = decode(user, now.everyones())) != null) {
+      now.byUser().put(user, account);
+    }
+    return account;
   }
 
-  private synchronized Decoded startOver() {
+  private Decoded startOver() {
     long version = cluster.metadata().version();
-    if (decoded.version() != version) {
-      var everyones = new Rules(StoredAccounts.rules(cluster.metadata(), StoredAccounts.EVERYONE));
-      decoded = new Decoded(version, everyones, new ConcurrentHashMap<>());
-    }
-    return decoded;
+    var everyones = new Rules(StoredAccounts.rules(cluster.metadata(), StoredAccounts.EVERYONE));
+    var fresh = new Decoded(version, everyones, new ConcurrentHashMap<>());
+    decoded = fresh;
+    return fresh;
   }
 
   private @Nullable Account decode(String user, Rules everyones) {

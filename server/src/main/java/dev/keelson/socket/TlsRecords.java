@@ -1,14 +1,10 @@
 package dev.keelson.socket;
 
-import dev.keelson.loop.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.ChannelPromise;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
@@ -19,16 +15,14 @@ import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
 
 /**
- * A connection's TLS once its handshake is over, for the connection's lane or serial code to use.
- * It takes the place of Netty's {@link SslHandler}, which only the loop's thread may use.
- *
- * <p>What Netty still reads is decrypted on its way up the pipeline. What is written to the channel
- * must have been encrypted already, because the channel gets what a direct write has left over.
+ * A connection's TLS once its handshake is over. It takes the place of Netty's {@link SslHandler},
+ * which only the control loop may use. The socket's owner decrypts, and whichever loop is writing
+ * encrypts. It is in the pipeline only for the input that the old handler still held.
  */
-public final class TlsRecords extends ChannelDuplexHandler {
+public final class TlsRecords extends ChannelInboundHandlerAdapter {
   /** An {@link SslHandler} that charges its connection for the memory that it holds. */
   public interface Metered {
-    /** Stops charging, and returns a meter of held bytes that a lane may use. */
+    /** Stops charging, and returns a meter of held bytes that a shard may use. */
     LongConsumer handOverMeter();
   }
 
@@ -67,10 +61,9 @@ public final class TlsRecords extends ChannelDuplexHandler {
   private byte[] partial = NO_BYTES;
 
   private int controlBytes;
-  private boolean lastRecordHadData;
 
-  /** Encrypted bytes that neither the socket nor the channel has been given. */
-  private long unsentBytes;
+  /** Whether anything has been sent since the last record with no data. */
+  private volatile boolean hasSent;
 
   private boolean inputEnded;
 
@@ -142,9 +135,12 @@ public final class TlsRecords extends ChannelDuplexHandler {
 
   private void unwrap(ByteBuffer record, ByteBuffer data) throws SSLException {
     SSLEngineResult result = engine.unwrap(record, data);
-    lastRecordHadData = result.bytesProduced() > 0;
-    if (!lastRecordHadData) {
+    if (result.bytesProduced() == 0) {
+      hasSent = false;
       controlBytes += Math.max(result.bytesConsumed(), MIN_CONTROL_RECORD_BYTES);
+    } else if (controlBytes > 0 && hasSent) {
+      // The engine takes data only between handshake messages, so now it keeps no part of one.
+      controlBytes = 0;
     }
     if (result.getStatus() == Status.CLOSED) {
       inputEnded = true;
@@ -161,11 +157,8 @@ public final class TlsRecords extends ChannelDuplexHandler {
     meter.accept(partial.length + (long) CONTROL_EXPANSION * controlBytes);
   }
 
-  /**
-   * Takes {@code data}, and returns the records for it, which must be sent next. If the session has
-   * failed there are none, and the connection is closed.
-   */
-  ByteBuf encrypt(ByteBuf data) {
+  /** Takes {@code data}, and returns the records for it, which must be sent next. */
+  ByteBuf encrypt(ByteBuf data) throws SSLException {
     int leftBytes = data.readableBytes();
     ByteBuffer[] parts = data.nioBuffers();
     ByteBuf records =
@@ -180,34 +173,16 @@ public final class TlsRecords extends ChannelDuplexHandler {
         records.writeBytes(record.array(), record.arrayOffset(), result.bytesProduced());
         leftBytes -= result.bytesConsumed();
       }
-    } catch (SSLException _) {
-      records.clear();
-      Lane.serially(channel::close);
+    } catch (SSLException e) {
+      records.release();
+      throw e;
     } finally {
       data.release();
     }
-    unsentBytes += records.readableBytes();
-    // The engine takes data only between handshake messages, so then it keeps no part of one.
-    if (controlBytes > 0 && lastRecordHadData) {
-      controlBytes = 0;
-      reportHeldBytes();
+    if (!hasSent) {
+      hasSent = true;
     }
     return records;
-  }
-
-  /** Whether Netty has bytes that must go first, such as the last records of the old handler. */
-  boolean isChannelBusy() {
-    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
-    return unsent != null && !unsent.isEmpty();
-  }
-
-  void onSent(long bytes) {
-    unsentBytes -= bytes;
-  }
-
-  /** The other end has sent close_notify, and may wait for an answer before it hangs up. */
-  void closeSoon() {
-    Lane.serially(channel::close);
   }
 
   @Override
@@ -223,32 +198,17 @@ public final class TlsRecords extends ChannelDuplexHandler {
       context.fireChannelRead(bytes);
     }
     if (inputEnded) {
-      closeSoon();
+      channel.close();
     }
   }
 
-  @Override
-  public void write(ChannelHandlerContext context, Object records, ChannelPromise promise) {
-    onSent(((ByteBuf) records).readableBytes());
-    context.write(records, promise);
-  }
-
-  /** Sends close_notify if the socket has room. After a gap in the records it would be garbage. */
-  @Override
-  public void close(ChannelHandlerContext context, ChannelPromise promise) {
-    try {
-      if (unsentBytes == 0 && channel.isActive()) {
-        engine.closeOutbound();
-        ByteBuffer record = RECORD.get().clear();
-        while (engine.wrap(ByteBuffer.wrap(NO_BYTES), record).bytesProduced() > 0) {
-          context.writeAndFlush(Unpooled.copiedBuffer(record.flip()));
-          record.clear();
-        }
-      }
-    } catch (SSLException _) {
-      // The session has failed already.
-    } finally {
-      context.close(promise);
+  /** The records that end the session. */
+  ByteBuf closeNotify() throws SSLException {
+    engine.closeOutbound();
+    ByteBuffer records = RECORD.get().clear();
+    while (engine.wrap(ByteBuffer.wrap(NO_BYTES), records).bytesProduced() > 0) {
+      // An answer to a request for new keys may come first.
     }
+    return channel.alloc().ioBuffer(records.position()).writeBytes(records.flip());
   }
 }

@@ -1,5 +1,6 @@
 /**
- * Sockets that lanes read and write themselves, beside Netty. Each belongs to one lane at a time.
+ * Sockets that the loops read and write themselves. A {@code Poller} belongs to its shard, and a
+ * {@code PollWait} to its thread. {@code LoopSocket} says which loop may call each of its methods.
  */
 @NullMarked
 package dev.keelson.socket;

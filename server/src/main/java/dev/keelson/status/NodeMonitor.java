@@ -52,6 +52,9 @@ public final class NodeMonitor {
 
   private static final long FAILURE_DETECTION_NANOS = Nanos.seconds(10);
 
+  /** A shard that is stuck must not keep an operator from seeing the rest. */
+  private static final long WAIT_FOR_SHARDS_NANOS = Nanos.millis(500);
+
   private final Loop loop;
   private final Store store;
   private final Partitions partitions;
@@ -67,9 +70,11 @@ public final class NodeMonitor {
   private Kind diskState = Kind.DISK_RECOVERED;
   private long secondBeganNanos;
 
-  private List<ReplicaStatus> replicas = List.of();
+  private ReplicaManager.Description description = ReplicaManager.Description.NONE;
+  private boolean isAsking;
   private @Nullable NodeReport report;
   private long staleAtNanos;
+  private Loop.Timer deadline = () -> {};
   private @Nullable CertificateWatcher certificates;
 
   public NodeMonitor(
@@ -130,7 +135,7 @@ public final class NodeMonitor {
 
   /**
    * Runs {@code reader} once the cached report is fresh, at once or in a later cycle. The reader
-   * can then call {@link #status} without causing a walk over all replicas.
+   * can then call {@link #status}, which otherwise gives the replicas as they last were.
    */
   public void whenFresh(Runnable reader) {
     if (report != null && loop.nanos() < staleAtNanos) {
@@ -139,32 +144,40 @@ public final class NodeMonitor {
     }
     awaitingFresh.add(reader);
     if (awaitingFresh.size() == 1) {
+      deadline = loop.schedule(WAIT_FOR_SHARDS_NANOS, this::runReaders);
+    }
+    if (!isAsking) {
+      isAsking = true;
       replicaManager.describeReplicas(
           described -> {
-            refresh(described);
-            List<Runnable> readers = List.copyOf(awaitingFresh);
-            awaitingFresh.clear();
-            readers.forEach(Runnable::run);
+            isAsking = false;
+            description = described;
+            runReaders();
           });
     }
   }
 
-  NodeReport report() {
-    return report == null || loop.nanos() >= staleAtNanos
-        ? refresh(replicaManager.replicas())
-        : report;
+  private void runReaders() {
+    deadline.cancel();
+    refresh();
+    List<Runnable> readers = List.copyOf(awaitingFresh);
+    awaitingFresh.clear();
+    readers.forEach(Runnable::run);
   }
 
-  private NodeReport refresh(List<ReplicaStatus> described) {
-    replicas = described;
+  NodeReport report() {
+    return report == null ? refresh() : report;
+  }
+
+  private NodeReport refresh() {
     report = new NodeReport(summarize(), publishes.lastSecond(), describeDivergence());
-    staleAtNanos = loop.nanos() + Math.max(FRESH_NANOS, replicas.size() * FRESH_NANOS_PER_REPLICA);
+    staleAtNanos =
+        loop.nanos() + Math.max(FRESH_NANOS, replicas().size() * FRESH_NANOS_PER_REPLICA);
     return report;
   }
 
   public List<ReplicaStatus> replicas() {
-    report();
-    return replicas;
+    return description.replicas();
   }
 
   Set<Integer> nodesDown() {
@@ -189,11 +202,11 @@ public final class NodeMonitor {
   }
 
   public int divergedReplicas() {
-    return replicaManager.divergences().size();
+    return description.divergences().size();
   }
 
   private String describeDivergence() {
-    List<ReplicaManager.Divergence> all = replicaManager.divergences();
+    List<ReplicaManager.Divergence> all = description.divergences();
     if (all.isEmpty()) {
       return "";
     }
@@ -328,10 +341,10 @@ public final class NodeMonitor {
     int leads = 0;
     int follows = 0;
     int leaderless = 0;
-    int underReplicated = replicaManager.damagedReplicas();
+    int underReplicated = description.damaged();
     boolean leadsController = false;
     var backlog = new TreeMap<Integer, Long>();
-    for (ReplicaStatus replica : replicas) {
+    for (ReplicaStatus replica : replicas()) {
       boolean leading = replica.leader() == cluster.self();
       if (replica.partitionId() == Cluster.CONTROLLER_PARTITION) {
         leadsController = leading;
@@ -354,7 +367,7 @@ public final class NodeMonitor {
         follows,
         leaderless,
         underReplicated,
-        replicaManager.waitingPartitions(),
+        description.waiting(),
         leadsController,
         backlog,
         publishes.traffic(),

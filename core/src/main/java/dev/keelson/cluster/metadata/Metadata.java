@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * What the controller has decided, up to some version. It changes in place, on the control loop;
  * the records that it hands out never change.
  *
- * <p>The shards may look up one node, topic or placement, and ask what has been deleted.
+ * <p>The shards may look up one node, topic or placement, read values, and ask what has been
+ * deleted.
  */
 public final class Metadata {
   private static final int MAX_RECEIPT_BYTES = 128 << 10;
@@ -41,7 +42,11 @@ public final class Metadata {
   public static final int MAX_REMOVED_NODES = 4_096;
 
   private final long clusterId;
-  private volatile long version;
+  private long version;
+
+  /** Set once all of a version has been applied, so that a shard which sees it sees all that. */
+  private volatile long appliedVersion;
+
   private volatile long nextPartitionId;
   private volatile long deletedPartitions;
   private long sizeBytes;
@@ -55,7 +60,7 @@ public final class Metadata {
   private final Long2ObjectHashMap<Topic> topicsByPartition = new Long2ObjectHashMap<>();
   private final Map<Long, Placement> placements = new ConcurrentHashMap<>();
   private final Int2IntCounterMap replicasByNode = new Int2IntCounterMap(0);
-  private final TreeMap<String, ByteBuffer> values = new TreeMap<>();
+  private final NavigableMap<String, ByteBuffer> values = new ConcurrentSkipListMap<>();
   private final Map<Integer, Copysets> copysets = new TreeMap<>();
 
   private final LinkedHashMap<Long, Receipt> receipts = new LinkedHashMap<>();
@@ -79,7 +84,7 @@ public final class Metadata {
 
   /** Grows with every change, though not always by one. */
   public long version() {
-    return version;
+    return appliedVersion;
   }
 
   public FeatureLevel featureLevel() {
@@ -266,6 +271,7 @@ public final class Metadata {
     version = newVersion;
     changes.forEach(this::apply);
     deletedPartitions = nextPartitionId - placements.size();
+    appliedVersion = newVersion;
   }
 
   /** The changes that turn empty metadata into this version: the content of a snapshot. */
@@ -290,9 +296,9 @@ public final class Metadata {
       case Change.TopicDeleted(UUID id) -> delete(id);
       case Change.Placed(Placement placement) -> put(placement);
       case Change.ValuePut(String key, ByteBuffer value) -> {
-        delete(key);
-        values.put(key, value);
-        sizeBytes += sizeBytesOfValue(key, value);
+        ByteBuffer before = values.put(key, value);
+        sizeBytes +=
+            sizeBytesOfValue(key, value) - (before == null ? 0 : sizeBytesOfValue(key, before));
       }
       case Change.ValueDeleted(String key) -> delete(key);
       case Copysets table -> copysets.put(table.replicas(), table);

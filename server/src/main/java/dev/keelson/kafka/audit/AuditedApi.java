@@ -6,7 +6,7 @@ import dev.keelson.cluster.AuditRecord.Result;
 import dev.keelson.cluster.Cluster;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.loop.Lane;
+import java.security.Signature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -54,7 +54,7 @@ public record AuditedApi<R>(Api<R> api, Cluster cluster) implements Api<R> {
       }
     }
     if (!items.isEmpty()) {
-      Lane.serially(() -> cluster.audit().report(actor, signature().key().name, items));
+      cluster.audit().report(actor, signature().key().name, items);
     }
   }
 

@@ -8,24 +8,17 @@ import org.jspecify.annotations.Nullable;
  * must check whether it is due. In return, a deadline that keeps moving later costs nothing.
  */
 public final class Alarm {
-  /** Makes timers, as {@link Loop#schedule} does. */
-  public interface Scheduler {
-    Loop.Timer schedule(long delayNanos, Runnable task);
-  }
 
   private final Loop loop;
-  private final Scheduler scheduler;
+
   private final Runnable ring;
   private Loop.@Nullable Timer timer;
   private long dueNanos;
 
   public Alarm(Loop loop, Runnable task) {
-    this(loop, loop::schedule, task);
-  }
 
-  public Alarm(Loop loop, Scheduler scheduler, Runnable task) {
     this.loop = loop;
-    this.scheduler = scheduler;
+
     this.ring =
         () -> {
           timer = null;
@@ -37,7 +30,7 @@ public final class Alarm {
     if (timer == null || nanos < dueNanos) {
       cancel();
       dueNanos = nanos;
-      timer = scheduler.schedule(Math.max(0, nanos - loop.nanos()), ring);
+      timer = loop.schedule(Math.max(0, nanos - loop.nanos()), ring);
     }
   }
 

@@ -1,17 +1,15 @@
 package dev.keelson.kafka.budget;
 
+import static dev.keelson.kafka.budget.BudgetedConnection.NEVER;
+
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
-import dev.keelson.partition.Partitions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 
@@ -22,7 +20,7 @@ import java.util.function.IntPredicate;
  * <p>Partly read requests could fill the whole budget, and then none would ever complete. So when
  * it is full, a few connections, the <i>finishers</i>, may read their request to its end.
  *
- * <p>Lanes call the synchronized methods side by side. Resuming and dropping connections is serial.
+ * <p>A connection calls from its own loop. The line of those that wait belongs to the control loop.
  */
 public final class RequestBudget {
   /**
@@ -42,21 +40,16 @@ public final class RequestBudget {
 
   private static final long RETRY_NANOS = Nanos.millis(1);
 
-  /**
-   * Lanes start these later, so only the next retry can see whether they have filled the budget.
-   */
-  private static final int TURNS_PER_RETRY = 512;
-
-  private final Loop loop;
-  private final Partitions partitions;
+  private final Loop control;
   private final long limitBytes;
-  private final SequencedSet<BudgetedConnection> waitingToPublish = new LinkedHashSet<>();
+  private final AtomicLong bufferedBytes = new AtomicLong();
+  private final AtomicLong keptBytes = new AtomicLong();
+
+  // The rest is for the control loop.
+  private final Alarm retry;
 
   /** Connections that may not read the rest of a large request yet, and that request's length. */
   private final Map<BudgetedConnection, Integer> waitingToRead = new LinkedHashMap<>();
-
-  /** Connections that are reading a large request, and since when. */
-  private final SequencedMap<BudgetedConnection, Long> reading = new LinkedHashMap<>();
 
   /**
    * The connections that may read beyond the limit, and the length of each one's request. A
@@ -64,25 +57,19 @@ public final class RequestBudget {
    */
   private final Map<BudgetedConnection, Integer> finishers = new HashMap<>();
 
-  private final AtomicLong bufferedBytes = new AtomicLong();
-  private final AtomicLong keptBytes = new AtomicLong();
-  private boolean retryScheduled;
-
-  /** Lets the usual publish start without taking the lock. It may stay set a little too long. */
-  private volatile boolean anyWaitsToPublish;
-
-  public RequestBudget(Loop loop, Partitions partitions, long limitBytes) {
-    this.loop = loop;
-    this.partitions = partitions;
+  public RequestBudget(Loop control, long limitBytes) {
+    this.control = control;
     this.limitBytes = limitBytes;
+    retry = new Alarm(control, this::retry);
   }
 
   public long heldBytes() {
     return bufferedBytes.get() + keptBytes.get();
   }
 
+  /** Only for the control loop. */
   public int waitingConnections() {
-    return waitingToPublish.size() + waitingToRead.size();
+    return waitingToRead.size();
   }
 
   /** Accounts for requests that have not started. */
@@ -94,131 +81,110 @@ public final class RequestBudget {
 
   /** Accounts for requests that have started, and are kept while they wait for something. */
   public void chargeKept(long bytes) {
-    keptBytes.addAndGet(bytes);
+    if (bytes != 0) {
+      keptBytes.addAndGet(bytes);
+    }
   }
 
   public boolean isFull() {
     return heldBytes() > limitBytes;
   }
 
-  public synchronized boolean isFinisher(BudgetedConnection connection) {
-    return finishers.containsKey(connection);
-  }
-
-  /** Whether a publish may start now. If not, the connection will be resumed in its turn. */
-  public boolean mayPublish(BudgetedConnection connection) {
-    return (!anyWaitsToPublish && !partitions.isCongested()) || mayPublishInTurn(connection);
-  }
-
-  /** As {@link #mayPublish}, for a connection that has been given its turn. */
-  public boolean mayPublishAhead(BudgetedConnection connection) {
-    return !partitions.isCongested() || mayPublishInTurn(connection);
-  }
-
-  private synchronized boolean mayPublishInTurn(BudgetedConnection connection) {
-    boolean itsTurn = waitingToPublish.isEmpty() || waitingToPublish.getFirst().equals(connection);
-    if (itsTurn && !partitions.isCongested()) {
-      return true;
-    }
-    waitingToPublish.add(connection);
-    anyWaitsToPublish = true;
-    // The request is whole, and the wait is not its client's fault.
-    reading.remove(connection);
-    waitingToRead.remove(connection);
-    retrySoon();
-    return false;
+  /** Whether the connection may read as much as has come. If not, it reads in small pieces. */
+  public boolean hasRoomFor(BudgetedConnection connection) {
+    return !isFull() || connection.finishingBytes > 0;
   }
 
   /** Whether more of a large request may be read. If not, the connection will be resumed. */
-  public synchronized boolean mayKeepReading(BudgetedConnection connection, int requestBytes) {
-    if (!isFull() || isFinisher(connection)) {
-      waitingToRead.remove(connection);
-      reading.putIfAbsent(connection, loop.nanos());
+  public boolean mayKeepReading(BudgetedConnection connection, int requestBytes) {
+    if (hasRoomFor(connection)) {
+      if (connection.readingSinceNanos == NEVER) {
+        connection.readingSinceNanos = control.nanos();
+      }
       return true;
     }
-    reading.remove(connection);
-    waitingToRead.put(connection, requestBytes);
-    retrySoon();
+    connection.readingSinceNanos = NEVER;
+    connection.hasWaitedToRead = true;
+    control.execute(
+        () -> {
+          if (!finishers.containsKey(connection)) {
+            waitingToRead.put(connection, requestBytes);
+            retry.ringBy(control.nanos() + RETRY_NANOS);
+          }
+        });
     return false;
   }
 
-  /** Called when a connection's large request has started, or has to wait for its own reasons. */
-  public synchronized void stoppedReading(BudgetedConnection connection) {
-    reading.remove(connection);
-    finishers.remove(connection);
-    waitingToRead.remove(connection);
+  /** Called when a connection has all of a request, whose wait is then not its client's fault. */
+  public void hasWholeRequest(BudgetedConnection connection) {
+    if (connection.readingSinceNanos != NEVER) {
+      connection.readingSinceNanos = NEVER;
+    }
   }
 
-  public synchronized void forget(BudgetedConnection connection) {
-    stoppedReading(connection);
-    waitingToPublish.remove(connection);
+  /** Called when a connection's request has started, or has to wait for its own reasons. */
+  public void stoppedReading(BudgetedConnection connection) {
+    hasWholeRequest(connection);
+    if (connection.hasWaitedToRead) {
+      connection.hasWaitedToRead = false;
+      connection.finishingBytes = 0;
+      control.execute(() -> forget(connection));
+    }
+  }
+
+  private void forget(BudgetedConnection connection) {
+    connection.finishingBytes = 0;
+    finishers.remove(connection);
+    waitingToRead.remove(connection);
   }
 
   /**
    * Drops clients that began a large request and have stalled, holding memory that others need.
    * Small requests are read even when the budget is full, so they have a ceiling of their own, at
    * one and a half times the limit. Beyond that, the connections that hold the most are dropped.
+   * Only for the control loop.
    */
   public void evictStalled(Collection<? extends BudgetedConnection> connections) {
-    while (isFull()
-        && !reading.isEmpty()
-        && loop.nanos() - reading.firstEntry().getValue() > ARRIVAL_NANOS) {
-      reading.pollFirstEntry().getKey().drop("its request stalled while memory was short");
-    }
-    if (excessBytes() > 0) {
-      BudgetedConnection.dropHeaviest(
-          connections.stream().filter(connection -> !isFinisher(connection)).toList(),
+    if (isFull()) {
+      BudgetedConnection.dropUntil(
+          BudgetedConnection.sorted(
+              connections.stream(),
+              each -> each.readingSinceNanos,
+              control.nanos() - ARRIVAL_NANOS),
           BudgetedConnection::bufferedBytes,
-          excessBytes(),
+          heldBytes() - limitBytes,
+          "its request stalled while memory was short");
+    }
+    if (bytesOverCeiling() > 0) {
+      BudgetedConnection.dropHeaviest(
+          connections.stream().filter(connection -> !finishers.containsKey(connection)),
+          BudgetedConnection::bufferedBytes,
+          bytesOverCeiling()
+              - finishers.keySet().stream().mapToLong(BudgetedConnection::bufferedBytes).sum(),
           "it had sent the most that could not start while memory was short");
     }
   }
 
   /**
-   * Whether a connection whose client has hung up must be dropped at once. Netty then reads all
-   * that the socket holds, even if reading was paused. When many clients hang up together that
-   * happens in one cycle, before {@link #evictStalled} can run.
+   * Whether a connection whose client has hung up must be dropped at once. All that its socket
+   * holds is then read, even if reading was paused. When many clients hang up together that happens
+   * before {@link #evictStalled} can run.
    */
   public boolean mustDrop(BudgetedConnection connection) {
     return connection.bufferedBytes() > SMALL_REQUEST_BYTES
-        && excessBytes() > 0
-        && !isFinisher(connection);
+        && bytesOverCeiling() > 0
+        && connection.finishingBytes == 0;
   }
 
-  /** How far requests that have not started are above their ceiling, leaving out the finishers. */
-  private long excessBytes() {
-    long overBytes = bufferedBytes.get() - limitBytes - limitBytes / 2;
-    return overBytes <= 0
-        ? 0
-        : overBytes
-            - finishers.keySet().stream().mapToLong(BudgetedConnection::bufferedBytes).sum();
-  }
-
-  private void retrySoon() {
-    if (!retryScheduled) {
-      retryScheduled = true;
-      loop.schedule(RETRY_NANOS, this::retry);
-    }
+  private long bytesOverCeiling() {
+    return bufferedBytes.get() - limitBytes - limitBytes / 2;
   }
 
   private void retry() {
-    retryScheduled = false;
-    for (int inLanes = 0;
-        inLanes < TURNS_PER_RETRY && !waitingToPublish.isEmpty() && !partitions.isCongested(); ) {
-      BudgetedConnection first = waitingToPublish.getFirst();
-      if (first.takeTurnInLane()) {
-        waitingToPublish.remove(first);
-        inLanes++;
-        continue;
-      }
-      first.resume();
-      waitingToPublish.remove(first);
-      // If it has more to publish, it now joins the back of the line.
-      first.resume();
-    }
-    anyWaitsToPublish = !waitingToPublish.isEmpty();
     if (!isFull()) {
-      List.copyOf(waitingToRead.keySet()).forEach(BudgetedConnection::resume);
+      List<BudgetedConnection> due = List.copyOf(waitingToRead.keySet());
+      waitingToRead.clear();
+      due.forEach(BudgetedConnection::resume);
     }
     if (keptBytes.get() <= limitBytes) {
       chooseFinishers(length -> length < MEDIUM_REQUEST_BYTES);
@@ -227,8 +193,8 @@ public final class RequestBudget {
       chooseFinishers(length -> length >= MEDIUM_REQUEST_BYTES && length < HUGE_REQUEST_BYTES);
       chooseFinishers(length -> length >= HUGE_REQUEST_BYTES);
     }
-    if (waitingConnections() > 0) {
-      retrySoon();
+    if (!waitingToRead.isEmpty()) {
+      retry.ringBy(control.nanos() + RETRY_NANOS);
     }
   }
 
@@ -249,6 +215,7 @@ public final class RequestBudget {
         }
         reservedBytes += length;
         finishers.put(waiter.getKey(), length);
+        waiter.getKey().finishingBytes = length;
         chosen.add(waiter.getKey());
       }
     }

@@ -4,10 +4,11 @@ import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Bounds the heap that requests take from their start to their answer: the objects that they decode
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A request that does not fit waits, and the lightest go first. The last quarter of the budget
  * is kept for connections that hold little. If the wait goes on, connections that hold more than
  * the waiting one would are closed.
+ *
+ * <p>Any loop may charge it. The line of those that wait belongs to the control loop.
  */
 public final class RequestHeap {
   /** A connection that holds no more than this may use the last quarter. */
@@ -24,20 +27,20 @@ public final class RequestHeap {
   private static final long EVICT_AFTER_NANOS = Nanos.seconds(3);
   private static final long RETRY_NANOS = Nanos.millis(1);
 
-  private record Wait(long bytes, long sinceNanos) {}
-
-  private final Loop loop;
+  private final Loop control;
   private final HeapAccount.Share share;
   private final Alarm retry;
-  private final Map<BudgetedConnection, Wait> waiting = new LinkedHashMap<>();
+  private final AtomicBoolean retryAsked = new AtomicBoolean();
 
-  /** The size of {@link #waiting}, so that lanes need the lock only when some connection waits. */
-  private volatile int waitingCount;
+  /** Since when each connection has waited. */
+  private final Map<BudgetedConnection, Long> waiting = new LinkedHashMap<>();
 
-  public RequestHeap(Loop loop, HeapAccount.Share share) {
-    this.loop = loop;
+  private final AtomicInteger waitingCount = new AtomicInteger();
+
+  public RequestHeap(Loop control, HeapAccount.Share share) {
+    this.control = control;
     this.share = share;
-    this.retry = new Alarm(loop, this::resumeThoseThatFit);
+    this.retry = new Alarm(control, this::resumeThoseThatFit);
   }
 
   public long heldBytes() {
@@ -45,7 +48,7 @@ public final class RequestHeap {
   }
 
   public int waitingConnections() {
-    return waiting.size();
+    return waitingCount.get();
   }
 
   /** The most that one request may weigh. */
@@ -55,13 +58,9 @@ public final class RequestHeap {
 
   public void charge(long bytes) {
     share.charge(bytes);
-    if (bytes < 0 && waitingCount > 0) {
-      retrySoon();
+    if (bytes < 0 && waitingCount.get() > 0 && !retryAsked.getAndSet(true)) {
+      control.execute(() -> retry.ringBy(control.nanos() + RETRY_NANOS));
     }
-  }
-
-  private synchronized void retrySoon() {
-    retry.ringBy(loop.nanos() + RETRY_NANOS);
   }
 
   public boolean hasRoomFor(BudgetedConnection connection, long bytes) {
@@ -74,51 +73,52 @@ public final class RequestHeap {
       forget(connection);
       return true;
     }
-    synchronized (this) {
-      waiting.putIfAbsent(connection, new Wait(bytes, loop.nanos()));
-      waitingCount = waiting.size();
+    if (connection.wantedHeapBytes == 0) {
+      connection.wantedHeapBytes = bytes;
+      waitingCount.incrementAndGet();
+      control.execute(() -> waiting.put(connection, control.nanos()));
     }
     return false;
   }
 
   /** Whether the connection's next request has been weighed, and still does not fit. */
   public boolean keepsWaiting(BudgetedConnection connection) {
-    Wait wait = waitingCount == 0 ? null : waitOf(connection);
-    return wait != null && !hasRoomFor(connection, wait.bytes());
+    long bytes = connection.wantedHeapBytes;
+    return bytes > 0 && !hasRoomFor(connection, bytes);
   }
 
+  /** For the loop that is starting the connection's next request, or would be. */
   public void forget(BudgetedConnection connection) {
-    if (waitingCount > 0) {
-      synchronized (this) {
-        waiting.remove(connection);
-        waitingCount = waiting.size();
-      }
+    if (connection.wantedHeapBytes > 0) {
+      connection.wantedHeapBytes = 0;
+      waitingCount.decrementAndGet();
+      control.execute(() -> waiting.remove(connection));
     }
-  }
-
-  private synchronized @Nullable Wait waitOf(BudgetedConnection connection) {
-    return waiting.get(connection);
   }
 
   /** Makes room for the lightest connection that waits, at the cost of heavier ones. */
   public void evictHeaviest(Collection<? extends BudgetedConnection> connections) {
-    BudgetedConnection lightest =
-        waiting.keySet().stream()
-            .filter(this::keepsWaiting)
-            .min(Comparator.comparingLong(this::wantedBytes))
-            .orElse(null);
-    Wait wait = lightest == null ? null : waiting.get(lightest);
-    if (lightest == null || wait == null) {
+    List<BudgetedConnection> stuck = lightestFirst(true);
+    if (stuck.isEmpty()) {
       return;
     }
+    BudgetedConnection lightest = stuck.getFirst();
     long wantedBytes = wantedBytes(lightest);
-    if (wantedBytes <= LIGHT_BYTES || loop.nanos() - wait.sinceNanos() > EVICT_AFTER_NANOS) {
+    if (wantedBytes <= LIGHT_BYTES
+        || control.nanos() - waiting.getOrDefault(lightest, 0L) > EVICT_AFTER_NANOS) {
       BudgetedConnection.dropHeaviest(
-          connections.stream().filter(other -> other.decodedBytes() > wantedBytes).toList(),
+          connections.stream().filter(other -> other.decodedBytes() > wantedBytes),
           BudgetedConnection::decodedBytes,
-          shortfallBytes(lightest, wait.bytes()),
+          shortfallBytes(lightest, lightest.wantedHeapBytes),
           "its requests held the most while memory was short");
     }
+  }
+
+  private List<BudgetedConnection> lightestFirst(boolean keepWaiting) {
+    return BudgetedConnection.sorted(
+        waiting.keySet().stream().filter(connection -> keepsWaiting(connection) == keepWaiting),
+        this::wantedBytes,
+        Long.MAX_VALUE);
   }
 
   private long shortfallBytes(BudgetedConnection connection, long bytes) {
@@ -129,8 +129,7 @@ public final class RequestHeap {
 
   /** What the connection would hold if its next request started. */
   private long wantedBytes(BudgetedConnection connection) {
-    Wait wait = waiting.get(connection);
-    return connection.decodedBytes() + (wait == null ? 0 : wait.bytes());
+    return connection.decodedBytes() + connection.wantedHeapBytes;
   }
 
   /**
@@ -138,10 +137,7 @@ public final class RequestHeap {
    * periodically, because nobody is told when another budget gives back heap that it borrowed.
    */
   public void resumeThoseThatFit() {
-    waiting.keySet().stream()
-        .filter(connection -> !keepsWaiting(connection))
-        .sorted(Comparator.comparingLong(this::wantedBytes))
-        .toList()
-        .forEach(BudgetedConnection::resume);
+    retryAsked.set(false);
+    lightestFirst(false).forEach(BudgetedConnection::resume);
   }
 }

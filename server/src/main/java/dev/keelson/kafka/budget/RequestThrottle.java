@@ -7,10 +7,11 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits how many requests, other than Produce and Fetch, start in one cycle of the loop. A request
- * that is answered at once gives its memory back at once, so the memory budgets alone would let a
- * flood of them make a cycle last for seconds. Beyond the limit, connections take turns, one
- * request each. Produce requests are throttled too, on a connection whose last publish was refused.
+ * Limits how many requests, other than Produce and Fetch, start in one cycle of a loop. Each loop
+ * has one. A request that is answered at once gives its memory back at once, so the memory budgets
+ * alone would let a flood of them make a cycle last for seconds. Beyond the limit, connections take
+ * turns, one request each. Produce requests are throttled too, on a connection whose last publish
+ * was refused.
  */
 public final class RequestThrottle {
   /** In the units in which {@code MeteredReader} weighs requests. It is about 200 heartbeats. */

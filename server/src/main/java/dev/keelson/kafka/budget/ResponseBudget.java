@@ -1,21 +1,26 @@
 package dev.keelson.kafka.budget;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.PerLoop;
+import dev.keelson.loop.Tally;
+import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what has been read or encoded for clients and has not left yet. A fetch of the usual size
  * goes ahead unless the budget is full, and then the connections that have been stuck longest are
  * dropped. A batch that is larger waits in line for a reservation, which leaves a quarter of the
  * budget to the rest.
+ *
+ * <p>Any loop may charge it and ask. The lines of those that wait belong to the control loop.
  */
 public final class ResponseBudget {
   /** How long an answer may lie unread, once the memory it holds is wanted. */
@@ -24,79 +29,95 @@ public final class ResponseBudget {
   private static final long RETRY_NANOS = Nanos.millis(1);
   private static final int SHORT_ANSWER_BYTES = 8 << 10;
 
-  private final Loop loop;
+  private final Loop control;
   private final long limitBytes;
+  private final AtomicLong sharedBytes = new AtomicLong();
+  private final PerLoop<Tally> tallies;
+  private final AtomicInteger reservationsWanted = new AtomicInteger();
+  private final AtomicBoolean evictionDue = new AtomicBoolean();
 
-  /** Connections whose sockets are full, and since when. */
-  private final SequencedMap<BudgetedConnection, Long> backedUp = new LinkedHashMap<>();
-
-  /**
-   * What to run for each reader of a large batch once its room is reserved, and how much that is.
-   */
-  private final SequencedMap<Runnable, Integer> waitingToReserve = new LinkedHashMap<>();
-
+  // These are for the control loop.
+  private final Collection<? extends BudgetedConnection> connections;
+  private final Queue<Reservation> waitingToReserve = new ArrayDeque<>();
   private final SequencedSet<BudgetedConnection> waitingToStart = new LinkedHashSet<>();
   private final Alarm retry;
-  private final AtomicLong heldBytes = new AtomicLong();
 
-  public ResponseBudget(Loop loop, long limitBytes) {
-    this.loop = loop;
+  /** {@code connections} is a live view, for the control loop. */
+  public ResponseBudget(
+      Loop control, long limitBytes, Collection<? extends BudgetedConnection> connections) {
+    this.control = control;
     this.limitBytes = limitBytes;
-    this.retry = new Alarm(loop, this::serveWaiting);
+    this.connections = connections;
+    tallies = control.loops().each(loop -> new Tally(loop, sharedBytes::addAndGet));
+    retry = new Alarm(control, this::serveWaiting);
   }
 
   public long heldBytes() {
-    return heldBytes.get();
+    return sharedBytes.get() + tallies.get().unreportedBytes();
   }
 
   public void charge(long bytes) {
-    heldBytes.addAndGet(bytes);
-    // Only serial code changes these two queues.
-    if (bytes < 0 && !(waitingToReserve.isEmpty() && waitingToStart.isEmpty())) {
-      retrySoon();
-    }
-  }
-
-  private synchronized void retrySoon() {
-    retry.ringBy(loop.nanos() + RETRY_NANOS);
+    tallies.get().add(bytes);
   }
 
   /** Whether a large batch may be taken now, without {@link #reserve}. */
   public boolean mayTakeLarge(int bytes) {
-    return waitingToReserve.isEmpty() && hasRoomForLarge(bytes);
+    return reservationsWanted.get() == 0 && hasRoomForLarge(bytes);
   }
 
-  /** Charges {@code bytes} when their turn comes, and then runs {@code granted}. */
-  public void reserve(int bytes, Runnable granted) {
-    Lane.requireSerial();
-    waitingToReserve.put(granted, bytes);
-    retry.ringBy(loop.nanos() + RETRY_NANOS);
+  /** Charges {@code bytes} when their turn comes, and then runs {@code granted} on this loop. */
+  public Reservation reserve(int bytes, Runnable granted) {
+    var reservation = new Reservation(bytes, granted);
+    reservationsWanted.incrementAndGet();
+    control.execute(
+        () -> {
+          waitingToReserve.add(reservation);
+          retry.ringBy(control.nanos() + RETRY_NANOS);
+        });
+    return reservation;
   }
 
-  /** Gives up a place in line, and says whether there was one. */
-  public boolean cancel(Runnable granted) {
-    Lane.requireSerial();
-    boolean waited = !waitingToReserve.isEmpty() && waitingToReserve.remove(granted) != null;
-    if (waited) {
-      retry.ringBy(loop.nanos() + RETRY_NANOS);
+  /** A place in the line for room for a large batch. */
+  public final class Reservation {
+    private final Loop home = control.loops().current();
+    private final int bytes;
+    private volatile @Nullable Runnable granted;
+
+    private Reservation(int bytes, Runnable granted) {
+      this.bytes = bytes;
+      this.granted = granted;
     }
-    return waited;
+
+    /** Gives up the place. Only for the loop that asked, and before it has been granted. */
+    public void cancel() {
+      granted = null;
+    }
+
+    private void grant() {
+      Runnable task = granted;
+      if (task == null) {
+        charge(-bytes);
+      } else {
+        task.run();
+      }
+    }
   }
 
   private boolean hasRoomForLarge(int bytes) {
-    return heldBytes.get() + bytes <= limitBytes - limitBytes / 4
-        || heldBytes.get() <= limitBytes / 8;
+    return heldBytes() + bytes <= limitBytes - limitBytes / 4 || heldBytes() <= limitBytes / 8;
   }
 
   /**
    * Whether a request whose response could be of any size may start. If not, the connection will be
-   * resumed.
+   * resumed. Only for the control loop.
    */
   public boolean mayStartRequest(BudgetedConnection connection) {
-    if (isFull()) {
+    boolean mustWait = isFull();
+    if (mustWait) {
       waitingToStart.add(connection);
+      retry.ringBy(control.nanos() + RETRY_NANOS);
     }
-    return !isFull();
+    return !mustWait;
   }
 
   /**
@@ -104,74 +125,89 @@ public final class ResponseBudget {
    * enough, since many requests that started while there was room may all be answered in one cycle.
    */
   public boolean mayEncode(int bytes) {
-    return bytes <= SHORT_ANSWER_BYTES || heldBytes.get() <= limitBytes + limitBytes / 2;
+    return bytes <= SHORT_ANSWER_BYTES || heldBytes() <= limitBytes + limitBytes / 2;
   }
 
   private void serveWaiting() {
     while (!waitingToStart.isEmpty() && !isFull()) {
       waitingToStart.removeFirst().resume();
     }
-    while (!waitingToReserve.isEmpty()
-        && hasRoomForLarge(waitingToReserve.firstEntry().getValue())) {
-      Map.Entry<Runnable, Integer> first = waitingToReserve.pollFirstEntry();
-      heldBytes.addAndGet(first.getValue());
-      first.getKey().run();
+    for (Reservation first; (first = waitingToReserve.peek()) != null; ) {
+      if (first.granted != null) {
+        if (!hasRoomForLarge(first.bytes)) {
+          break;
+        }
+        sharedBytes.addAndGet(first.bytes);
+        first.home.execute(first::grant);
+      }
+      waitingToReserve.remove();
+      reservationsWanted.decrementAndGet();
+    }
+    if (!waitingToStart.isEmpty() || !waitingToReserve.isEmpty()) {
+      retry.ringBy(control.nanos() + RETRY_NANOS);
     }
   }
 
   /** Whether batches may be read before anyone has asked for them. */
   public boolean hasRoomToSpare() {
-    return heldBytes.get() <= limitBytes / 4 && waitingToReserve.isEmpty();
+    return heldBytes() <= limitBytes / 4 && reservationsWanted.get() == 0;
   }
 
   /** From here on fetches get small answers, so that slow readers seldom have to be dropped. */
   public boolean isHalfFull() {
-    return heldBytes.get() > limitBytes / 2;
+    return heldBytes() > limitBytes / 2;
   }
 
   /** Whether memory is short, so that no fetch may keep batches while it waits for more. */
   public boolean isWanted() {
-    return isHalfFull() || !waitingToReserve.isEmpty();
+    return isHalfFull() || reservationsWanted.get() > 0;
   }
 
   /** From here on fetches wait. */
   public boolean isFull() {
-    return heldBytes.get() > limitBytes;
+    return heldBytes() > limitBytes;
   }
 
   /** Called when a connection has responses that it cannot send yet. */
-  public synchronized void backedUp(BudgetedConnection connection) {
-    backedUp.putIfAbsent(connection, loop.nanos());
+  public void onBackedUp() {
+    if (isFull() && !evictionDue.getAndSet(true)) {
+      control.execute(this::evictStalled);
+    }
   }
 
-  /** Called when a connection's socket has taken all that was written, or has closed. */
-  public synchronized void cleared(BudgetedConnection connection) {
-    backedUp.remove(connection);
-  }
-
+  /** Only for the control loop. */
   public void forget(BudgetedConnection connection) {
-    cleared(connection);
     waitingToStart.remove(connection);
   }
 
   /** Drops stuck clients and then, if that was not enough, those with the most answers waiting. */
-  public void evict(Collection<? extends BudgetedConnection> connections) {
+  public void evict() {
     evictStalled();
     BudgetedConnection.dropHeaviest(
-        connections,
+        connections.stream(),
         BudgetedConnection::unsentBytes,
-        heldBytes.get() - limitBytes,
+        heldBytes() - limitBytes,
         "it had the most answers waiting while memory was short");
   }
 
   /** Drops the clients that have been stuck longest, for as long as their memory is needed. */
-  public void evictStalled() {
-    while (!backedUp.isEmpty() && needsMemoryStuckSince(backedUp.firstEntry().getValue())) {
-      backedUp.pollFirstEntry().getKey().drop("it left answers unread while memory was short");
+  private void evictStalled() {
+    evictionDue.set(false);
+    if (isFull()) {
+      dropStuckBefore(BudgetedConnection.NEVER, heldBytes() - limitBytes);
+    }
+    if (isWanted()) {
+      long wantedBytes = reservationsWanted.get() > 0 ? heldBytes() : heldBytes() - limitBytes / 2;
+      dropStuckBefore(control.nanos() - UNREAD_NANOS, wantedBytes);
     }
   }
 
-  private boolean needsMemoryStuckSince(long sinceNanos) {
-    return isFull() || (isWanted() && loop.nanos() - sinceNanos > UNREAD_NANOS);
+  private void dropStuckBefore(long nanos, long wantedBytes) {
+    BudgetedConnection.dropUntil(
+        BudgetedConnection.sorted(
+            connections.stream(), BudgetedConnection::backedUpSinceNanos, nanos),
+        BudgetedConnection::unsentBytes,
+        wantedBytes,
+        "it left answers unread while memory was short");
   }
 }

@@ -6,8 +6,8 @@ import java.util.Arrays;
 
 /**
  * Where the recent batches that one fetch has found lie in the log's memory. They are copied once,
- * straight into the response. The log may reuse that memory as soon as the loop turns to other
- * work, so the list is emptied before then, and one list serves all of a lane's sessions.
+ * straight into the response. The log may reuse that memory as soon as the present task ends, so
+ * the list is emptied before then, and one list serves all of a loop's sessions.
  */
 final class BorrowedBatches implements LeaderHandle.BatchSink {
   private ByteBuffer[] memories = new ByteBuffer[16];

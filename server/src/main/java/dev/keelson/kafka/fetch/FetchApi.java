@@ -8,8 +8,9 @@ import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.PerLoop;
 import io.netty.util.AttributeKey;
-import java.util.SplittableRandom;
+import java.security.Signature;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -19,7 +20,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class FetchApi implements Api<FetchRequest> {
   private static final AttributeKey<FetchSession> SESSION = AttributeKey.valueOf("fetchSession");
 
-  private final FetchContext context;
+  private final PerLoop<FetchContext> contexts;
 
   public FetchApi(
       Loop loop,
@@ -27,16 +28,19 @@ public final class FetchApi implements Api<FetchRequest> {
       MetadataWaiters metadataWaiters,
       ResponseBudget responseBudget,
       HeapAccount.Share sessions) {
-    this.context =
-        new FetchContext(
-            loop,
-            routing,
-            metadataWaiters,
-            responseBudget,
-            sessions,
-            loop.lanes().local(BorrowedBatches::new),
-            loop.lanes().local(() -> new SplittableRandom(loop.random().nextLong())),
-            new ResponsePace(loop));
+    var pace = new ResponsePace(loop);
+    contexts =
+        loop.loops()
+            .each(
+                each ->
+                    new FetchContext(
+                        each,
+                        routing,
+                        metadataWaiters,
+                        responseBudget,
+                        sessions,
+                        new BorrowedBatches(),
+                        pace));
   }
 
   @Override
@@ -50,6 +54,6 @@ public final class FetchApi implements Api<FetchRequest> {
     // The session keeps what it needs of the request, and has a budget of its own.
     call.forgetRequest();
     ClientContext client = call.client();
-    client.state(SESSION, _ -> FetchSession.open(context, client)).fetch(call, request);
+    client.state(SESSION, _ -> FetchSession.open(contexts.get(), client)).fetch(call, request);
   }
 }

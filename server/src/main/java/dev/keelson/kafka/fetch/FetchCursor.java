@@ -2,9 +2,9 @@ package dev.keelson.kafka.fetch;
 
 import dev.keelson.cluster.metadata.LeaderAndEpoch;
 import dev.keelson.cluster.metadata.Topic;
+import dev.keelson.kafka.budget.ResponseBudget;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.Routing;
-import dev.keelson.loop.Lane;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
@@ -83,10 +83,8 @@ final class FetchCursor {
 
   private boolean reading;
 
-  /**
-   * The task that waits in the {@code ResponseBudget}'s queue for room for a large batch, if any.
-   */
-  private @Nullable Runnable whenReserved;
+  /** Its place in the line for room for a large batch, if any. */
+  private ResponseBudget.@Nullable Reservation reservation;
 
   private boolean cold;
   private Errors error = Errors.NONE;
@@ -246,7 +244,7 @@ final class FetchCursor {
       case Routing.Here here -> {
         leadership = here.leadership();
         partitionId = leadership.partitionId();
-        leadership.watchFromLane(watcher);
+        leadership.watchOnAnyLoop(watcher);
       }
       case Routing.Elsewhere(LeaderAndEpoch leader) -> {
         hint = leader;
@@ -344,7 +342,7 @@ final class FetchCursor {
     long offset = nextOffset;
     reading = true;
     cold = false;
-    Lane.serially(() -> serving.read(offset, bytes, result -> found(serving, offset, result)));
+    serving.read(offset, bytes, result -> found(serving, offset, result));
     if (reading) {
       cold = true;
       poll.diskReadBegan();
@@ -359,8 +357,8 @@ final class FetchCursor {
     int bytes = result instanceof ReadResult.Batches read ? sizeOf(read.batches()) : 0;
     boolean large = bytes > LongPoll.ANSWER_BYTES;
     if (large && !closed && offset == nextOffset && !context.responseBudget().mayTakeLarge(bytes)) {
-      whenReserved = () -> readReserved(serving, offset, bytes);
-      context.responseBudget().reserve(bytes, whenReserved);
+      reservation =
+          context.responseBudget().reserve(bytes, () -> readReserved(serving, offset, bytes));
     } else if (bytes > 0 && context.responseBudget().isFull()) {
       endRead(offset, null);
     } else {
@@ -369,7 +367,7 @@ final class FetchCursor {
   }
 
   private void readReserved(LeaderHandle serving, long offset, int bytes) {
-    whenReserved = null;
+    reservation = null;
     serving.read(
         offset,
         1,
@@ -492,15 +490,10 @@ final class FetchCursor {
    * through the same leader handle.
    */
   private void unwatch() {
-    Runnable queued = whenReserved;
-    if (queued != null) {
-      Lane.serially(
-          () -> {
-            if (context.responseBudget().cancel(queued)) {
-              whenReserved = null;
-              endRead(nextOffset, null);
-            }
-          });
+    if (reservation != null) {
+      reservation.cancel();
+      reservation = null;
+      endRead(nextOffset, null);
     }
     if (leadership != null) {
       leadership.unwatch(watcher);

@@ -47,7 +47,7 @@ final class FetchSession {
   private FetchSession(FetchContext context) {
     this.context = context;
     this.poll = new LongPoll(context);
-    this.cursors = new CursorTable(context.random().nextLong());
+    this.cursors = new CursorTable(context.loop().random().nextLong());
   }
 
   static FetchSession open(FetchContext context, ClientContext client) {
@@ -83,7 +83,7 @@ final class FetchSession {
     id =
         epoch == FetchMetadata.FINAL_EPOCH
             ? FetchMetadata.INVALID_SESSION_ID
-            : context.random().nextInt(1, Integer.MAX_VALUE);
+            : context.loop().random().nextInt(1, Integer.MAX_VALUE);
     nextEpoch = 1;
     return Errors.NONE;
   }

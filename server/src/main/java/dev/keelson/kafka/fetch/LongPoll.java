@@ -2,14 +2,12 @@ package dev.keelson.kafka.fetch;
 
 import dev.keelson.kafka.budget.Alarm;
 import dev.keelson.kafka.network.Call;
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +20,7 @@ import org.slf4j.LoggerFactory;
  * up the rest: its batches go in a later answer. A consumer that replays has its next batches read
  * while it works on the last.
  *
- * <p>It runs in its connection's lane, or as serial code. Only {@link #onChanged} is called from
- * elsewhere.
+ * <p>It belongs to its connection's loop. Only {@link #onChanged} is called from elsewhere.
  */
 final class LongPoll {
   private static final Logger log = LoggerFactory.getLogger(LongPoll.class);
@@ -81,13 +78,10 @@ final class LongPoll {
   /** The cursors whose batches were in the last response, until the next fetch. */
   private final List<FetchCursor> sent = new ArrayList<>();
 
-  /** Cursors whose partitions have grown, and whether their lanes need not tell this one again. */
+  /** Cursors whose partitions have grown, and whether their shards need not tell this one again. */
   private final Queue<FetchCursor> changed = new ConcurrentLinkedQueue<>();
 
   private volatile boolean serveDue;
-
-  /** The latest fetch's call, which is the way to the connection's lane. */
-  private volatile @Nullable Call latestCall;
 
   private @Nullable Fetch fetch;
   private long notBeforeNanos;
@@ -104,12 +98,8 @@ final class LongPoll {
   LongPoll(FetchContext context) {
     this.context = context;
     this.loop = context.loop();
-    this.deadline = new Alarm(loop, this::schedule, this::checkDeadline);
-    this.pace = new Alarm(loop, this::schedule, serve);
-  }
-
-  private Loop.Timer schedule(long delayNanos, Runnable task) {
-    return Objects.requireNonNull(latestCall).schedule(delayNanos, task);
+    this.deadline = new Alarm(loop, this::checkDeadline);
+    this.pace = new Alarm(loop, serve);
   }
 
   void begin(Call call, FetchRequest request, int sessionId, @Nullable List<FetchCursor> listed) {
@@ -126,7 +116,7 @@ final class LongPoll {
             loop.nanos(),
             loop.nanos() + waitNanos,
             listed);
-    latestCall = call;
+
     sent.forEach(FetchCursor::followClient);
     sent.clear();
     call.holdLaterRequests();
@@ -137,14 +127,13 @@ final class LongPoll {
 
   /** Serves the fetch in progress once, however many partitions change meanwhile. */
   private void wake() {
-    Call call = latestCall;
-    if (!serveDue && call != null) {
+    if (!serveDue) {
       serveDue = true;
-      call.post(serve);
+      loop.execute(serve);
     }
   }
 
-  /** Called in the lane of the cursor's partition. */
+  /** Called on the shard of the cursor's partition. */
   void onChanged(FetchCursor cursor) {
     changed.add(cursor);
     wake();
@@ -376,7 +365,7 @@ final class LongPoll {
             awaitsMetadata = false;
             wake();
           };
-      Lane.serially(() -> context.metadataWaiters().next(then));
+      context.metadataWaiters().next(then);
     }
   }
 

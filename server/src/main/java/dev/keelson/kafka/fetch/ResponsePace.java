@@ -2,6 +2,7 @@ package dev.keelson.kafka.fetch;
 
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The least time between two responses to a consumer that is keeping up. A longer interval puts
@@ -18,25 +19,27 @@ final class ResponsePace {
   private static final long WINDOW_NANOS = Nanos.millis(100);
 
   private final Loop loop;
-  private long windowStartNanos;
-  private long batches;
-  private long intervalNanos = SHORTEST_NANOS;
+  private final AtomicLong windowStartNanos = new AtomicLong();
+  private final AtomicLong batches = new AtomicLong();
+  private volatile long intervalNanos = SHORTEST_NANOS;
 
   ResponsePace(Loop loop) {
     this.loop = loop;
   }
 
-  /** Counts the recent batches in a response, and returns the interval that is to follow it. */
-  synchronized long intervalAfter(int sentBatches) {
-    batches += sentBatches;
-    long elapsedNanos = loop.nanos() - windowStartNanos;
-    if (elapsedNanos >= WINDOW_NANOS) {
-      long perSecond = batches * Nanos.seconds(1) / elapsedNanos;
+  /**
+   * Counts the recent batches in a response, and returns the interval that is to follow it. Any
+   * loop may call.
+   */
+  long intervalAfter(int sentBatches) {
+    batches.addAndGet(sentBatches);
+    long startNanos = windowStartNanos.get();
+    long elapsedNanos = loop.nanos() - startNanos;
+    if (elapsedNanos >= WINDOW_NANOS && windowStartNanos.compareAndSet(startNanos, loop.nanos())) {
+      long perSecond = batches.getAndSet(0) * Nanos.seconds(1) / elapsedNanos;
       intervalNanos =
           Math.clamp(
               LONGEST_NANOS * perSecond / BUSY_BATCHES_PER_SECOND, SHORTEST_NANOS, LONGEST_NANOS);
-      windowStartNanos = loop.nanos();
-      batches = 0;
     }
     return intervalNanos;
   }

@@ -4,12 +4,9 @@ import dev.keelson.cluster.Actor;
 import dev.keelson.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.ByteBuffer;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.resource.Resource;
@@ -19,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request, from its start to its answer. Calls may be answered in any order: the connection
  * sends the answers in the order of the requests. Only a call's first answer counts.
+ *
+ * <p>A call belongs to the loop on which its API runs: the connection's for Produce and Fetch, and
+ * otherwise the control loop. What it does to a connection on another loop goes there by message.
  */
 public final class Call {
   /**
@@ -28,27 +28,34 @@ public final class Call {
   private static final int MAX_CLIENT_ID_CHARS = 256;
 
   private final KafkaConnection connection;
+  private final Loop loop;
+  private final ApiKeys api;
   private final short version;
   private final int correlationId;
-  private String clientId;
+  private String clientId = "";
   private boolean answered;
   private @Nullable Runnable onInterrupt;
   private @Nullable Runnable onRequestBehind;
 
   private final int frameBytes;
-  private final boolean isPublish;
 
   /** What is charged to the {@link RequestHeap} for this call. */
   private long weightBytes;
 
-  /** The encoded response, until the connection takes it to send. */
-  private @Nullable ByteBuf answer;
+  private long startWeightBytes;
+  private int throttleMillis;
 
-  private boolean isAnswerEncrypted;
+  // These belong to the connection's loop.
+  private boolean finished;
+  private @Nullable ByteBuf answer;
   private @Nullable Call next;
 
   /** Null unless the request changes something. */
   private @Nullable Audit audit;
+
+  private static final class NoRoomException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   /** Hears the answer to a request that changes something. */
   public interface Auditor {
@@ -116,36 +123,6 @@ public final class Call {
       return answer;
     }
 
-    /**
-     * The unsent responses of the oldest calls, up to the first call that has not been answered.
-     */
-    List<ByteBuf> answersInOrder() {
-      var answers = new ArrayList<ByteBuf>(1);
-      for (Call call = oldest; call != null && call.answered; call = call.next) {
-        if (call.answer != null && call.answer.isReadable()) {
-          answers.add(call.answer);
-        }
-      }
-      return answers;
-    }
-
-    /**
-     * Passes each of those responses through {@code cipher}, once and in order. Returns how many
-     * bytes that has added.
-     */
-    int encryptAnswersInOrder(UnaryOperator<ByteBuf> cipher) {
-      int addedBytes = 0;
-      for (Call call = oldest; call != null && call.answered; call = call.next) {
-        if (call.answer != null && !call.isAnswerEncrypted) {
-          call.isAnswerEncrypted = true;
-          addedBytes -= call.answer.readableBytes();
-          call.answer = cipher.apply(call.answer);
-          addedBytes += call.answer.readableBytes();
-        }
-      }
-      return addedBytes;
-    }
-
     void interruptAll() {
       for (Call call = oldest; call != null; call = call.next) {
         call.interrupt();
@@ -153,15 +130,73 @@ public final class Call {
     }
   }
 
-  Call(KafkaConnection connection, RequestHeaderData header, int frameBytes, long weightBytes) {
+  /** {@code frame} is all that follows the request's length. */
+  Call(KafkaConnection connection, Loop loop, ApiKeys api, ByteBuffer frame) {
     this.connection = connection;
-    this.version = header.requestApiVersion();
-    this.correlationId = header.correlationId();
-    String name = Objects.requireNonNullElse(header.clientId(), "");
-    this.clientId = name.substring(0, Math.min(name.length(), MAX_CLIENT_ID_CHARS));
-    this.isPublish = header.requestApiKey() == ApiKeys.PRODUCE.id;
-    this.frameBytes = frameBytes;
-    this.weightBytes = weightBytes;
+    this.loop = loop;
+    this.api = api;
+    version = frame.getShort(frame.position() + 2);
+    correlationId = frame.getInt(frame.position() + 4);
+    frameBytes = frame.remaining();
+  }
+
+  /** Charges for the decoded request. False if it must wait for memory. */
+  boolean tryBegin(@Nullable String name, long weight) {
+    if (!isOnConnection()) {
+      connection.shared.throttles.get().spend(weight);
+    }
+    if (!connection.shared.heap.mayStart(connection, weight)) {
+      return false;
+    }
+    clientId = name == null ? "" : name.substring(0, Math.min(name.length(), MAX_CLIENT_ID_CHARS));
+    weightBytes = weight;
+    startWeightBytes = weight;
+    connection.chargeDecoded(weight);
+    if (isOnConnection()) {
+      connection.add(this);
+    }
+    return true;
+  }
+
+  /** Whether the API runs on the connection's own loop. */
+  private boolean isOnConnection() {
+    return api == ApiKeys.PRODUCE || api == ApiKeys.FETCH;
+  }
+
+  /** Always by message, even while the control loop has the connection, so that order is kept. */
+  private void tellConnection(Runnable task) {
+    if (isOnConnection()) {
+      task.run();
+    } else {
+      connection.socket().post(task);
+    }
+  }
+
+  ApiKeys api() {
+    return api;
+  }
+
+  int frameBytes() {
+    return frameBytes;
+  }
+
+  /** What the request weighed when it started. */
+  long startWeightBytes() {
+    return startWeightBytes;
+  }
+
+  long maxWeightBytes() {
+    return connection.shared.heap.maxRequestBytes();
+  }
+
+  /** The control loop cannot ask the connection's quota, so it is told this at the start. */
+  void setThrottleMillis(int millis) {
+    throttleMillis = millis;
+  }
+
+  /** The loop that the call belongs to. */
+  public Loop loop() {
+    return loop;
   }
 
   public short version() {
@@ -179,7 +214,7 @@ public final class Call {
 
   /** The one place where requests are authorized. */
   public boolean may(AclOperation operation, ResourceType type, String name) {
-    return connection.authorizer().allows(client(), operation, type, name);
+    return connection.shared.dispatcher.authorizer().allows(client(), operation, type, name);
   }
 
   public void audit(Actor actor, Auditor auditor) {
@@ -213,13 +248,13 @@ public final class Call {
   /** Answers, starts no further request, and closes the connection once the answer has gone. */
   public void replyAndClose(ApiMessage response) {
     reply(response);
-    connection.closeAfterAnswers();
+    tellConnection(connection::closeAfterAnswers);
   }
 
   /** Starts no later request on this connection until this one is answered. */
   public void holdLaterRequests() {
     if (!answered) {
-      connection.holdFor(this);
+      tellConnection(() -> connection.holdFor(this));
     }
   }
 
@@ -229,9 +264,10 @@ public final class Call {
    * @return false if there is no room for it
    */
   public boolean reserve(long bytes) {
-    if (answered || !connection.reserve(bytes)) {
+    if (answered || isAbandoned() || !connection.shared.heap.hasRoomFor(connection, bytes)) {
       return false;
     }
+    connection.chargeDecoded(bytes);
     weightBytes += bytes;
     return true;
   }
@@ -261,6 +297,7 @@ public final class Call {
     onRequestBehind = task;
   }
 
+  /** Called on the connection's loop, where only a fetch can have set the task. */
   void requestArrivedBehind() {
     Runnable task = onRequestBehind;
     onRequestBehind = null;
@@ -272,23 +309,6 @@ public final class Call {
   /** Whether the connection has ended, so that no answer can be sent. */
   public boolean isAbandoned() {
     return connection.isClosed();
-  }
-
-  /**
-   * Runs {@code task} where it may touch this call. Unlike the other methods, any lane may call it.
-   */
-  public void execute(Runnable task) {
-    connection.execute(task);
-  }
-
-  /** As {@link #execute}, but always later. */
-  public void post(Runnable task) {
-    connection.post(task);
-  }
-
-  /** As {@link #execute}, after a delay. The call may have been answered by then. */
-  public Loop.Timer schedule(long delayNanos, Runnable task) {
-    return connection.schedule(delayNanos, task);
   }
 
   /** Says where one of the call's batches has gone, so that the connection can follow. */
@@ -316,8 +336,58 @@ public final class Call {
       if (audit != null) {
         audit.auditor.answered(response, audit.isRecorded);
       }
-      connection.answer(this, response, version);
+      finishWith(connection.canRespond() ? tryEncode(response, version) : null);
     }
+  }
+
+  private @Nullable ByteBuf tryEncode(ApiMessage response, short version) {
+    try {
+      ConnectionQuota.tell(
+          response,
+          version,
+          isOnConnection() ? connection.quota().throttleMillis() : throttleMillis);
+      return Frames.encode(this::allocateAnswer, correlationId, response, version);
+    } catch (NoRoomException _) {
+      connection.close("there was no room for a large answer");
+    } catch (RuntimeException e) {
+      tellConnection(() -> connection.onFailure(e));
+    }
+    return null;
+  }
+
+  private ByteBuf allocateAnswer(int bytes) {
+    if (!connection.shared.responseBudget.mayEncode(bytes)) {
+      throw new NoRoomException();
+    }
+    return allocator().ioBuffer(bytes);
+  }
+
+  private void finishWith(@Nullable ByteBuf frame) {
+    answered = true;
+    forgetRequest();
+    if (isOnConnection()) {
+      connection.finish(this, frame);
+    } else {
+      sendToConnection(frame);
+    }
+  }
+
+  /** The response is charged on its way too, since many may be made before any arrives. */
+  private void sendToConnection(@Nullable ByteBuf frame) {
+    int bytes = frame == null ? 0 : frame.readableBytes();
+    connection.shared.throttles.get().spendOnAnswer(bytes);
+    connection.shared.responseBudget.charge(bytes);
+    tellConnection(
+        () -> {
+          connection.finish(this, frame);
+          connection.shared.responseBudget.charge(-bytes);
+        });
+  }
+
+  /** The request could not be started. */
+  void fail(Exception cause) {
+    tellConnection(() -> connection.onFailure(cause));
+    finishSilently();
   }
 
   /** May be called on any thread. The frame must be passed to {@link #reply(ByteBuf)}. */
@@ -332,25 +402,27 @@ public final class Call {
 
   /** Answers with a whole frame, from its length on, and takes ownership of it. */
   public void reply(ByteBuf frame) {
-    answered = true;
-    connection.answer(this, frame);
+    finishWith(frame);
   }
 
   /** Ends a call to which the client expects no answer. */
   public void finishSilently() {
-    answered = true;
-    connection.finish(this);
+    finishWith(null);
   }
 
   /** Ends the call by closing its connection, with no answer. */
   public void disconnect() {
+    tellConnection(connection::dispose);
     finishSilently();
-    client().disconnect();
   }
 
   /** Undoes {@link #holdLaterRequests}. */
   public void releaseLaterRequests() {
-    connection.release(this);
+    if (isOnConnection()) {
+      connection.release(this);
+    } else {
+      connection.socket().post(() -> connection.release(this));
+    }
   }
 
   /** Says that the client awaits no answer, and so may hang up with requests still to start. */
@@ -370,23 +442,33 @@ public final class Call {
    * publish keeps any: its batches.
    */
   int keptBytes() {
-    return isPublish ? frameBytes : 0;
+    return api == ApiKeys.PRODUCE ? frameBytes : 0;
   }
 
-  /** Keeps the encoded response until all earlier calls have been answered. */
-  void keepAnswer(ByteBuf frame) {
+  /** Keeps the encoded response, if any, until all earlier calls have been answered. */
+  void finish(@Nullable ByteBuf frame) {
+    finished = true;
     answer = frame;
   }
 
-  @Nullable ByteBuf answer() {
-    return answer;
+  boolean isFinished() {
+    return finished;
   }
 
   public int correlationId() {
     return correlationId;
   }
 
+  /** Called on the connection's loop. */
   void interrupt() {
+    if (isOnConnection()) {
+      runOnInterrupt();
+    } else if (!finished) {
+      loop.execute(this::runOnInterrupt);
+    }
+  }
+
+  private void runOnInterrupt() {
     Runnable task = onInterrupt;
     onInterrupt = null;
     if (task != null && !answered) {

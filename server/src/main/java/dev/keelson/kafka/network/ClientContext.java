@@ -1,25 +1,30 @@
 package dev.keelson.kafka.network;
 
 import dev.keelson.cluster.Actor;
-import dev.keelson.loop.Lane;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** What the APIs know of the client at the other end of one connection. */
+/** What the APIs know of the client at the other end of one connection. Any loop may ask. */
 public final class ClientContext {
   /** The user of a client that has not signed in. */
   public static final String ANONYMOUS = "";
 
   private final Channel channel;
 
-  private String user = ANONYMOUS;
-  private boolean java;
-  private boolean disconnecting;
+  private final String host;
+  private volatile String user = ANONYMOUS;
+  private volatile boolean java;
+  private @Nullable Runnable onClose;
 
   public ClientContext(Channel channel) {
     this.channel = channel;
+    host =
+        channel.remoteAddress() instanceof InetSocketAddress address
+            ? address.getHostString()
+            : "unknown";
   }
 
   public String user() {
@@ -36,9 +41,7 @@ public final class ClientContext {
 
   /** The client's IP address. No name is looked up. */
   public String host() {
-    return channel.remoteAddress() instanceof InetSocketAddress address
-        ? address.getHostString()
-        : "unknown";
+    return host;
   }
 
   /** The client as the audit log shows it. {@code node} is this node. */
@@ -56,18 +59,15 @@ public final class ClientContext {
     return state;
   }
 
+  /** Sets what runs when the connection ends. Only for the connection's own loop. */
   public void onClose(Runnable task) {
-    Lane.atNextPause(() -> channel.closeFuture().addListener(_ -> task.run()));
+    onClose = task;
   }
 
-  void disconnect() {
-    disconnecting = true;
-    Lane.serially(channel::close);
-  }
-
-  /** Whether the channel is closed, or will be in the next pause. */
-  boolean isDisconnecting() {
-    return disconnecting;
+  void closed() {
+    if (onClose != null) {
+      onClose.run();
+    }
   }
 
   /** Whether this is Kafka's own client, which reads some errors differently from the others. */

@@ -84,11 +84,10 @@ final class ConnectionQuota {
     }
   }
 
-  /** {@code weightBytes} is the heap that the decoded request takes, without its batches. */
-  void started(short apiKey, int frameBytes, long weightBytes) {
+  void started(short apiKey, int frameBytes) {
     admitted = false;
     if (isLimited(apiKey)) {
-      meter.chargeRequest(apiKey == ApiKeys.PRODUCE.id ? frameBytes : weightBytes);
+      meter.chargeRequest(frameBytes);
       if (apiKey == ApiKeys.PRODUCE.id) {
         meter.chargePublished(frameBytes);
       }
@@ -99,8 +98,9 @@ final class ConnectionQuota {
     pacer.onAnswered(tookNanos);
   }
 
-  void answered(int frameBytes) {
-    meter.chargeWork(frameBytes);
+  /** Charges for what a request was decoded to, or for its answer. */
+  void worked(long bytes) {
+    meter.chargeWork(bytes);
   }
 
   /** Returns the throttle time for the fetch's response. */
@@ -110,8 +110,7 @@ final class ConnectionQuota {
   }
 
   /** Sets the response's throttle time, if there is one and its version has the field. */
-  void tell(ApiMessage response, short version) {
-    int millis = throttleMillis();
+  static void tell(ApiMessage response, short version, int millis) {
     if (millis > 0 && hasThrottleTime(response, version)) {
       try {
         // The generated classes have no interface for this.
@@ -127,7 +126,7 @@ final class ConnectionQuota {
     return schema.get("throttle_time_ms") != null;
   }
 
-  private int throttleMillis() {
+  int throttleMillis() {
     return (int) Math.ceilDiv(Math.min(meter.waitNanos(), MAX_TOLD_NANOS), Nanos.millis(1));
   }
 

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -12,7 +12,7 @@ import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes requests, and hands each to its API. */
+/** Decodes requests, and hands each to its API. Once the APIs are registered, any loop may call. */
 public final class Dispatcher {
   /** A request that the protocol has no way to answer, so that the connection must close. */
   static final class BadRequestException extends Exception {
@@ -28,10 +28,9 @@ public final class Dispatcher {
       return version >= signature.oldestVersion() && version <= signature.newestVersion();
     }
 
-    boolean start(KafkaConnection connection, short version, ByteBuffer frame)
-        throws BadRequestException {
-      int frameBytes = frame.remaining();
-      var in = new MeteredReader(signature.key(), frame, connection.maxRequestWeightBytes());
+    boolean start(Call call, ByteBuffer frame) throws BadRequestException {
+      short version = call.version();
+      var in = new MeteredReader(signature.key(), frame, call.maxWeightBytes());
       var header = new RequestHeaderData();
       R request;
       try {
@@ -40,8 +39,7 @@ public final class Dispatcher {
       } catch (RuntimeException e) {
         throw new BadRequestException("malformed " + signature.key().name + " request: " + e);
       }
-      Call call = connection.begin(header, frameBytes, in.weightBytes());
-      if (call == null) {
+      if (!call.tryBegin(header.clientId(), in.weightBytes())) {
         return false;
       }
       try {
@@ -62,7 +60,7 @@ public final class Dispatcher {
 
   private final ApiVersionsApi versions;
   private KafkaAuthorizer authorizer = KafkaAuthorizer.OPEN;
-  private long failures;
+  private final AtomicLong failures = new AtomicLong();
 
   /**
    * {@code isThisNode} is given the IDs of the cluster and the node that a client meant to reach.
@@ -94,11 +92,11 @@ public final class Dispatcher {
   }
 
   public long failures() {
-    return failures;
+    return failures.get();
   }
 
   void countFailure() {
-    failures++;
+    failures.incrementAndGet();
   }
 
   /** Judges a request by its first bytes, and returns its API. */
@@ -123,17 +121,15 @@ public final class Dispatcher {
    *
    * @param frame all that follows the length
    */
-  boolean start(KafkaConnection connection, ApiKeys api, ByteBuffer frame)
-      throws BadRequestException {
+  boolean start(Call call, ByteBuffer frame) throws BadRequestException {
+    ApiKeys api = call.api();
     Served<?> served = apis.get(api);
-    short version = frame.getShort(frame.position() + 2);
+    short version = call.version();
     if (served != null && served.takes(version)) {
-      return served.start(connection, version, frame);
+      return served.start(call, frame);
     } else if (api == ApiKeys.API_VERSIONS) {
       // Nothing after the correlation ID can be read, since a later version may have changed it.
-      var header = new RequestHeaderData().setCorrelationId(frame.getInt(frame.position() + 4));
-      versions.refuseVersion(
-          Objects.requireNonNull(connection.begin(header, frame.remaining(), 0)));
+      versions.refuseVersion(call);
       return true;
     } else {
       throw new BadRequestException(api.name + " version " + version + " is not supported");

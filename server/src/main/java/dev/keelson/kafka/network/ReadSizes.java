@@ -29,7 +29,7 @@ public final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
       @Override
       public int guess() {
         if (requestBudget.isFull()) {
-          return requestBudget.isFinisher(connection) ? BULK_BYTES : SCARCE_BYTES;
+          return requestBudget.hasRoomFor(connection) ? BULK_BYTES : SCARCE_BYTES;
         }
         return lastBytesRead() >= USUAL_BYTES ? BULK_BYTES : USUAL_BYTES;
       }

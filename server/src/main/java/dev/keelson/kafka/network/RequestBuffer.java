@@ -16,7 +16,7 @@ final class RequestBuffer {
   /** Whether {@link #bytes} is the socket's read buffer, which is too large to keep. */
   private boolean borrowed;
 
-  private int chargedBytes;
+  private volatile int chargedBytes;
 
   RequestBuffer(RequestBudget requestBudget) {
     this.requestBudget = requestBudget;
@@ -67,11 +67,18 @@ final class RequestBuffer {
     return bytes.nioBuffer(bytes.readerIndex() + Frames.LENGTH_BYTES, length());
   }
 
+  /** The next request, for another loop to read and release. It stays here until it is skipped. */
+  ByteBuf lend() {
+    settle();
+    return bytes.retainedSlice(bytes.readerIndex() + Frames.LENGTH_BYTES, length());
+  }
+
   /** Moves on from a request of this length, which has started. */
   void skip(int length) {
     bytes.skipBytes(Frames.LENGTH_BYTES + length);
   }
 
+  /** Any loop may ask. */
   int heldBytes() {
     return chargedBytes;
   }
@@ -84,8 +91,10 @@ final class RequestBuffer {
     } else if (borrowed || bytes.readerIndex() > bytes.capacity() / 2) {
       moveTo(bytes.alloc().ioBuffer(bytes.readableBytes()));
     }
-    requestBudget.chargeBuffered(bytes.capacity() - chargedBytes);
-    chargedBytes = bytes.capacity();
+    if (bytes.capacity() != chargedBytes) {
+      requestBudget.chargeBuffered(bytes.capacity() - chargedBytes);
+      chargedBytes = bytes.capacity();
+    }
   }
 
   void discard() {

@@ -11,8 +11,8 @@ import dev.keelson.kafka.network.Call;
 import dev.keelson.kafka.routing.MetadataWaiters;
 import dev.keelson.kafka.routing.Routing;
 import dev.keelson.kafka.routing.TopicRefusals;
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.record.BatchValidator;
@@ -23,6 +23,7 @@ import dev.keelson.record.Refusal;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.Signature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -57,19 +58,19 @@ public final class ProduceApi implements Api<ProduceRequestData> {
   private final Partitions partitions;
   private final Routing routing;
   private final MetadataWaiters metadataWaiters;
-  private final Supplier<BatchValidator> validator;
+  private final PerLoop<BatchValidator> validator;
   private final Recompressor recompressor;
   private final Supplier<MessageDigest> sha256;
-  private Supplier<PublishReports> reports;
-  private boolean redirecting;
-  private boolean refusing;
+  private PerLoop<PublishReports> reports;
+  private volatile boolean redirecting;
+  private volatile boolean refusing;
 
   public ProduceApi(
       Loop loop,
       Partitions partitions,
       Routing routing,
       MetadataWaiters metadataWaiters,
-      Supplier<BatchValidator> validator,
+      PerLoop<BatchValidator> validator,
       Recompressor recompressor) {
     this.loop = loop;
     this.wallMillis = loop::wallMillis;
@@ -78,8 +79,8 @@ public final class ProduceApi implements Api<ProduceRequestData> {
     this.metadataWaiters = metadataWaiters;
     this.validator = validator;
     this.recompressor = recompressor;
-    this.sha256 = loop.lanes().local(ProduceApi::newSha256);
-    this.reports = loop.lanes().local(() -> new PublishReports((_, _, _, _) -> {}));
+    this.sha256 = loop.loops().each(_ -> newSha256())::get;
+    this.reports = loop.loops().each(each -> new PublishReports(each, (_, _, _, _) -> {}));
   }
 
   private static MessageDigest newSha256() {
@@ -99,7 +100,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
   }
 
   public void onPublish(PublishListener listener) {
-    reports = loop.lanes().local(() -> new PublishReports(listener));
+    reports = loop.loops().each(each -> new PublishReports(each, listener));
   }
 
   @Override
@@ -162,8 +163,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
     private void awaitTopics() {
       keepRest();
-      Lane.serially(
-          () -> metadataWaiters.awaitTopics(call, this::findPartitions, this::publishRest));
+      metadataWaiters.awaitTopics(call, this::findPartitions, this::publishRest);
     }
 
     private boolean findPartitions() {
@@ -269,7 +269,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
     }
 
     /** One partition's batch. */
-    private final class Part implements Consumer<Outcome>, Runnable {
+    private final class Part implements Consumer<Outcome> {
       private final String topicName;
       private final Uuid topicId;
       private final PartitionProduceResponse answer;
@@ -284,7 +284,6 @@ public final class ProduceApi implements Api<ProduceRequestData> {
       private int messages;
       private long position;
       private boolean isResent;
-      private @Nullable Outcome outcome;
 
       Part(TopicProduceData named, PartitionProduceData partition) {
         this.topicName = named.name();
@@ -400,7 +399,7 @@ public final class ProduceApi implements Api<ProduceRequestData> {
             isResent = producer.arrived(partitionId, position);
             open++;
             call.publishedTo(partitionId);
-            partitions.publishInLane(
+            partitions.publish(
                 partitionId, producer.keyOf(batch.producerId(), sha256), bytes, this);
             bytes = NO_BYTES;
           }
@@ -416,11 +415,11 @@ public final class ProduceApi implements Api<ProduceRequestData> {
        */
       private boolean shouldGoElsewhere(DefaultRecordBatch batch) {
         return (batch.hasProducerId() || (partitions.isSick() && acks != 0))
-            && partitions.leadership(partitionId) == null
             && ((redirecting || partitions.isSick())
                 ? routing.otherLeaderOf(partitionId) != null
                 : call.version() >= FIRST_VERSION_WITH_HINTS
-                    && routing.hasMovedForTraffic(partitionId));
+                    && routing.hasMovedForTraffic(partitionId))
+            && partitions.leadership(partitionId) == null;
       }
 
       private void refuse(Refusal refusal) {
@@ -432,17 +431,6 @@ public final class ProduceApi implements Api<ProduceRequestData> {
 
       @Override
       public void accept(Outcome outcome) {
-        this.outcome = outcome;
-        call.execute(this);
-      }
-
-      /** Takes the outcome, in the connection's lane. */
-      @Override
-      public void run() {
-        end(requireNonNull(outcome));
-      }
-
-      private void end(Outcome outcome) {
         Errors error = producer.errorFor(outcome, partitionId, position, isResent, loop.nanos());
         failed |= error != Errors.NONE;
         call.published(outcome instanceof Outcome.Refused);

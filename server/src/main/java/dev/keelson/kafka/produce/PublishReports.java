@@ -1,43 +1,64 @@
 package dev.keelson.kafka.produce;
 
-import dev.keelson.loop.Lane;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Nanos;
 import dev.keelson.partition.Outcome;
 import java.util.Arrays;
+import java.util.Objects;
 
-/**
- * Collects the ends of one lane's publishes, and tells a serial listener of them in the next pause.
- */
+/** Collects the ends of one loop's publishes, and sends them to a listener on the control loop. */
 final class PublishReports {
+  /** All loops send at the same moments, so that the control loop is seldom woken. */
+  private static final long PERIOD_NANOS = Nanos.millis(50);
+
   private static final Outcome SAVED = new Outcome.Saved(-1);
   private static final int FIELDS = 3;
 
+  private final Loop loop;
   private final PublishListener listener;
-  private long[] saved = new long[16 * FIELDS];
-  private int used;
+  private long[] numbers = new long[16 * FIELDS];
+  private Outcome[] outcomes = new Outcome[16];
+  private int count;
 
-  PublishReports(PublishListener listener) {
+  PublishReports(Loop loop, PublishListener listener) {
+    this.loop = loop;
     this.listener = listener;
   }
 
   void add(Outcome outcome, int messages, int bytes, long latencyNanos) {
-    if (!(outcome instanceof Outcome.Saved) || Lane.current() == null) {
-      Lane.atNextPause(() -> listener.published(outcome, messages, bytes, latencyNanos));
-      return;
+    if (count == 0) {
+      loop.schedule(PERIOD_NANOS - loop.nanos() % PERIOD_NANOS, this::send);
+    } else if (count == outcomes.length) {
+      numbers = Arrays.copyOf(numbers, 2 * count * FIELDS);
+      outcomes = Arrays.copyOf(outcomes, 2 * count);
     }
-    if (used == 0) {
-      Lane.atNextPause(this::report);
-    } else if (used == saved.length) {
-      saved = Arrays.copyOf(saved, 2 * used);
+    numbers[FIELDS * count] = messages;
+    numbers[FIELDS * count + 1] = bytes;
+    numbers[FIELDS * count + 2] = latencyNanos;
+    // Nearly all are saved, and storing a reference in a long-lived array costs the collector.
+    if (!(outcome instanceof Outcome.Saved)) {
+      outcomes[count] = outcome;
     }
-    saved[used++] = messages;
-    saved[used++] = bytes;
-    saved[used++] = latencyNanos;
+    count++;
   }
 
-  private void report() {
-    for (int i = 0; i < used; i += FIELDS) {
-      listener.published(SAVED, (int) saved[i], (int) saved[i + 1], saved[i + 2]);
-    }
-    used = 0;
+  private void send() {
+    long[] sentNumbers = Arrays.copyOf(numbers, FIELDS * count);
+    Outcome[] sent = Arrays.copyOf(outcomes, count);
+    Arrays.fill(outcomes, 0, count, null);
+    count = 0;
+    loop.loops()
+        .control()
+        .execute(
+            () -> {
+              for (int i = 0; i < sent.length; i++) {
+                int at = FIELDS * i;
+                listener.published(
+                    Objects.requireNonNullElse(sent[i], SAVED),
+                    (int) sentNumbers[at],
+                    (int) sentNumbers[at + 1],
+                    sentNumbers[at + 2]);
+              }
+            });
   }
 }

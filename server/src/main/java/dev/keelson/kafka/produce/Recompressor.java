@@ -1,7 +1,6 @@
 package dev.keelson.kafka.produce;
 
 import dev.keelson.kafka.network.Call;
-import dev.keelson.loop.Lane;
 import dev.keelson.record.Recompression;
 import dev.keelson.record.RecordRules;
 import dev.keelson.record.RecordScan;
@@ -18,10 +17,9 @@ import org.apache.kafka.common.protocol.Errors;
  *
  * @param threads gets at most one task for each connection
  */
-public record Recompressor(Executor threads, Executor onLoop) {
+public record Recompressor(Executor threads) {
   /**
-   * Leave {@code batch} alone until {@code done}, which runs where it may touch {@code call}. If
-   * this is called in a lane, the result returns through that lane, and so stops no other.
+   * Leave {@code batch} alone until {@code done}, which runs on the call's loop.
    *
    * @return a task that abandons the work if it has not begun, and lets go of its memory
    */
@@ -31,10 +29,7 @@ public record Recompressor(Executor threads, Executor onLoop) {
       RecordRules.Codec codec,
       int maxBytes,
       Consumer<Recompression> done) {
-    Lane lane = Lane.current();
-    Executor back = lane == null ? onLoop : lane::post;
-    Consumer<Recompression> report =
-        result -> back.execute(() -> call.execute(() -> done.accept(result)));
+    Consumer<Recompression> report = result -> call.loop().execute(() -> done.accept(result));
     var job = new FutureTask<>(() -> runAndReport(batch, codec, maxBytes, report), true);
     threads.execute(job);
     return () -> job.cancel(false);

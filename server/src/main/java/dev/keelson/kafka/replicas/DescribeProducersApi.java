@@ -9,6 +9,7 @@ import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.ReadResult;
 import dev.keelson.record.RecordBatches;
 import java.nio.ByteBuffer;
+import java.security.Signature;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
@@ -132,7 +133,8 @@ public final class DescribeProducersApi implements Api<DescribeProducersRequestD
       } else if (partitions.isEmpty()) {
         call.reply(response);
       } else {
-        begin(partitions.remove());
+        begin(partitions.remove(), done);
+        return;
       }
       done.run();
     }
@@ -160,14 +162,23 @@ public final class DescribeProducersApi implements Api<DescribeProducersRequestD
       done.run();
     }
 
-    private void begin(Asked partition) {
+    private void begin(Asked partition, Runnable done) {
       current = partition;
       LeaderHandle leadership = partition.leadership();
       if (leadership.isOver()) {
         partition.answer().setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        done.run();
         return;
       }
-      List<Long> all = leadership.lastOffsetsOfProducers(MAX_PRODUCERS_PER_PARTITION);
+      leadership.lastOffsetsOfProducers(
+          MAX_PRODUCERS_PER_PARTITION,
+          all -> {
+            take(partition, all);
+            done.run();
+          });
+    }
+
+    private void take(Asked partition, List<Long> all) {
       if (call.reserve((long) BYTES_PER_PRODUCER * all.size())) {
         offsets = all.iterator();
       } else {

@@ -5,16 +5,19 @@ import dev.keelson.kafka.budget.Alarm;
 import dev.keelson.kafka.network.Call;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.PerLoop;
 import dev.keelson.partition.Partitions;
 import io.netty.util.AttributeKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 
 /**
  * Lets a request wait until this node learns of a new topic or leader. A client may hear of one a
- * moment before this node does, and an error would cost it 100 ms or more of back-off.
+ * moment before this node does, and an error would cost it 100 ms or more of back-off. A request
+ * waits on its own loop.
  */
 public final class MetadataWaiters {
   private static final long GATHER_NANOS = Nanos.millis(1);
@@ -27,7 +30,7 @@ public final class MetadataWaiters {
 
   /** Until when a client is not held up again, after a wait that was in vain. */
   private static final class Backoff {
-    private long untilNanos;
+    private volatile long untilNanos;
   }
 
   private static final AttributeKey<Backoff> UNKNOWN_TOPIC_BACKOFF =
@@ -36,12 +39,11 @@ public final class MetadataWaiters {
       AttributeKey.valueOf("noLeaderBackoff");
 
   private final Loop loop;
-  private final Alarm alarm;
-  private List<Runnable> waiting = new ArrayList<>();
+  private final PerLoop<Waiters> waiters;
 
   public MetadataWaiters(Loop loop, Partitions partitions, Cluster cluster) {
     this.loop = loop;
-    this.alarm = new Alarm(loop, this::runWaiting);
+    this.waiters = loop.loops().each(Waiters::new);
     cluster.onChange(this::metadataChanged);
     cluster.onLeaderChange(_ -> metadataChanged());
     partitions.onLeadership(_ -> metadataChanged());
@@ -52,8 +54,7 @@ public final class MetadataWaiters {
    * is none.
    */
   public void next(Runnable task) {
-    waiting.add(task);
-    alarm.ringBy(loop.nanos() + QUIET_NANOS);
+    waiters.get().add(task);
   }
 
   /** Runs {@code then} once {@code known}, or after a short wait. Later requests wait with it. */
@@ -87,7 +88,7 @@ public final class MetadataWaiters {
       then.run();
       return;
     }
-    alarm.ringBy(askedAtNanos + FIRST_LOOK_NANOS);
+    waiters.get().alarm.ringBy(askedAtNanos + FIRST_LOOK_NANOS);
     var backoff = call.client().state(NO_LEADER_BACKOFF, _ -> new Backoff());
     long waitNanos = loop.nanos() < backoff.untilNanos ? 0 : MAX_ELECTION_WAIT_NANOS;
     await(
@@ -110,14 +111,38 @@ public final class MetadataWaiters {
   }
 
   private void metadataChanged() {
-    if (!waiting.isEmpty()) {
-      alarm.ringBy(loop.nanos() + GATHER_NANOS);
-    }
+    waiters.all().forEach(Waiters::onChange);
   }
 
-  private void runWaiting() {
-    List<Runnable> due = waiting;
-    waiting = new ArrayList<>();
-    due.forEach(Runnable::run);
+  /** The requests that wait on one loop. */
+  private static final class Waiters {
+    private final Loop loop;
+    private final Alarm alarm;
+    private final AtomicBoolean wantsNews = new AtomicBoolean();
+    private List<Runnable> tasks = new ArrayList<>();
+
+    Waiters(Loop loop) {
+      this.loop = loop;
+      alarm = new Alarm(loop, this::runTasks);
+    }
+
+    void add(Runnable task) {
+      tasks.add(task);
+      wantsNews.set(true);
+      alarm.ringBy(loop.nanos() + QUIET_NANOS);
+    }
+
+    /** Called on the control loop. */
+    void onChange() {
+      if (wantsNews.getAndSet(false)) {
+        loop.execute(() -> alarm.ringBy(loop.nanos() + GATHER_NANOS));
+      }
+    }
+
+    private void runTasks() {
+      List<Runnable> due = tasks;
+      tasks = new ArrayList<>();
+      due.forEach(Runnable::run);
+    }
   }
 }

@@ -1,10 +1,10 @@
 package dev.keelson.node.net;
 
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.loop.Lane;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -14,16 +14,15 @@ import org.jspecify.annotations.Nullable;
  * records and requests, short answers that are not read. Waiting would free none of that, so when
  * the budget is exceeded, connections are closed. Those that hold more than is ordinary go first,
  * and among equals the one that has held memory the longest. So a crowd cannot lock out a newcomer.
+ * It belongs to the control loop.
  */
 public final class ConnectionBudget {
-  /** How much more than the budget knows of lanes may hold, before they ask for a pause. */
-  private static final long MAX_UNREPORTED_BYTES = 1 << 20;
 
   private final HeapAccount.Share share;
   private final long ordinaryBytes;
   private final SequencedSet<Account> holders = new LinkedHashSet<>();
   private final SequencedSet<Account> largeHolders = new LinkedHashSet<>();
-  private final AtomicLong unreportedBytes = new AtomicLong();
+
   private long evictions;
 
   ConnectionBudget(HeapAccount.Share share, long ordinaryBytes) {
@@ -86,7 +85,7 @@ public final class ConnectionBudget {
   /** What one connection holds. Any change to it may close this connection, or others. */
   static final class Account {
     private final Channel channel;
-    private @Nullable ConnectionBudget budget;
+    private volatile @Nullable ConnectionBudget budget;
     private long bytes;
 
     private Account(Channel channel) {
@@ -107,41 +106,24 @@ public final class ConnectionBudget {
       };
     }
 
-    /** As {@link #newMeter}, for the connection's lane. It reports in the next pause. */
-    LongConsumer newLaneMeter() {
-      return new LaneMeter();
-    }
-
-    private final class LaneMeter implements LongConsumer {
-      private long heldBytes;
-      private long reportedBytes;
-      private boolean reportDue;
-
-      @Override
-      public void accept(long bytes) {
-        long moreBytes = bytes - heldBytes;
-        if (moreBytes == 0 || budget == null) {
-          return;
+    /** As {@link #newMeter}, for the shard that reads the connection. It reports by message. */
+    LongConsumer newShardMeter() {
+      LongConsumer meter = newMeter();
+      var heldBytes = new AtomicLong();
+      var reportDue = new AtomicBoolean();
+      Runnable report =
+          () -> {
+            reportDue.set(false);
+            meter.accept(heldBytes.get());
+          };
+      return bytes -> {
+        if (budget != null && heldBytes.get() != bytes) {
+          heldBytes.set(bytes);
+          if (!reportDue.getAndSet(true)) {
+            channel.eventLoop().execute(report);
+          }
         }
-        heldBytes = bytes;
-        boolean urgent = budget.unreportedBytes.addAndGet(moreBytes) > MAX_UNREPORTED_BYTES;
-        if (urgent) {
-          Lane.serially(this::report);
-        } else if (!reportDue) {
-          reportDue = true;
-          Lane.atNextPause(this::report);
-        }
-      }
-
-      private void report() {
-        reportDue = false;
-        if (budget != null) {
-          budget.unreportedBytes.set(0); // Every lane's reports are made in this pause.
-        }
-        long moreBytes = heldBytes - reportedBytes;
-        reportedBytes = heldBytes;
-        charge(moreBytes);
-      }
+      };
     }
 
     Channel channel() {

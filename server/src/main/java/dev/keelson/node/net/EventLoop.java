@@ -1,16 +1,14 @@
 package dev.keelson.node.net;
 
-import dev.keelson.loop.Lane;
-import dev.keelson.loop.Lanes;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Loops;
 import dev.keelson.loop.Nanos;
-import dev.keelson.socket.DirectSocket;
+import dev.keelson.socket.Poller;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -22,45 +20,42 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * The real loop, which belongs to the thread that creates it. A cycle waits for sockets, tasks from
- * other threads or the next timer, while the lanes run. It then pauses the lanes; runs what they
- * have left, and what it waited for; and runs the cycle-end tasks. All of that is serial code.
+ * The real control loop, which belongs to the thread that creates it. A cycle waits for Netty's
+ * channels, tasks from other threads or the next timer; runs what it waited for; and runs the
+ * cycle-end tasks. The shards' threads start with its first cycle.
  */
-public final class EventLoop implements Loop, Executor {
+public final class EventLoop implements Loop {
+  /**
+   * How many shards there are, and between how many threads they get, as their load calls for.
+   *
+   * @param shuffles for tests: the number of threads changes at random, ten times a second
+   */
+  public record Threads(int shards, int min, int max, boolean shuffles) {}
+
   private static final long MAX_WAIT_NANOS = Nanos.seconds(1);
   private static final long MAX_GATHER_NANOS = Nanos.micros(500);
   private static final int CYCLES_PER_SYNC = 5;
 
-  /** After a pause, lanes that it held up run this many times as long before the next. */
-  private static final int RESPITE_FACTOR = 4;
-
-  private static final long MAX_RESPITE_NANOS = Nanos.millis(2);
-
   private final Thread thread = Thread.currentThread();
   private final boolean epoll = Epoll.isAvailable();
   private final ManualIoEventLoop sockets;
-  private final LaneThreads laneThreads;
+  private final ShardThreads shardThreads;
   private final TreeSet<ScheduledTask> timers = new TreeSet<>();
   private final ArrayDeque<Runnable> cycleEnd = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final long originNanos = System.nanoTime();
   private final Consumer<Throwable> onFailure;
 
-  private final AtomicLong nowNanos = new AtomicLong();
-  private final AtomicBoolean pauseAsked = new AtomicBoolean();
-  private boolean paused = true;
-  private long stoppingAtNanos;
-  private long pausedAtNanos;
+  private long nowNanos;
+  private boolean clockIsStale;
   private long timersMade;
   private long longestCycleNanos;
   private volatile boolean wokenByTask;
@@ -68,38 +63,36 @@ public final class EventLoop implements Loop, Executor {
 
   /** {@code onFailure} must end the process: after an exception, no state can be trusted. */
   public EventLoop(Consumer<Throwable> onFailure) {
-    this(onFailure, 1, 1, 1);
+    this(onFailure, new Threads(1, 1, 1, false));
   }
 
-  /** The lanes get between {@code minThreads} and {@code maxThreads}, as their load calls for. */
-  public EventLoop(Consumer<Throwable> onFailure, int shards, int minThreads, int maxThreads) {
+  public EventLoop(Consumer<Throwable> onFailure, Threads threads) {
     this.onFailure = onFailure;
-    IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     sockets =
         new ManualIoEventLoop(
-            thread, executor -> new PausingIoHandler(handlers.newHandler(executor), this::pause));
-    laneThreads = new LaneThreads(this, shards, minThreads, maxThreads, new LaneOwner());
-    every(LaneThreads.REVIEW_NANOS, () -> laneThreads.review(nanos()));
+            thread, epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    shardThreads = new ShardThreads(this, threads);
+    every(ShardThreads.REVIEW_NANOS, shardThreads::review);
   }
 
   @Override
-  public Lanes lanes() {
-    return laneThreads.lanes();
+  public Loops loops() {
+    return shardThreads.loops();
   }
 
-  /** Lets lanes read their own sockets. */
-  public DirectSocket.Poller poller() {
-    return laneThreads;
+  /** One for each shard, or none where there is no epoll. */
+  public List<Poller> pollers() {
+    return shardThreads.pollers();
   }
 
-  /** How many threads the lanes are spread over now. */
-  public int laneThreads() {
-    return laneThreads.threadsInUse();
+  /** How many threads the shards are divided among now. */
+  public int shardThreads() {
+    return shardThreads.threads();
   }
 
   /** Runs cycles until one fails. */
   public void run() {
-    pausedAtNanos = advanceClock();
+    nowNanos = clock();
     try {
       while (true) {
         cycle();
@@ -110,66 +103,43 @@ public final class EventLoop implements Loop, Executor {
   }
 
   void cycle() {
-    long endedNanos = clock();
-    long tookNanos = endedNanos - pausedAtNanos;
-    longestCycleNanos = Math.max(longestCycleNanos, tookNanos);
-    paused = false;
-    if (laneThreads.resume()) {
-      // However much serial work there is, the lanes get their share of the time.
-      long stoodNanos = endedNanos - stoppingAtNanos;
-      sleepUntil(endedNanos + Math.min(RESPITE_FACTOR * stoodNanos, MAX_RESPITE_NANOS), false);
-    }
+    shardThreads.start();
+    longestCycleNanos = Math.max(longestCycleNanos, clock() - nanos());
     if (cycleEnd.isEmpty()) {
-      sleepUntil(pausedAtNanos + gatherNanos, laneThreads() == 1);
+      sleepUntil(nanos() + gatherNanos);
     }
     wokenByTask = false;
+    clockIsStale = true;
     long waitNanos = timers.isEmpty() ? MAX_WAIT_NANOS : timers.first().dueNanos - clock();
     if (waitNanos > 0 && cycleEnd.isEmpty()) {
       sockets.run(waitNanos);
     } else {
       sockets.runNow();
     }
-    pause();
-
     // A timer made here waits for the next cycle, or one with no delay could starve the sockets.
     long now = nanos();
     long madeBefore = timersMade;
     while (!timers.isEmpty() && timers.first().isDue(now, madeBefore)) {
-      timers.removeFirst().run();
+      timers.removeFirst().task.run();
     }
     for (Runnable task; (task = cycleEnd.poll()) != null; ) {
       task.run();
     }
   }
 
-  private void pause() {
-    if (!paused) {
-      paused = true;
-      stoppingAtNanos = clock();
-      laneThreads.pause();
-      pausedAtNanos = advanceClock();
-      pauseAsked.set(false);
-      try {
-        lanes().runSerialTasks();
-      } catch (Throwable failure) {
-        fail(failure);
-      }
-    }
-  }
-
   /**
-   * Keeps the starts of cycles, and of each thread's turns of its lanes, a fraction of an fsync
-   * apart. Requests that arrive in between would mostly have waited for the disk anyway, and now
-   * share one wake-up and one set of packets. An idle loop is never held back.
+   * Keeps the starts of cycles, and of each thread's turns, a fraction of an fsync apart. Requests
+   * that arrive in between would mostly have waited for the disk anyway, and now share one wake-up
+   * and one set of packets. An idle loop is never held back.
    */
   public void paceFor(long syncNanos) {
     gatherNanos = Math.min(syncNanos / CYCLES_PER_SYNC, MAX_GATHER_NANOS);
-    laneThreads.setGatherNanos(gatherNanos);
+    shardThreads.setGatherNanos(gatherNanos);
   }
 
-  /** Sleeps without polling sockets. */
-  private void sleepUntil(long untilNanos, boolean untilTask) {
-    for (long now; (now = clock()) < untilNanos && !(untilTask && wokenByTask); ) {
+  /** Sleeps without polling sockets. A task from another thread ends the sleep. */
+  private void sleepUntil(long untilNanos) {
+    for (long now; (now = clock()) < untilNanos && !wokenByTask; ) {
       LockSupport.parkNanos(untilNanos - now);
     }
   }
@@ -197,11 +167,15 @@ public final class EventLoop implements Loop, Executor {
 
   @Override
   public long nanos() {
-    return nowNanos.get();
-  }
-
-  private long advanceClock() {
-    return nowNanos.accumulateAndGet(clock(), Math::max);
+    if (!thread.equals(Thread.currentThread())) {
+      return loops().nanos();
+    }
+    // Netty waits for its channels and handles them in one call, so the clock is read on first use.
+    if (clockIsStale) {
+      clockIsStale = false;
+      nowNanos = clock();
+    }
+    return nowNanos;
   }
 
   @Override
@@ -211,24 +185,22 @@ public final class EventLoop implements Loop, Executor {
 
   @Override
   public RandomGenerator random() {
-    Lane.requireSerial();
+    requireCurrent();
     return random;
   }
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
+    requireCurrent();
     var timer = new ScheduledTask(nanos() + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2), task);
-    Lane.serially(timer::start);
+    timers.add(timer);
     return timer;
   }
 
   @Override
   public void atCycleEnd(Runnable task) {
-    if (Lane.current() == null) {
-      cycleEnd.add(task);
-    } else {
-      Lane.serially(() -> cycleEnd.add(task));
-    }
+    requireCurrent();
+    cycleEnd.add(task);
   }
 
   /** The longest cycle since the last call, not counting its wait. */
@@ -262,56 +234,18 @@ public final class EventLoop implements Loop, Executor {
     }
   }
 
-  private long clock() {
+  long clock() {
     return System.nanoTime() - originNanos;
-  }
-
-  private final class LaneOwner implements LaneThreads.Owner {
-    @Override
-    public long advanceClock() {
-      return EventLoop.this.advanceClock();
-    }
-
-    @Override
-    public long clock() {
-      return EventLoop.this.clock();
-    }
-
-    @Override
-    public void pauseSoon() {
-      if (!pauseAsked.getAndSet(true)) {
-        execute(() -> lanes().runSerialTasks());
-      }
-    }
-
-    @Override
-    public void fail(Throwable failure) {
-      EventLoop.this.fail(failure);
-    }
   }
 
   private final class ScheduledTask implements Timer, Comparable<ScheduledTask> {
     final long dueNanos;
     private final Runnable task;
-    private long number = -1;
-    private boolean cancelled;
+    private final long number = timersMade++;
 
     ScheduledTask(long dueNanos, Runnable task) {
       this.dueNanos = dueNanos;
       this.task = task;
-    }
-
-    void start() {
-      if (!cancelled) {
-        number = timersMade++;
-        timers.add(this);
-      }
-    }
-
-    void run() {
-      if (!cancelled) {
-        task.run();
-      }
     }
 
     boolean isDue(long nowNanos, long madeBefore) {
@@ -320,8 +254,8 @@ public final class EventLoop implements Loop, Executor {
 
     @Override
     public void cancel() {
-      cancelled = true;
-      Lane.atNextPause(() -> timers.remove(this));
+      requireCurrent();
+      timers.remove(this);
     }
 
     @Override

@@ -80,7 +80,7 @@ final class MeteredTls extends SslHandler implements TlsRecords.Metered {
   public LongConsumer handOverMeter() {
     account.channel().pipeline().remove(DataWatcher.class);
     meter.accept((long) EXPANSION * controlBytes);
-    return account.newLaneMeter();
+    return account.newShardMeter();
   }
 
   /** Netty decodes one record in each call. */

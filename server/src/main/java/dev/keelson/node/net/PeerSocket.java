@@ -1,33 +1,22 @@
 package dev.keelson.node.net;
 
-import dev.keelson.loop.Lane;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.Network;
-import dev.keelson.socket.DirectSocket;
+import dev.keelson.socket.LoopSocket;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundBuffer;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * One TCP connection between nodes. A frame is a 32-bit length and that many bytes.
- *
- * <p>Once it has moved to a lane, that lane reads and writes the socket itself if it can. Netty, in
- * serial code, is left with what the socket has no room for.
- */
-final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.Connection {
+/** One TCP connection between nodes. A frame is a 32-bit length and that many bytes. */
+final class PeerSocket implements Network.Connection, LoopSocket.Handler {
   /** The limit on a caller's frames, until the layer above has found that it is a node. */
   static final int MAX_HANDSHAKE_BYTES = 16 << 10;
 
@@ -47,49 +36,50 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
    */
   private static final int PIECE_BYTES = 512 << 10;
 
-  private static final int MIN_READ_BYTES = DirectSocket.MIN_BUFFER_BYTES;
-  private static final int MAX_READ_BYTES = 512 << 10;
-  private static final Logger LOG = LoggerFactory.getLogger(PeerSocket.class);
-
-  private final EventLoop loop;
+  private final EventLoop control;
   private final Channel channel;
-  private final RareWarning tlsWarning;
-  private final ArrayDeque<ByteBuf> untilConnected = new ArrayDeque<>(2);
+  private final LoopSocket socket;
   private Network.@Nullable Handler handler;
   private @Nullable Caller untrusted;
-  private boolean closed;
-  private boolean broken;
-  private long arrivedBytes;
-  private @Nullable Lane lane;
-  private @Nullable DirectSocket socket;
-  private int readBytes = MIN_READ_BYTES;
-  private final AtomicLong lentBytes = new AtomicLong();
+  private volatile boolean closed;
+  private volatile long arrivedBytes;
 
-  /**
-   * Frames that were left to Netty, and that it has not written yet. Later ones must follow them.
-   */
-  private int channelWrites;
+  // These belong to the loop that reads.
+  private boolean broken;
+  private @Nullable ShardLoop nextReader;
 
   /** The start of a frame, with its length, that the last read ended in. */
   private ByteBuf partial = Unpooled.EMPTY_BUFFER;
 
+  /** What came behind the last frame before a move, for the new reader. */
+  private ByteBuf leftOver = Unpooled.EMPTY_BUFFER;
+
   /** {@code caller} is null for a connection that this node opened. */
-  PeerSocket(EventLoop loop, Channel channel, RareWarning tlsWarning, @Nullable Caller caller) {
-    this.tlsWarning = tlsWarning;
-    this.loop = loop;
+  PeerSocket(EventLoop control, Channel channel, RareWarning tlsWarning, @Nullable Caller caller) {
+    this.control = control;
     this.channel = channel;
     this.untrusted = caller;
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2 << 10, PIECE_BYTES));
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                if (cause.getCause() instanceof SSLException refusal) {
+                  tlsWarning.give(channel.remoteAddress(), String.valueOf(refusal.getMessage()));
+                }
+                context.fireExceptionCaught(cause);
+                Wire.abort(channel);
+              }
+            });
+    socket = new LoopSocket(channel, control, control.pollers(), this);
   }
 
   void attach(Network.Handler handler) {
     this.handler = handler;
-    // A frame that spans two reads is copied, so large reads mean few copies.
-    channel
-        .config()
-        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2 << 10, MAX_READ_BYTES));
-    // This goes through the executor because a send can fail, and close the channel, at once.
-    channel.closeFuture().addListener(_ -> loop.execute(this::lost));
-    channel.pipeline().addLast(this);
   }
 
   @Override
@@ -100,89 +90,39 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
     int length = frame.remaining();
     int firstBytes = Math.min(length, PIECE_BYTES - Integer.BYTES);
     ByteBuf first = channel.alloc().ioBuffer(Integer.BYTES + firstBytes).writeInt(length);
-    sendPiece(first.writeBytes(frame.slice(frame.position(), firstBytes)));
-    for (int from = firstBytes; from < length; from += PIECE_BYTES) {
-      int bytes = Math.min(length - from, PIECE_BYTES);
-      sendPiece(
+    first.writeBytes(frame.slice(frame.position(), firstBytes));
+    socket.send(firstBytes == length ? first : withRest(first, frame, firstBytes));
+    socket.flushAfterTurn();
+  }
+
+  /** The pieces are sent as one buffer, so that no other loop's frame comes between them. */
+  private ByteBuf withRest(ByteBuf first, ByteBuffer frame, int firstBytes) {
+    CompositeByteBuf pieces =
+        channel.alloc().compositeDirectBuffer(Integer.MAX_VALUE).addComponent(true, first);
+    for (int from = firstBytes; from < frame.remaining(); from += PIECE_BYTES) {
+      int bytes = Math.min(frame.remaining() - from, PIECE_BYTES);
+      pieces.addComponent(
+          true,
           channel.alloc().ioBuffer(bytes).writeBytes(frame.slice(frame.position() + from, bytes)));
     }
+    return pieces;
   }
 
-  private void sendPiece(ByteBuf plain) {
-    ByteBuf framed = socket == null ? plain : socket.encode(plain);
-    if (socket != null && channelWrites == 0) {
-      socket.write(List.of(framed));
-    }
-    if (framed.isReadable()) {
-      channelWrites++;
-      Lane.serially(() -> sendByChannel(framed));
-    } else {
-      framed.release();
-    }
-  }
-
-  private void sendByChannel(ByteBuf frame) {
-    if (closed) {
-      frame.release();
-    } else if (channel.isActive() && untilConnected.isEmpty()) {
-      write(frame);
-    } else {
-      untilConnected.add(frame);
-    }
-  }
-
-  private void write(ByteBuf frame) {
-    channel
-        .writeAndFlush(frame)
-        .addListener(
-            written -> {
-              channelWrites--;
-              if (!written.isSuccess()) {
-                Wire.abort(channel);
-              }
-            });
-  }
-
+  /** The call usually comes from within a read, which must end before the shard's can begin. */
   @Override
-  public void moveTo(Lane newLane) {
-    lane = newLane;
-    // This call comes from within a read, and the TLS handler cannot be replaced in one.
-    loop.atCycleEnd(() -> socket = DirectSocket.of(channel, loop.poller(), newLane, this::read));
-  }
-
-  @Override
-  public long lentBytes() {
-    return lentBytes.get();
-  }
-
-  private void read() {
-    if (socket == null || closed) {
-      return;
-    }
-    ByteBuf in = channel.alloc().directBuffer(readBytes);
-    try {
-      socket.read(in, readBytes);
-    } catch (IOException e) {
-      LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), e.toString());
-      Lane.serially(() -> Wire.abort(channel));
-    }
-    int wanted =
-        in.isWritable()
-            ? Math.max(2 * in.readableBytes(), readBytes - readBytes / 8)
-            : 4 * readBytes;
-    readBytes = Math.clamp(wanted, MIN_READ_BYTES, MAX_READ_BYTES);
-    arrivedBytes += in.readableBytes();
-    take(in);
+  public void moveTo(ShardLoop shard) {
+    nextReader = shard;
+    control.atCycleEnd(
+        () -> {
+          nextReader = null;
+          socket.moveTo(shard);
+          socket.post(() -> onBytes(Unpooled.EMPTY_BUFFER));
+        });
   }
 
   @Override
   public long queuedBytes() {
-    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
-    long bytes = unsent == null ? 0 : unsent.totalPendingWriteBytes();
-    for (ByteBuf frame : untilConnected) {
-      bytes += frame.readableBytes();
-    }
-    return bytes;
+    return socket.unsentBytes();
   }
 
   @Override
@@ -191,54 +131,8 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object bytes) {
-    var in = (ByteBuf) bytes;
-    arrivedBytes += in.readableBytes();
-    take(in);
-    if (untrusted != null) {
-      untrusted.meter().accept(partial.capacity());
-    }
-  }
-
-  private void take(ByteBuf in) {
-    int bytes = in.readableBytes();
-    while (!closed && !broken && in.isReadable()) {
-      if (lane != null && Lane.current() == null) {
-        lane.post(() -> take(in));
-        return;
-      }
-      if (partial.isReadable() || !deliverWholeFrame(in)) {
-        addToPartial(in);
-      }
-    }
-    releaseWhenRead(in, bytes);
-  }
-
-  /** Other lanes read frames in place, after {@link #deliver} has returned. */
-  private void releaseWhenRead(ByteBuf frames, int bytes) {
-    Lane current = Lane.current();
-    if (current == null) {
-      frames.release();
-      return;
-    }
-    lentBytes.addAndGet(bytes);
-    current.afterPostedTasks(
-        () -> {
-          lentBytes.addAndGet(-bytes);
-          frames.release();
-        });
-  }
-
-  @Override
   public void close() {
     closed = true;
-    if (socket != null) {
-      socket.watch().cancel();
-    }
-    untilConnected.forEach(ByteBuf::release);
-    untilConnected.clear();
-    partial.release();
-    partial = Unpooled.EMPTY_BUFFER;
     Wire.abort(channel);
   }
 
@@ -252,10 +146,38 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext context) {
-    for (ByteBuf frame; (frame = untilConnected.poll()) != null; ) {
-      write(frame);
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop that reads adds to it.
+  public void onBytes(ByteBuf arrived) {
+    arrivedBytes += arrived.readableBytes();
+    ByteBuf in = leftOver.isReadable() ? leftOver.writeBytes(arrived) : arrived.retain();
+    leftOver = Unpooled.EMPTY_BUFFER;
+    arrived.release();
+    while (!closed && !broken && nextReader == null && in.isReadable()) {
+      if (partial.isReadable() || !deliverWholeFrame(in)) {
+        addToPartial(in);
+      }
     }
+    if (nextReader != null && in.isReadable()) {
+      leftOver = Unpooled.buffer().writeBytes(in);
+    }
+    in.release();
+    if (untrusted != null) {
+      untrusted.meter().accept(partial.capacity());
+    }
+  }
+
+  @Override
+  public void onClosed() {
+    partial.release();
+    partial = Unpooled.EMPTY_BUFFER;
+    broken = true;
+    control.execute(
+        () -> {
+          if (!closed && handler != null) {
+            closed = true;
+            handler.closed();
+          }
+        });
   }
 
   /**
@@ -270,7 +192,7 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
     if (length < 0
         || length > (untrusted == null ? Network.MAX_FRAME_BYTES : MAX_HANDSHAKE_BYTES)) {
       broken = true;
-      Lane.serially(() -> Wire.abort(channel));
+      control.execute(() -> Wire.abort(channel));
       return -1;
     }
     return Integer.BYTES + length;
@@ -283,7 +205,16 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
     }
     ByteBuffer frame = in.nioBuffer(in.readerIndex() + Integer.BYTES, bytes - Integer.BYTES);
     in.skipBytes(bytes);
-    deliver(frame);
+    try {
+      if (handler != null) {
+        handler.received(frame);
+      }
+    } catch (Throwable failure) {
+      control.fail(failure);
+    }
+    if (untrusted != null) {
+      untrusted.onHandshakeFrame().run();
+    }
     return true;
   }
 
@@ -306,41 +237,7 @@ final class PeerSocket extends ChannelInboundHandlerAdapter implements Network.C
       ByteBuf whole = partial;
       partial = Unpooled.EMPTY_BUFFER;
       deliverWholeFrame(whole);
-      releaseWhenRead(whole, whole.writerIndex());
-    }
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof Error) {
-      loop.fail(cause);
-    } else if (cause.getCause() instanceof SSLException refusal) {
-      tlsWarning.give(channel.remoteAddress(), String.valueOf(refusal.getMessage()));
-    }
-    LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
-    Wire.abort(channel);
-  }
-
-  private void deliver(ByteBuffer frame) {
-    try {
-      if (handler != null) {
-        handler.received(frame);
-      }
-    } catch (Throwable failure) {
-      loop.fail(failure);
-    }
-    if (untrusted != null) {
-      untrusted.onHandshakeFrame().run();
-    }
-  }
-
-  private void lost() {
-    if (!closed && lane != null) {
-      loop.lanes().drain(); // The last frames may still wait in the lane.
-    }
-    if (!closed && handler != null) {
-      close();
-      handler.closed();
+      whole.release();
     }
   }
 }

@@ -1,11 +1,10 @@
 package dev.keelson.node.net;
 
-import dev.keelson.loop.Lane;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.node.memory.Memory;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
@@ -31,7 +30,7 @@ public final class TcpNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
 
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
-  private static final int MAX_READ_BYTES = 256 << 10;
+
   private static final int RESOLVER_THREADS = 4;
   private static final int MAX_WAITING_LOOKUPS = 1_024;
 
@@ -162,10 +161,7 @@ public final class TcpNetwork implements Network {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     // Closing, or dying, sends a reset: the other end hears at once, however much is unsent.
     channel.config().setOption(ChannelOption.SO_LINGER, 0);
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, MAX_READ_BYTES));
+
     track(channel);
   }
 
@@ -199,7 +195,7 @@ public final class TcpNetwork implements Network {
     public void send(ByteBuffer frame) {}
 
     @Override
-    public void moveTo(Lane lane) {}
+    public void moveTo(ShardLoop shard) {}
 
     @Override
     public long queuedBytes() {

@@ -23,8 +23,8 @@ public sealed interface Wire {
 
   /** Closes at once, bypassing any TLS handler, which would first try to send close_notify. */
   static void abort(Channel channel) {
-    ChannelHandlerContext lowest = channel.pipeline().firstContext();
-    (lowest == null ? channel : lowest).close();
+    ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+    (tls == null ? channel : tls).close();
   }
 
   /** In the clear. */

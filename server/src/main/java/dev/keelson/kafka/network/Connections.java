@@ -1,0 +1,143 @@
+package dev.keelson.kafka.network;
+
+import dev.keelson.kafka.budget.PublishLine;
+import dev.keelson.kafka.budget.RequestBudget;
+import dev.keelson.kafka.budget.RequestHeap;
+import dev.keelson.kafka.budget.RequestThrottle;
+import dev.keelson.kafka.budget.ResponseBudget;
+import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.Loops;
+import dev.keelson.loop.PerLoop;
+import dev.keelson.loop.ShardLoop;
+import dev.keelson.partition.Partitions;
+import dev.keelson.quota.Quotas;
+import dev.keelson.socket.Poller;
+import io.netty.channel.Channel;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
+
+/**
+ * A listener's connections, and what they share. The set belongs to the control loop, and any loop
+ * may use the rest.
+ *
+ * <p>New connections are dealt out among the shards. A producer that keeps to one partition then
+ * moves to that partition's shard, so that its publishes never leave one core. It does not if that
+ * shard is crowded already: one hot partition's sockets must be served by all shards.
+ */
+public final class Connections {
+  /** How many connections a shard may have beyond one and a half times its share. */
+  private static final int SLACK = 4;
+
+  final Loop control;
+  final List<Poller> pollers;
+  final Dispatcher dispatcher;
+  final Quotas quotas;
+  final RequestBudget requestBudget;
+  final ResponseBudget responseBudget;
+  final RequestHeap heap;
+  final PerLoop<RequestThrottle> throttles;
+  final PerLoop<PublishLine> publishLines;
+
+  private final Set<KafkaConnection> open = new LinkedHashSet<>();
+  private final AtomicIntegerArray countByLoop;
+
+  /** See {@code KafkaListener} for the limit and the account. */
+  public Connections(
+      Loop control,
+      List<Poller> pollers,
+      Partitions partitions,
+      Dispatcher dispatcher,
+      Quotas quotas,
+      long limitBytes,
+      HeapAccount account) {
+    this.control = control;
+    this.pollers = pollers;
+    this.dispatcher = dispatcher;
+    this.quotas = quotas;
+    Loops loops = control.loops();
+    requestBudget = new RequestBudget(control, limitBytes);
+    responseBudget = new ResponseBudget(control, limitBytes, open);
+    heap = new RequestHeap(control, account.share(limitBytes));
+    throttles =
+        loops.each(loop -> new RequestThrottle(loop, quotas.largePublishes()::hasBystanders));
+    publishLines = loops.each(loop -> new PublishLine(loop, partitions));
+    countByLoop = new AtomicIntegerArray(loops.count());
+    for (int i = 0; i < pollers.size(); i++) {
+      pollers.get(i).holdPublishersWhile(publishLines.of(loops.get(i))::isClosed);
+    }
+  }
+
+  public void serve(Channel channel) {
+    var connection = new KafkaConnection(this, channel);
+    open.add(connection);
+    channel.config().setRecvByteBufAllocator(new ReadSizes(connection, requestBudget));
+    countByLoop.incrementAndGet(control.loops().indexOf(control));
+    connection.resume();
+  }
+
+  public ResponseBudget responseBudget() {
+    return responseBudget;
+  }
+
+  public void dismissAll() {
+    List.copyOf(open).forEach(KafkaConnection::dismiss);
+  }
+
+  /** Closes connections whose memory others need. */
+  public void evict() {
+    requestBudget.evictStalled(open);
+    heap.resumeThoseThatFit();
+    heap.evictHeaviest(open);
+    responseBudget.evict();
+  }
+
+  public int count() {
+    return open.size();
+  }
+
+  public int waiting() {
+    return requestBudget.waitingConnections()
+        + heap.waitingConnections()
+        + publishLines.all().stream().mapToInt(PublishLine::length).sum();
+  }
+
+  public long requestBytes() {
+    return requestBudget.heldBytes();
+  }
+
+  public long decodedBytes() {
+    return heap.heldBytes();
+  }
+
+  ShardLoop emptiestShard() {
+    return Collections.min(
+        control.loops().shards(), Comparator.comparingInt(shard -> countByLoop.get(shard.index())));
+  }
+
+  boolean hasRoom(ShardLoop shard) {
+    int shards = control.loops().shards().size();
+    int total = IntStream.range(0, shards).map(countByLoop::get).sum();
+    return countByLoop.get(shard.index()) < SLACK + (total + total / 2) / shards;
+  }
+
+  void onMoved(Loop from, ShardLoop to) {
+    countByLoop.decrementAndGet(control.loops().indexOf(from));
+    countByLoop.incrementAndGet(to.index());
+  }
+
+  void onClosed(KafkaConnection connection, Loop loop) {
+    countByLoop.decrementAndGet(control.loops().indexOf(loop));
+    control.execute(
+        () -> {
+          open.remove(connection);
+          throttles.get().forget(connection);
+          responseBudget.forget(connection);
+        });
+  }
+}

@@ -1,0 +1,569 @@
+package dev.keelson.socket;
+
+import dev.keelson.loop.Loop;
+import dev.keelson.loop.ShardLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.Native;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A TCP connection that one loop reads, its <i>owner</i>, and that any loop may write to.
+ *
+ * <p>It begins as a Netty channel on the control loop, which makes the TLS handshake. When it moves
+ * to a shard, it takes the socket and the TLS session from Netty as soon as it can. From then on
+ * the loops make the system calls themselves, and Netty only closes the socket, once no loop can be
+ * using it. Where there are no {@link Poller}s, the control loop goes on passing the bytes along.
+ */
+public final class LoopSocket {
+  private static final Logger LOG = LoggerFactory.getLogger(LoopSocket.class);
+
+  /** Hears what happens, on the socket's owner. */
+  public interface Handler {
+    /** It must release {@code bytes} before its task ends, and so copy what it keeps. */
+    void onBytes(ByteBuf bytes);
+
+    default int maxReadBytes() {
+      return Integer.MAX_VALUE;
+    }
+
+    /** All has now been sent, of which {@link #flush} had left some. */
+    default void onSent() {}
+
+    /** Called once, whichever end has closed. */
+    void onClosed();
+  }
+
+  public static final long NOT_BLOCKED = Long.MAX_VALUE;
+
+  /** Sending waits for the end of the thread's turn only while there is less than this. */
+  private static final int MAX_GATHERED_BYTES = 256 << 10;
+
+  private static final int MAX_PIECES_PER_WRITE = 256;
+
+  private final Channel channel;
+  private final Loop control;
+  private final List<Poller> pollers;
+  private final Handler handler;
+  private volatile Loop owner;
+  private volatile boolean reading = true;
+  private volatile boolean closing;
+
+  /** Null until it has been taken from Netty. */
+  private volatile @Nullable Socket direct;
+
+  private @Nullable TlsRecords tls;
+
+  /** What Netty has read, on its way to the owner. */
+  private final Queue<ByteBuf> unread = new ConcurrentLinkedQueue<>();
+
+  // Any loop adds to the queue. The loop that sets the flag writes for all, so none waits.
+  private final Queue<ByteBuf> unsent = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean writing = new AtomicBoolean();
+  private final AtomicLong unsentBytes = new AtomicLong();
+  private final ArrayDeque<ByteBuf> encoded = new ArrayDeque<>(1);
+  private volatile long blockedSinceNanos = NOT_BLOCKED;
+  private volatile boolean ownerIsDone;
+
+  // These belong to the control loop.
+  private boolean leavingNetty;
+  private @Nullable Runnable closeChannel;
+
+  // These belong to the owner.
+  private boolean isPublisher;
+  private @Nullable EpollSet watchedIn;
+  private int watchedFor;
+  private boolean toldOfClose;
+
+  /**
+   * Serves a channel, behind the handlers that it has. Only for the control loop.
+   *
+   * @param pollers one for each shard, or none
+   */
+  public LoopSocket(Channel channel, Loop control, List<Poller> pollers, Handler handler) {
+    this.channel = channel;
+    this.control = control;
+    this.pollers = pollers;
+    this.handler = handler;
+    owner = control;
+    channel.pipeline().addLast(new FromNetty());
+    // Always later, because a write can fail, and close the channel, at once.
+    channel.closeFuture().addListener(_ -> control.execute(this::onChannelClosed));
+  }
+
+  /** Any loop may ask. */
+  public Loop owner() {
+    return owner;
+  }
+
+  /** Runs {@code task} on the owner: now, if that is the caller's loop. Any loop may call. */
+  public void execute(Runnable task) {
+    if (owner.equals(control.loops().current())) {
+      task.run();
+    } else {
+      post(task);
+    }
+  }
+
+  /** As {@link #execute}, but always later. Any thread may call. */
+  public void post(Runnable task) {
+    owner.execute(() -> execute(task));
+  }
+
+  /** Gives the socket to a shard. Only the owner may call, and it must not use the socket again. */
+  public void moveTo(ShardLoop shard) {
+    owner.requireCurrent();
+    boolean isFirstMove = owner.equals(control);
+    unwatch();
+    owner = shard;
+    post(this::watch);
+    if (isFirstMove) {
+      control.execute(this::leaveNetty);
+    }
+  }
+
+  /** Says whether the client only publishes: see {@link Poller}. Only for the owner. */
+  public void setPublisher(boolean value) {
+    if (isPublisher != value) {
+      unwatch();
+      isPublisher = value;
+      watch();
+    }
+  }
+
+  /** When the other end hangs up, the rest is read in any case. Only for the owner. */
+  public void setReading(boolean value) {
+    if (reading != value) {
+      reading = value;
+      if (direct == null) {
+        onControl(() -> channel.config().setAutoRead(reading && !leavingNetty));
+      }
+      watch();
+    }
+  }
+
+  public boolean isReading() {
+    return reading;
+  }
+
+  /** Takes {@code bytes}, to be sent by the next flush. Any loop may call. */
+  public void send(ByteBuf bytes) {
+    unsentBytes.addAndGet(bytes.readableBytes());
+    unsent.add(bytes);
+    if (closing) {
+      discardUnsent();
+    }
+  }
+
+  /** As {@link #flush}, but shards that share a thread then share a packet too. */
+  public void flushAfterTurn() {
+    if (direct != null
+        && control.loops().current() instanceof ShardLoop shard
+        && unsentBytes.get() < MAX_GATHERED_BYTES) {
+      pollers.get(shard.index()).flushAfterTurn(this);
+    } else {
+      flush();
+    }
+  }
+
+  /** Any loop may call. */
+  public void flush() {
+    Socket socket = direct;
+    if (socket == null) {
+      onControl(this::writeToChannel);
+    } else if (!unsent.isEmpty()) {
+      writeDirectly(socket);
+    }
+  }
+
+  /** What the operating system has not yet taken. Any loop may ask. */
+  public long unsentBytes() {
+    return unsentBytes.get();
+  }
+
+  /** Since when the socket has had no room, or {@link #NOT_BLOCKED}. Any loop may ask. */
+  public long blockedSinceNanos() {
+    return blockedSinceNanos;
+  }
+
+  /** Closes the connection. What has been flushed leaves if there is room. Any loop may call. */
+  public void close() {
+    onControl(channel::close);
+  }
+
+  private void onControl(Runnable task) {
+    if (control.equals(control.loops().current())) {
+      task.run();
+    } else {
+      control.execute(task);
+    }
+  }
+
+  // Through Netty, on the control loop.
+
+  private void writeToChannel() {
+    if (direct != null) {
+      flush();
+    } else if (channel.isActive() && !leavingNetty && !unsent.isEmpty()) {
+      long bytes = 0;
+      ChannelFuture written = null;
+      for (ByteBuf next; (next = unsent.poll()) != null; ) {
+        bytes += next.readableBytes();
+        written = channel.write(next);
+      }
+      channel.flush();
+      if (written != null) {
+        awaitWrite(written, bytes);
+      }
+    }
+  }
+
+  private void awaitWrite(ChannelFuture written, long bytes) {
+    if (!written.isDone()) {
+      blockedSinceNanos = Math.min(blockedSinceNanos, control.nanos());
+    }
+    written.addListener(
+        _ -> {
+          if (!written.isSuccess()) {
+            channel.close();
+          } else if (unsentBytes.addAndGet(-bytes) == 0) {
+            post(handler::onSent);
+          }
+          if (isChannelIdle()) {
+            blockedSinceNanos = NOT_BLOCKED;
+            control.execute(this::leaveNetty);
+          }
+        });
+  }
+
+  private boolean isChannelIdle() {
+    ChannelOutboundBuffer waiting = channel.unsafe().outboundBuffer();
+    return waiting == null || waiting.isEmpty();
+  }
+
+  private void leaveNetty() {
+    if (!leavingNetty
+        && !owner.equals(control)
+        && !pollers.isEmpty()
+        && channel instanceof UnixChannel unix
+        && unix.fd() instanceof Socket socket
+        && channel.isActive()
+        && isChannelIdle()) {
+      leavingNetty = true;
+      channel.config().setAutoRead(false);
+      channel.deregister().addListener(_ -> takeOver(socket));
+    }
+  }
+
+  private void takeOver(Socket socket) {
+    SslHandler handshaken = channel.pipeline().get(SslHandler.class);
+    if (!channel.isOpen() || (handshaken != null && !TlsRecords.canReplace(handshaken))) {
+      channel.close();
+      return;
+    }
+    tls = handshaken == null ? null : TlsRecords.replace(channel, handshaken);
+    if (channel.isOpen()) {
+      channel.pipeline().addFirst(new CloseWhenUnused(socket));
+      direct = socket;
+      post(this::watch);
+      flush();
+    }
+  }
+
+  private final class FromNetty extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      writeToChannel();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      unread.add((ByteBuf) bytes);
+      execute(LoopSocket.this::deliverUnread);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (cause instanceof Error) {
+        control.fail(cause); // Netty would carry on.
+      }
+      lose(cause);
+    }
+  }
+
+  private void deliverUnread() {
+    Loop caller = owner;
+    for (ByteBuf bytes; caller.equals(owner) && (bytes = unread.poll()) != null; ) {
+      handler.onBytes(bytes);
+    }
+    if (!caller.equals(owner)) {
+      post(this::deliverUnread);
+    }
+  }
+
+  private void lose(Throwable cause) {
+    LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), cause.toString());
+    close();
+  }
+
+  private void onChannelClosed() {
+    closing = true;
+    discardUnsent();
+    execute(this::tellOfClose);
+  }
+
+  private void tellOfClose() {
+    Loop caller = owner;
+    deliverUnread();
+    if (!caller.equals(owner)) {
+      post(this::tellOfClose);
+    } else if (!toldOfClose) {
+      toldOfClose = true;
+      handler.onClosed();
+    }
+  }
+
+  private void discardUnsent() {
+    for (ByteBuf next; (next = unsent.poll()) != null; ) {
+      next.release();
+    }
+  }
+
+  /**
+   * The number of a closed socket may be given to another at once. So closing waits until the owner
+   * has let go and nobody is writing. The other end is told first, since a shard may be stuck.
+   */
+  private final class CloseWhenUnused extends ChannelOutboundHandlerAdapter {
+    private final Socket socket;
+
+    CloseWhenUnused(Socket socket) {
+      this.socket = socket;
+    }
+
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) {
+      channel.closeFuture().addListener(_ -> promise.trySuccess());
+      if (closing) {
+        return;
+      }
+      closing = true;
+      closeChannel = context::close;
+      try {
+        sendCloseNotify(socket);
+        socket.shutdown(false, true);
+      } catch (IOException | NotYetConnectedException _) {
+        // The other end has gone already.
+      }
+      post(
+          () -> {
+            unwatch();
+            ownerIsDone = true;
+            writeDirectly(socket);
+          });
+    }
+  }
+
+  /** After a gap in the records it would be garbage, so it is sent only if nothing is unsent. */
+  private void sendCloseNotify(Socket socket) throws IOException {
+    if (tls != null && writing.compareAndSet(false, true)) {
+      try {
+        if (unsentBytes.get() == 0) {
+          encoded.add(tls.closeNotify());
+          writeEncoded(socket);
+        }
+      } finally {
+        writing.set(false);
+      }
+    }
+  }
+
+  // Without Netty: reading, on the owner.
+
+  private void watch() {
+    Socket socket = direct;
+    if (socket != null && !closing && owner instanceof ShardLoop shard) {
+      int flags =
+          Native.EPOLLRDHUP
+              | (reading ? Native.EPOLLIN : 0)
+              | (blockedSinceNanos == NOT_BLOCKED ? 0 : Native.EPOLLOUT);
+      Poller poller = pollers.get(shard.index());
+      watchedIn = isPublisher ? poller.publishers : poller.prompt;
+      poller.add(socket.intValue(), this);
+      watchFor(socket, watchedIn, toldOfClose ? 0 : flags);
+    }
+  }
+
+  private void unwatch() {
+    Socket socket = direct;
+    if (socket != null && watchedIn != null && owner instanceof ShardLoop shard) {
+      watchFor(socket, watchedIn, 0);
+      watchedIn = null;
+      pollers.get(shard.index()).remove(socket.intValue());
+    }
+  }
+
+  private void watchFor(Socket socket, EpollSet set, int flags) {
+    try {
+      if (flags != watchedFor) {
+        set.change(socket.intValue(), watchedFor, flags);
+        watchedFor = flags;
+      }
+    } catch (IOException e) {
+      lose(e);
+    }
+  }
+
+  /** Returns whether there is likely to be more to read. */
+  boolean onEvent(int flags) {
+    Socket socket = Objects.requireNonNull(direct);
+    if ((flags & Native.EPOLLOUT) != 0 && blockedSinceNanos != NOT_BLOCKED) {
+      blockedSinceNanos = NOT_BLOCKED;
+      writeDirectly(socket);
+      watch();
+      if (unsentBytes.get() == 0) {
+        post(handler::onSent);
+      }
+    }
+    boolean hungUp = (flags & ~(Native.EPOLLIN | Native.EPOLLOUT)) != 0;
+    boolean wanted = hungUp || (reading && (flags & Native.EPOLLIN) != 0);
+    // What Netty read comes first, and is on its way in the mailbox.
+    return wanted && !toldOfClose && (!unread.isEmpty() || read(socket));
+  }
+
+  private boolean read(Socket socket) {
+    ByteBuf bytes = pollers.get(((ShardLoop) owner).index()).borrowReadBuffer(channel.alloc());
+    int count;
+    int maxBytes = 0;
+    try {
+      if (tls != null) {
+        tls.putPartial(bytes);
+      }
+      int from = bytes.writerIndex();
+      maxBytes = Math.min(handler.maxReadBytes(), bytes.writableBytes());
+      count = socket.recvAddress(bytes.memoryAddress(), from, from + maxBytes);
+      bytes.writerIndex(from + Math.max(0, count));
+      if (tls != null) {
+        tls.decrypt(bytes, 0);
+        count = tls.hasInputEnded() ? -1 : count;
+      }
+    } catch (IOException e) {
+      LOG.debug("Lost the connection with {}: {}", channel.remoteAddress(), e.toString());
+      bytes.clear();
+      count = -1;
+    }
+    if (count < 0) {
+      unwatch();
+      close();
+    }
+    handler.onBytes(bytes);
+    return count == maxBytes;
+  }
+
+  // Without Netty: writing, on any loop.
+
+  private void writeDirectly(Socket socket) {
+    while (writing.compareAndSet(false, true)) {
+      if (ownerIsDone) {
+        // The flag stays set, so nobody writes again.
+        encoded.forEach(ByteBuf::release);
+        encoded.clear();
+        control.execute(() -> Objects.requireNonNull(closeChannel).run());
+        return;
+      }
+      boolean sentAll = blockedSinceNanos == NOT_BLOCKED && !closing && tryWriteAll(socket);
+      writing.set(false);
+      // Another loop may have found the flag set meanwhile, and left its work to this one.
+      boolean mayWrite = blockedSinceNanos == NOT_BLOCKED && !closing;
+      if (!ownerIsDone && !(mayWrite && (!sentAll || !unsent.isEmpty()))) {
+        return;
+      }
+    }
+  }
+
+  private boolean tryWriteAll(Socket socket) {
+    try {
+      for (ByteBuf next; (next = unsent.poll()) != null; ) {
+        encoded.add(encode(next));
+      }
+      if (writeEncoded(socket)) {
+        return true;
+      }
+    } catch (IOException e) {
+      lose(e);
+    }
+    blockedSinceNanos = control.nanos();
+    post(this::watch);
+    return false;
+  }
+
+  private ByteBuf encode(ByteBuf plain) throws IOException {
+    if (tls != null) {
+      int plainBytes = plain.readableBytes();
+      ByteBuf records = tls.encrypt(plain);
+      unsentBytes.addAndGet(records.readableBytes() - plainBytes);
+      return records;
+    }
+    // A replay's parts are on the heap.
+    return plain instanceof CompositeByteBuf parts && !parts.isDirect()
+        ? parts.consolidate()
+        : plain;
+  }
+
+  /** Returns whether the socket took everything. */
+  private boolean writeEncoded(Socket socket) throws IOException {
+    while (!encoded.isEmpty()) {
+      ByteBuf first = encoded.getFirst();
+      long sentBytes =
+          encoded.size() == 1 && first.hasMemoryAddress()
+              ? socket.sendAddress(first.memoryAddress(), first.readerIndex(), first.writerIndex())
+              : writeGathering(socket);
+      if (sentBytes == 0 && first.isReadable()) {
+        return false;
+      }
+      unsentBytes.addAndGet(-sentBytes);
+      while (!encoded.isEmpty() && encoded.getFirst().readableBytes() <= sentBytes) {
+        sentBytes -= encoded.getFirst().readableBytes();
+        encoded.removeFirst().release();
+      }
+      if (sentBytes > 0) {
+        encoded.getFirst().skipBytes((int) sentBytes);
+      }
+    }
+    return true;
+  }
+
+  private long writeGathering(Socket socket) throws IOException {
+    var pieces = new ArrayList<ByteBuffer>();
+    for (Iterator<ByteBuf> each = encoded.iterator();
+        each.hasNext() && pieces.size() < MAX_PIECES_PER_WRITE; ) {
+      Collections.addAll(pieces, each.next().nioBuffers());
+    }
+    int count = Math.min(pieces.size(), MAX_PIECES_PER_WRITE);
+    return socket.writev(pieces.toArray(ByteBuffer[]::new), 0, count, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.keelson.socket;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import dev.keelson.loop.Loops;
+import dev.keelson.loop.Nanos;
+import dev.keelson.os.Libc;
+import io.netty.channel.epoll.Native;
+import io.netty.channel.unix.FileDescriptor;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** One thread's wait for the {@link Poller}s of its shards, from which any thread can wake it. */
+public final class PollWait {
+  private static final MethodHandle POLL =
+      Objects.requireNonNull(
+          new Libc("ppoll", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG).handle());
+
+  private static final long MAX_WAIT_NANOS = Nanos.millis(999);
+
+  // struct pollfd
+  private static final long ENTRY_BYTES = 8;
+  private static final long WANTED_OFFSET = 4;
+  private static final long FOUND_OFFSET = 6;
+  private static final short READABLE = 1;
+
+  private final FileDescriptor wakeUp = Native.newEventFd();
+  private final MemorySegment timeout = Arena.ofAuto().allocate(JAVA_LONG, 2);
+  private final MemorySegment entries =
+      Arena.ofAuto().allocate(ENTRY_BYTES * (2 * Loops.MAX_SHARDS + 1), 8);
+  private final List<Poller> pollers = new ArrayList<>();
+
+  public PollWait() {
+    await(0);
+  }
+
+  /** Includes a poller in the next wait. */
+  public void add(Poller poller, boolean withPublishers) {
+    pollers.add(poller);
+    want(2 * pollers.size() - 1, poller.prompt.descriptor());
+    want(2 * pollers.size(), withPublishers ? poller.publishers.descriptor() : -1);
+  }
+
+  /** Tells each poller what is ready. It may return before the time is up. */
+  public void await(long timeoutNanos) {
+    want(0, wakeUp.intValue());
+    timeout.setAtIndex(JAVA_LONG, 1, Math.clamp(timeoutNanos, 0, MAX_WAIT_NANOS));
+    long count = 2L * pollers.size() + 1;
+    int found;
+    try {
+      found = (int) POLL.invokeExact(entries.address(), count, timeout.address(), 0L);
+    } catch (Throwable e) {
+      throw new LinkageError("cannot call ppoll in the C library", e);
+    }
+    for (int i = 0; found > 0 && i < count; i++) {
+      if (entries.get(JAVA_SHORT, i * ENTRY_BYTES + FOUND_OFFSET) == 0) {
+        continue;
+      }
+      if (i == 0) {
+        Native.eventFdRead(wakeUp.intValue());
+      } else {
+        pollers.get((i - 1) / 2).onReady(i % 2 == 0);
+      }
+    }
+    pollers.clear();
+  }
+
+  public void wake() {
+    Native.eventFdWrite(wakeUp.intValue(), 1);
+  }
+
+  private void want(int entry, int descriptor) {
+    entries.set(JAVA_INT, entry * ENTRY_BYTES, descriptor);
+    entries.set(JAVA_SHORT, entry * ENTRY_BYTES + WANTED_OFFSET, READABLE);
+  }
+}

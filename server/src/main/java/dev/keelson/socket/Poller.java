@@ -1,0 +1,136 @@
+package dev.keelson.socket;
+
+import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ShardLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sockets that one shard reads. Those of publishers are in a set of their own, which is left
+ * unread while the shard has enough to do. So back-pressure costs no system call, new work waits in
+ * the kernel and in the clients, and peers and consumers never queue behind it.
+ */
+public final class Poller {
+  static final int READ_BUFFER_BYTES = 256 << 10;
+
+  /** No more publishers are read while tasks have waited this long in the shard's mailbox. */
+  private static final long MAX_BACKLOG_NANOS = Nanos.millis(2);
+
+  /**
+   * A cycle reads one set for no longer than this, so that its answers and acknowledgments leave.
+   */
+  private static final long MAX_READING_NANOS = Nanos.millis(1);
+
+  private static final int EVENTS_PER_CLOCK_READ = 8;
+
+  private final ShardLoop shard;
+  final EpollSet prompt = new EpollSet();
+  final EpollSet publishers = new EpollSet();
+  private final Int2ObjectHashMap<LoopSocket> sockets = new Int2ObjectHashMap<>();
+  private final List<LoopSocket> unflushed = new ArrayList<>();
+  private final Runnable read = this::read;
+  private BooleanSupplier isCongested = () -> false;
+  private @Nullable ByteBuf readBuffer;
+  private boolean promptReady;
+  private boolean publishersReady;
+  private boolean hasMore;
+
+  public Poller(ShardLoop shard) {
+    this.shard = shard;
+  }
+
+  /** Only for start-up. {@code test} is asked on the shard. */
+  public void holdPublishersWhile(BooleanSupplier test) {
+    isCongested = test;
+  }
+
+  public boolean holdsPublishers() {
+    return isCongested.getAsBoolean() || shard.waitNanos() > MAX_BACKLOG_NANOS;
+  }
+
+  /** Notes what a {@link PollWait} has found. */
+  void onReady(boolean isPublishers) {
+    promptReady |= !isPublishers;
+    publishersReady |= isPublishers;
+  }
+
+  /** Whether {@link #reader} has sockets to read. */
+  public boolean isReady() {
+    return promptReady || publishersReady || prompt.hasEvent() || publishers.hasEvent();
+  }
+
+  /** What the shard's cycle runs to read its sockets. */
+  public Runnable reader() {
+    return read;
+  }
+
+  /**
+   * Whether, since the last call, a read has left input behind, so that sleeping would be wrong.
+   */
+  public boolean takeHasMore() {
+    boolean had = hasMore;
+    hasMore = false;
+    return had;
+  }
+
+  private void read() {
+    if (promptReady || prompt.hasEvent()) {
+      read(prompt);
+    }
+    if ((publishersReady || publishers.hasEvent()) && !holdsPublishers()) {
+      read(publishers);
+    }
+    promptReady = false;
+    publishersReady = false;
+  }
+
+  /** An event that is left for the next cycle may be stale by then, which costs one empty read. */
+  private void read(EpollSet set) {
+    set.fill();
+    long untilNanos = System.nanoTime() + MAX_READING_NANOS;
+    for (int i = 1; set.hasEvent(); i++) {
+      int flags = set.flags();
+      LoopSocket socket = sockets.get(set.takeSocket());
+      if (socket != null) {
+        hasMore |= socket.onEvent(flags);
+      }
+      if (i % EVENTS_PER_CLOCK_READ == 0 && System.nanoTime() - untilNanos > 0) {
+        break;
+      }
+    }
+    hasMore |= set.hasEvent() || set.wasFull();
+  }
+
+  void add(int descriptor, LoopSocket socket) {
+    sockets.put(descriptor, socket);
+  }
+
+  void remove(int descriptor) {
+    sockets.remove(descriptor);
+  }
+
+  void flushAfterTurn(LoopSocket socket) {
+    unflushed.add(socket);
+  }
+
+  /** Called once all the shards on this thread have had their cycles. */
+  public void flush() {
+    for (int i = 0; i < unflushed.size(); i++) {
+      unflushed.get(i).flush();
+    }
+    unflushed.clear();
+  }
+
+  /** The shard's own buffer, empty. The caller must release it before its task ends. */
+  ByteBuf borrowReadBuffer(ByteBufAllocator allocator) {
+    if (readBuffer == null) {
+      readBuffer = allocator.directBuffer(READ_BUFFER_BYTES, READ_BUFFER_BYTES);
+    }
+    return readBuffer.clear().retain();
+  }
+}
