@@ -190,10 +190,12 @@ public final class Wal {
     control.requireCurrent();
     var next = new Cut(atCut);
     cut = next;
+    // Decided before a shard can pass the cut by message, or its next record could lie before it.
+    long position = next.position();
     for (ShardLoop shard : control.loops().shards()) {
       shard.execute(() -> appenders.of(shard).pass(next));
     }
-    return next.position();
+    return position;
   }
 
   private final class Cut {
