@@ -1,7 +1,7 @@
 package dev.keelson.group;
 
-import dev.keelson.loop.Lanes;
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.Loops;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -33,7 +33,17 @@ record TimeSkippingLoop(Loop loop, LongSupplier skippedNanos) implements Loop {
   }
 
   @Override
-  public Lanes lanes() {
-    return loop.lanes();
+  public void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public Loops loops() {
+    return loop.loops();
+  }
+
+  @Override
+  public void requireCurrent() {
+    loop.requireCurrent();
   }
 }

@@ -68,7 +68,7 @@ public final class LoadedCluster {
   /** Whether every leader finds this node within a few entries of its commit index. */
   public boolean isCaughtUp(SimNode node) {
     return cluster.nodes().stream()
-        .flatMap(leader -> leader.core().replicaManager().replicas().stream())
+        .flatMap(leader -> leader.replicas().statuses().stream())
         .flatMap(replica -> replica.followers().stream())
         .allMatch(follower -> follower.node() != node.id() || follower.backlogEntries() < 5);
   }

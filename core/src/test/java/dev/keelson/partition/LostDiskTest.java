@@ -32,7 +32,7 @@ class LostDiskTest extends OnePartition {
     cluster.await(
         "a report of three voters that are up",
         () ->
-            leader.core().replicaManager().replicas().stream()
+            leader.replicas().statuses().stream()
                 .filter(replica -> replica.partitionId() == partitionId())
                 .flatMap(replica -> replica.followers().stream())
                 .anyMatch(f -> f.node() == suspect.id() && f.voter() && f.up()));
@@ -55,7 +55,7 @@ class LostDiskTest extends OnePartition {
     cluster.runFor(seconds(5));
 
     assertThat(node.store().incarnation()).isNotEqualTo(incarnation);
-    assertThat(node.core().replicaManager().replicas()).allMatch(ReplicaStatus::voter);
+    assertThat(node.replicas().statuses()).allMatch(ReplicaStatus::voter);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.logging.LogDiversion;
 import dev.keelson.partition.PeerRig.Node;
 import dev.keelson.partition.PeerRig.Tap;
+import dev.keelson.partition.host.ReplicaPeek;
 import dev.keelson.partition.replica.RaftCodec;
 import dev.keelson.partition.state.PartitionState;
 import dev.keelson.partition.state.Payload;
@@ -71,7 +72,7 @@ public class PeerFuzzTest extends PortFuzzing {
     }
     rig.startWork();
     try {
-      node.loop.deliver(() -> tap.handler.received(frame));
+      tap.forge(frame);
       rig.runFor(millis(150));
     } catch (AssertionError | RuntimeException _) {
       // The node has stopped rather than act on a lie.
@@ -172,12 +173,12 @@ public class PeerFuzzTest extends PortFuzzing {
   }
 
   private static List<Long> logSizes(Node node) {
-    return node.core.replicaManager().replicas().stream().map(ReplicaStatus::sizeBytes).toList();
+    return new ReplicaPeek(node.loop, node.core, node.store).statuses().stream().map(ReplicaStatus::sizeBytes).toList();
   }
 
   private static void deliver(PeerRig rig, Node node, ByteBuffer frame) {
     seal(frame);
-    node.loop.deliver(() -> data(node).handler.received(frame));
+    data(node).forge(frame);
     rig.runFor(millis(1));
   }
 

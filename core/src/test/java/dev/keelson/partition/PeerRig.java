@@ -15,6 +15,7 @@ import dev.keelson.group.Groups;
 import dev.keelson.group.SimGroups;
 import dev.keelson.group.state.Caller;
 import dev.keelson.loop.HeapAccount;
+import dev.keelson.loop.Loop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import dev.keelson.schema.Release;
@@ -53,14 +54,24 @@ final class PeerRig {
   /** One end of a connection, and the frames that it has received. */
   static final class Tap implements Network.Handler {
     final List<byte[]> frames = new ArrayList<>();
-    final Network.Handler handler;
+    private final Network.Handler handler;
+    private final SimLoop process;
+    private Loop reader;
 
-    private Tap(Network.Handler handler) {
+    private Tap(SimLoop process, Network.Handler handler) {
+      this.process = process;
       this.handler = handler;
+      reader = process;
+    }
+
+    /** Gives a frame to the loop that reads this connection, as if the other end had sent it. */
+    void forge(ByteBuffer frame) {
+      process.deliver(reader, () -> handler.received(frame));
     }
 
     @Override
     public void received(ByteBuffer frame) {
+      reader = process.loops().current();
       frames.add(bytesOf(frame));
       handler.received(frame);
     }
@@ -75,6 +86,7 @@ final class PeerRig {
     final SimLoop loop = new SimLoop(scheduler);
     final List<Tap> taps = new ArrayList<>();
     final Core core;
+    final DiskStore store;
 
     private final Network wires;
     private final Groups groups;
@@ -83,7 +95,7 @@ final class PeerRig {
       Address at = address(id);
       wires = network.host(at).start(loop);
       var disk = new SimDisk(new SimLoop(scheduler));
-      var store =
+      store =
           DiskStore.open(loop, disk, disk.queues(), SimDisk.settings(id, 256 << 10), _ -> {});
       var cluster =
           new ClusterSettings("", at, at, at, 1_000, 0, seconds(600), Release.ofThisBuild("test"));
@@ -116,7 +128,7 @@ final class PeerRig {
     }
 
     private Tap tap(Handler handler) {
-      taps.add(new Tap(handler));
+      taps.add(new Tap(loop, handler));
       return taps.getLast();
     }
 
@@ -170,7 +182,7 @@ final class PeerRig {
   }
 
   void startWork() {
-    nodes.forEach(node -> node.loop.deliver(node::work));
+    nodes.forEach(node -> node.loop.deliver(node.loop, node::work));
   }
 
   /** Opens a connection from a machine that is no part of the cluster. */

@@ -260,7 +260,7 @@ class RestartWaitTest extends OnePartition {
     cluster.runFor(seconds(20));
 
     assertThat(moved.core().isWaitingAfterRestart(partitionId())).isFalse();
-    assertThat(cluster.leaderOf("scans").core().replicaManager().replicas())
+    assertThat(cluster.leaderOf("scans").replicas().statuses())
         .flatMap(ReplicaStatus::followers)
         .allMatch(follower -> follower.backlogEntries() == 0);
   }
@@ -430,7 +430,7 @@ class RestartWaitTest extends OnePartition {
     cluster.nodes().subList(3, 11).forEach(SimNode::crash);
 
     assertThat(cluster.nodes().subList(3, 11))
-        .allMatch(node -> rebooted.core().peers().restartWait().isOverFor(node.id()));
+        .allMatch(node -> rebooted.core().peers().restartWait().progress().isOverFor(node.id()));
   }
 
   /** The node's log may not name the other voters, so it cannot know which nodes it has to hear. */

@@ -116,7 +116,7 @@ class RetentionTest {
   }
 
   private ReplicaStatus replicaOn(SimNode node) {
-    return node.core().replicaManager().replicas().stream()
+    return node.replicas().statuses().stream()
         .filter(replica -> replica.partitionId() == cluster.partitionOf("scans"))
         .findFirst()
         .orElseThrow();

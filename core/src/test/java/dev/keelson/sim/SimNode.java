@@ -7,6 +7,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.core.Core;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.host.ReplicaPeek;
 import dev.keelson.sim.checks.DurabilityChecker;
 import dev.keelson.sim.checks.Invariant;
 import dev.keelson.sim.checks.WatchedLog;
@@ -100,6 +101,10 @@ public final class SimNode {
 
   public Store store() {
     return running().store;
+  }
+
+  public ReplicaPeek replicas() {
+    return new ReplicaPeek(loop(), core(), store());
   }
 
   public Metadata metadata() {

@@ -37,7 +37,7 @@ class RecoveryTest {
     others.forEach(SimNode::start);
     cluster.runFor(seconds(5));
     assertThat(cluster.currentLeaderOf(partitionId())).isNull();
-    assertThat(survivor.core().replicaManager().waitingPartitions().needRecovery()).isEqualTo(2);
+    assertThat(survivor.replicas().waiting().needRecovery()).isEqualTo(2);
 
     RecoveryPlan plan = operator.recover(cluster.node(1));
 
@@ -135,7 +135,7 @@ class RecoveryTest {
     Publish publish = cluster.publish(survivor, "scans", "parcel 2");
     cluster.runFor(seconds(3));
     assertThat(publish.isAnswered()).isFalse();
-    assertThat(survivor.core().replicaManager().waitingPartitions().stuck()).isOne();
+    assertThat(survivor.replicas().waiting().stuck()).isOne();
 
     others.forEach(node -> node.disk().thaw());
     cluster.await("the publish", publish::isSaved);

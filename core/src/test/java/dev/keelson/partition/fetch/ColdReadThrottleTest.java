@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 /** Any read may bring back a batch of 8 MiB, however little it asks for. */
 class ColdReadThrottleTest {
   private final Scheduler time = new Scheduler(1);
-  private final ColdReadThrottle replays = new ColdReadThrottle(new SimLoop(time));
+  private final SimLoop control = new SimLoop(time);
+  private final DiskReads replays =
+      new DiskReads(control.loops().shardOf(1), new ColdReadThrottle(control, () -> 0));
   private final Queue<Consumer<Read>> onDisk = new ArrayDeque<>();
   private final List<Read> answers = new ArrayList<>();
 
@@ -24,7 +26,7 @@ class ColdReadThrottleTest {
   void crowdOfReadersHasOnlyAFewReadsOnTheDiskAtOnce() {
     read(100);
 
-    while (!onDisk.isEmpty()) {
+    for (time.runFor(millis(1)); !onDisk.isEmpty(); time.runFor(millis(1))) {
       assertThat(onDisk).hasSizeLessThanOrEqualTo(ColdReadThrottle.MAX_READS);
       onDisk.remove().accept(new Read.Entries(0, List.of()));
     }
@@ -43,7 +45,7 @@ class ColdReadThrottleTest {
 
   private void read(int readers) {
     for (int reader = 0; reader < readers; reader++) {
-      replays.read(1, (_, done) -> onDisk.add(done), answers::add);
+      replays.begin(1, (_, done) -> onDisk.add(done), answers::add);
     }
   }
 }

@@ -87,7 +87,7 @@ class CatchUpTest {
   /** In entries, on the partition where it is furthest behind. */
   private static long backlogOf(Simulation cluster, SimNode node) {
     return cluster.nodes().stream()
-        .flatMap(leader -> leader.core().replicaManager().replicas().stream())
+        .flatMap(leader -> leader.replicas().statuses().stream())
         .flatMap(replica -> replica.followers().stream())
         .filter(follower -> follower.node() == node.id())
         .mapToLong(ReplicaStatus.Follower::backlogEntries)

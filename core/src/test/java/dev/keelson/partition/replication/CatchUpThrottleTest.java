@@ -18,7 +18,7 @@ class CatchUpThrottleTest {
   private static int megabytesInASecondAtFullPace(int leaders) {
     var scheduler = new Scheduler(1);
     var loop = new SimLoop(scheduler);
-    var pace = new CatchUpThrottle(loop);
+    var pace = new CatchUpThrottle(loop, 1);
     pace.shareAmong(leaders);
     for (int tick = 0; tick < 100; tick++) {
       pace.adjust(0, 0);
@@ -37,7 +37,7 @@ class CatchUpThrottleTest {
 
   @Test
   void followerMayBeSentAllThatItsPartitionsGrowByEvenInLargeEntries() {
-    var pace = new CatchUpThrottle(new SimLoop(new Scheduler(1)));
+    var pace = new CatchUpThrottle(new SimLoop(new Scheduler(1)), 1);
     for (int entry = 0; entry < 20; entry++) {
       pace.fellBehindBy(1 << 20, 1 << 20);
     }

@@ -54,7 +54,7 @@ public final class DurabilityChecker {
     copy.revertTo(node.disk().syncedOnly());
     try {
       var settings = node.simulation.setup.store.apply(node.id());
-      Store recovered = DiskStore.open(elsewhere, copy, copy.queues(elsewhere), settings, _ -> {});
+      Store recovered = DiskStore.open(elsewhere, copy, copy.queues(), settings, _ -> {});
       requireKept(store, recovered);
       for (StoredLog log : recovered.logs()) {
         node.simulation.history.of(log.id()).compaction.audit(log, scheduler, node);

@@ -320,6 +320,11 @@ public final class WatchedLog implements StoredLog {
   }
 
   @Override
+  public Recent recent() {
+    return log.recent();
+  }
+
+  @Override
   public long cachedIndexOf(long offset) {
     return log.cachedIndexOf(offset);
   }

@@ -1,0 +1,32 @@
+package dev.keelson.partition.host;
+
+import dev.keelson.core.Core;
+import dev.keelson.loop.Loop;
+import dev.keelson.partition.ReplicaStatus;
+import dev.keelson.partition.WaitingPartitions;
+import dev.keelson.partition.replica.Replica;
+import dev.keelson.peer.node.Links;
+import dev.keelson.store.Store;
+import java.util.List;
+import java.util.Objects;
+
+/** Looks at a node's replicas between its cycles, without the time that asking the shards takes. */
+public record ReplicaPeek(Loop control, Core core, Store store) {
+  /** In order of partition. */
+  public List<ReplicaStatus> statuses() {
+    return replicas().stream().map(ReplicaReports::status).toList();
+  }
+
+  public WaitingPartitions waiting() {
+    return ReplicaReports.waiting(replicas(), ((Links) core.peers()).of(control));
+  }
+
+  private List<Replica> replicas() {
+    var host = (ReplicaHost) core.replicaManager();
+    return store.logs().stream()
+        .map(log -> log.id())
+        .sorted()
+        .map(id -> Objects.requireNonNull(host.replica(id)))
+        .toList();
+  }
+}
