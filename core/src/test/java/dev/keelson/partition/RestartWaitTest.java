@@ -437,7 +437,7 @@ class RestartWaitTest extends OnePartition {
   @Test
   void replicaThatHasNoAssignmentWaits() {
     Store store = suspect.store();
-    suspect.loop().execute(() -> store.create(1_000, Integer.MAX_VALUE));
+    suspect.loop().loops().shardOf(1_000).execute(() -> store.create(1_000, Integer.MAX_VALUE));
     cluster.runFor(seconds(2));
 
     suspect.cutPower();

@@ -281,6 +281,15 @@ public final class SimNode {
     asked.loop.execute(() -> call.accept(asked.core, reply));
   }
 
+  /** As {@link #request}, for a call that only the partition's shard may make. */
+  public <T> void requestOnShard(
+      long partitionId, Consumer<Consumer<T>> call, T ifDead, Consumer<T> done) {
+    request(
+        (_, reply) -> loop().loops().shardOf(partitionId).execute(() -> call.accept(reply)),
+        ifDead,
+        done);
+  }
+
   /** Checks that a power cut now would leave all that the store has promised. */
   public void audit() {
     promises.audit(running().store);

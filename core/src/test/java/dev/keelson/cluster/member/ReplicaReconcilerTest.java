@@ -123,6 +123,7 @@ class ReplicaReconcilerTest {
     assertThat(scheduler.runUntil(() -> run.generations().contains(2L), seconds(1))).isTrue();
 
     Run next = run.cutPowerAndStart();
+    scheduler.runFor(0);
 
     assertThat(next.recoveredGenerations).containsExactly(1L);
     assertThat(next.generations()).containsExactly(2L);

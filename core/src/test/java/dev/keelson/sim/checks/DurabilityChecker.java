@@ -50,7 +50,7 @@ public final class DurabilityChecker {
   public void audit(WatchedStore store) {
     var scheduler = new Scheduler(0);
     var elsewhere = new SimLoop(scheduler);
-    var copy = new SimDisk(elsewhere);
+    var copy = new SimDisk(new SimLoop(scheduler));
     copy.revertTo(node.disk().syncedOnly());
     try {
       var settings = node.simulation.setup.store.apply(node.id());

@@ -277,8 +277,9 @@ public final class FinalChecks {
           }
           if (!scan.reading) {
             scan.reading = true;
-            node.<StoredLog.Read>request(
-                (_, reply) ->
+            node.<StoredLog.Read>requestOnShard(
+                partitionId,
+                reply ->
                     log.readFromIndex(scan.next, 1 << 20, StoredLog.Priority.URGENT, reply),
                 new StoredLog.Read.Gone(),
                 read -> {
@@ -310,8 +311,9 @@ public final class FinalChecks {
           }
           if (!scan.reading) {
             scan.reading = true;
-            node.<StoredLog.Read>request(
-                (_, reply) ->
+            node.<StoredLog.Read>requestOnShard(
+                partitionId,
+                reply ->
                     log.readFromOffset(scan.offset, 1 << 20, StoredLog.Priority.URGENT, reply),
                 new StoredLog.Read.Gone(),
                 read -> {

@@ -126,17 +126,24 @@ record KeyedLog(StoreRig rig, long id) {
   /** Gives a rebuild its next piece. */
   void feed(Rebuild rebuild) {
     List<Boolean> written = new ArrayList<>();
-    log()
-        .readPiece(rebuild.nextOffset(), 300, piece -> rebuild.add(piece, () -> written.add(true)));
+    givePiece(rebuild, () -> written.add(true));
     rig.runUntil(() -> !written.isEmpty());
   }
 
   /** Gives a rebuild all its pieces, while the caller lets time pass. */
   void keepFeeding(Rebuild rebuild) {
     if (!rebuild.isOver()) {
-      log()
-          .readPiece(
-              rebuild.nextOffset(), 300, piece -> rebuild.add(piece, () -> keepFeeding(rebuild)));
+      givePiece(rebuild, () -> keepFeeding(rebuild));
     }
+  }
+
+  /** The two logs may belong to different shards, so each is called from outside the loops. */
+  private void givePiece(Rebuild rebuild, Runnable then) {
+    Runnable written = () -> rig.scheduler.after(0, then);
+    log()
+        .readPiece(
+            rebuild.nextOffset(),
+            300,
+            piece -> rig.scheduler.after(0, () -> rebuild.add(piece, written)));
   }
 }

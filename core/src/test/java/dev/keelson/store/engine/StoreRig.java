@@ -85,8 +85,10 @@ final class StoreRig {
     assertThat(scheduler.runUntil(done, Nanos.seconds(600))).as("finished in time").isTrue();
   }
 
+  /** Waits until all is durable, and the loops have taken that message. */
   void sync() {
     runUntil(() -> store.durablePosition() == store.appendedPosition());
+    scheduler.runFor(0);
   }
 
   StoredLog log(long id) {
