@@ -146,8 +146,13 @@ public final class ReplicaHost implements ReplicaManager, Partitions {
     ByteBuffer payload = Payload.of(producerKey, batch);
     Loop caller = loops.current();
     ShardLoop owner = loops.shardOf(partitionId);
+    ProduceBudget budget = budgets.of(caller);
+    if (!budget.hasRoom()) {
+      done.accept(new Outcome.Refused(Outcome.Reason.OVERLOADED));
+      return;
+    }
     if (!caller.equals(owner)) {
-      budgets.of(caller).charge(payload.remaining());
+      budget.charge(payload.remaining());
       owner.execute(new PostedPublish(caller, partitionId, payload, done));
       return;
     }

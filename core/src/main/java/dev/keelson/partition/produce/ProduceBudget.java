@@ -89,7 +89,7 @@ public final class ProduceBudget {
     return budgetBytes() / 2;
   }
 
-  boolean hasRoom() {
+  public boolean hasRoom() {
     return unansweredBytes() < unanswered.limitBytes();
   }
 

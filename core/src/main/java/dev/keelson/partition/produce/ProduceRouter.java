@@ -90,6 +90,7 @@ final class ProduceRouter implements PendingProduce.Owner {
 
   /** Charges a publish to the node's budget, or refuses it. */
   @Nullable PendingProduce admit(
+      boolean nodeHasRoom,
       Entry.Kind kind,
       ByteBuffer payload,
       int epoch,
@@ -100,8 +101,7 @@ final class ProduceRouter implements PendingProduce.Owner {
     if (unanswered.isEmpty()) {
       progressAtNanos = nowNanos;
     }
-    if (!budget.hasRoom()
-        || (stalled && !budget.hasRoomForStalled(payload.remaining(), heldBytes))) {
+    if (!nodeHasRoom || (stalled && !budget.hasRoomForStalled(payload.remaining(), heldBytes))) {
       done.accept(new Outcome.Refused(Outcome.Reason.OVERLOADED));
       return null;
     }

@@ -49,11 +49,15 @@ public final class ProduceService {
     forwarder.onLinkDown(peer);
   }
 
-  /** Saves a client's batch, here or wherever the leader is. */
+  /**
+   * Saves a client's batch, here or wherever the leader is. The budget had room when this node took
+   * the batch. Later batches on their way here may have filled the budget since, but to refuse the
+   * oldest for their sake would put them all out of sequence.
+   */
   public void publish(long partitionId, ByteBuffer payload, Consumer<Outcome> done) {
     ProduceRouter router = router(partitionId);
     PendingProduce publish =
-        router.admit(Entry.Kind.DATA, payload, PendingProduce.ANY_EPOCH, null, done);
+        router.admit(true, Entry.Kind.DATA, payload, PendingProduce.ANY_EPOCH, null, done);
     if (publish != null) {
       router.route(publish);
     }
@@ -69,7 +73,7 @@ public final class ProduceService {
       ByteBuffer payload,
       Consumer<Outcome> done) {
     PendingProduce publish =
-        router(appender.replica().partitionId()).admit(kind, payload, epoch, null, done);
+        router(appender.replica().partitionId()).admit(budget.hasRoom(), kind, payload, epoch, null, done);
     if (publish != null) {
       appender.offer(publish);
     }
@@ -88,7 +92,7 @@ public final class ProduceService {
     }
     PendingProduce publish =
         router(partitionId)
-            .admit(Entry.Kind.DATA, payload, PendingProduce.ANY_EPOCH, sendBack, done);
+            .admit(budget.hasRoom(), Entry.Kind.DATA, payload, PendingProduce.ANY_EPOCH, sendBack, done);
     if (publish != null) {
       appender.offer(publish);
     }
