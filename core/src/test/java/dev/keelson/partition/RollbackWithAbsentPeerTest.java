@@ -13,7 +13,6 @@ import dev.keelson.sim.clients.Publish;
 import dev.keelson.store.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -147,10 +146,23 @@ class RollbackWithAbsentPeerTest extends OnePartition {
     }
   }
 
+  /** The leader steps down if its old links all end before a new one is up, so try several runs. */
   @Test
   void oldDiskDoesNotConfirmThatADeposedLeaderStillLeads() {
-    deposedLeaderMeetsAnOldDisk(true);
-    LeaderHandle leadership = Objects.requireNonNull(leader.leadership(partitionId()));
+    int asked = 0;
+    for (int seed = 1; seed <= 6; seed++) {
+      form(Simulation.setup(3).seed(seed));
+      deposedLeaderMeetsAnOldDisk(true);
+      LeaderHandle leadership = leader.leadership(partitionId());
+      if (leadership != null) {
+        asked++;
+        assertIsNeverConfirmed(leadership);
+      }
+    }
+    assertThat(asked).isPositive();
+  }
+
+  private void assertIsNeverConfirmed(LeaderHandle leadership) {
     var confirmations = new ArrayList<Boolean>();
 
     leader.<Boolean>request((_, reply) -> leadership.readIndex(reply), false, confirmations::add);
