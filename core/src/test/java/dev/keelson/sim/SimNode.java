@@ -7,6 +7,7 @@ import dev.keelson.cluster.metadata.Metadata;
 import dev.keelson.core.Core;
 import dev.keelson.partition.LeaderHandle;
 import dev.keelson.partition.NodeEvent;
+import dev.keelson.partition.host.ReplicaPeek;
 import dev.keelson.sim.checks.DurabilityChecker;
 import dev.keelson.sim.checks.Invariant;
 import dev.keelson.sim.checks.WatchedLog;
@@ -100,6 +101,10 @@ public final class SimNode {
 
   public Store store() {
     return running().store;
+  }
+
+  public ReplicaPeek replicas() {
+    return new ReplicaPeek(loop(), core(), store());
   }
 
   public Metadata metadata() {
@@ -274,6 +279,15 @@ public final class SimNode {
     }
     Consumer<T> reply = requests.add(ifDead, done);
     asked.loop.execute(() -> call.accept(asked.core, reply));
+  }
+
+  /** As {@link #request}, for a call that only the partition's shard may make. */
+  public <T> void requestOnShard(
+      long partitionId, Consumer<Consumer<T>> call, T ifDead, Consumer<T> done) {
+    request(
+        (_, reply) -> loop().loops().shardOf(partitionId).execute(() -> call.accept(reply)),
+        ifDead,
+        done);
   }
 
   /** Checks that a power cut now would leave all that the store has promised. */

@@ -50,11 +50,11 @@ public final class DurabilityChecker {
   public void audit(WatchedStore store) {
     var scheduler = new Scheduler(0);
     var elsewhere = new SimLoop(scheduler);
-    var copy = new SimDisk(elsewhere);
+    var copy = new SimDisk(new SimLoop(scheduler));
     copy.revertTo(node.disk().syncedOnly());
     try {
       var settings = node.simulation.setup.store.apply(node.id());
-      Store recovered = DiskStore.open(elsewhere, copy, copy.queues(elsewhere), settings, _ -> {});
+      Store recovered = DiskStore.open(elsewhere, copy, copy.queues(), settings, _ -> {});
       requireKept(store, recovered);
       for (StoredLog log : recovered.logs()) {
         node.simulation.history.of(log.id()).compaction.audit(log, scheduler, node);
