@@ -53,6 +53,9 @@ public interface StoredLog extends Log {
 
   /** The committed entries that are in memory, for any loop to read in place. */
   interface Recent {
+    /** See {@link StoredLog#startOffset}. */
+    long startOffset();
+
     /**
      * Visits the entries from the one that holds {@code offset} up to the committed {@code
      * lastIndex}, for as long as {@code visitor} returns true. It visits none if the first is not
@@ -100,10 +103,7 @@ public interface StoredLog extends Log {
 
   Base base();
 
-  /**
-   * The first offset that the log covers: that of its retained data, or else of its base. Any loop
-   * may ask.
-   */
+  /** The first offset that the log covers: that of its retained data, or else of its base. */
   long startOffset();
 
   /**
@@ -121,7 +121,10 @@ public interface StoredLog extends Log {
   /** The entry, if it is in memory. Its payload is valid only until the caller returns. */
   @Nullable Entry cached(long index);
 
-  /** After a {@link #reset} or a deletion, what was returned before has no entries. */
+  /**
+   * After a {@link #reset} or a deletion, what was returned before has no entries, and keeps its
+   * last start offset.
+   */
   Recent recent();
 
   /** The index of the entry that holds {@code offset}, or -1 if that is not in memory. */

@@ -105,7 +105,7 @@ public final class LocalLeader implements LeaderHandle {
 
   @Override
   public long startOffset() {
-    return Math.max(startOffset, replica.log().startOffset());
+    return Math.max(startOffset, recent.startOffset());
   }
 
   @Override

@@ -13,9 +13,12 @@ import dev.keelson.store.disk.BinarySearch;
 import dev.keelson.store.segment.EntryBody;
 import dev.keelson.store.segment.Segment;
 import dev.keelson.store.wal.Wal;
+import dev.keelson.store.wal.WalMemory;
 import dev.keelson.store.wal.WalRecord;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One log: each change is made to its {@link LogState} and written to the {@link Wal} at once. */
@@ -38,7 +41,9 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
   private boolean durableIndexRose;
   private boolean deleted;
   private boolean lacksRetainedData;
-  private volatile long startOffset;
+
+  /** For other loops to read. Each {@link LogState} has its own. */
+  private AtomicLong sharedStartOffset;
 
   /** All that {@code state} holds is durable. */
   public DiskLog(
@@ -53,7 +58,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     this.reader = reader;
     this.scrubber = scrubber;
     this.durableIndex = state.lastIndex();
-    this.startOffset = state.startOffset();
+    sharedStartOffset = new AtomicLong(state.startOffset());
     this.lacksRetainedData = state.retained().isMissing();
   }
 
@@ -101,7 +106,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
             + 1;
     int expired = retention.expired(state, contents.serviceMillis());
     contents.discard(state.dropOldest(Math.min(expired, droppable)));
-    startOffset = state.startOffset();
+    sharedStartOffset.set(state.startOffset());
   }
 
   public @Nullable Compaction compaction() {
@@ -122,7 +127,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
     contents.discard(old);
     state.replace(old, replacement);
-    startOffset = state.startOffset();
+    sharedStartOffset.set(state.startOffset());
     return true;
   }
 
@@ -230,7 +235,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public long startOffset() {
-    return startOffset;
+    return state.startOffset();
   }
 
   @Override
@@ -320,9 +325,19 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public Recent recent() {
-    Tail tail = state.tail();
-    return (offset, lastIndex, visitor) ->
-        tail.visitCommitted(offset, lastIndex, wal.memory(), visitor);
+    return new SharedTail(state.tail(), wal.memory(), sharedStartOffset);
+  }
+
+  private record SharedTail(Tail tail, WalMemory memory, AtomicLong start) implements Recent {
+    @Override
+    public long startOffset() {
+      return start.get();
+    }
+
+    @Override
+    public void visit(long offset, long lastIndex, Predicate<Entry> visitor) {
+      tail.visitCommitted(offset, lastIndex, memory, visitor);
+    }
   }
 
   @Override
@@ -404,7 +419,7 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
     contents.discard(state.allSegments());
     state.tail().dropThrough(Long.MAX_VALUE / 2); // Its memory will be released without asking.
     state = LogState.reset(state, base, startOffset, snapshot);
-    this.startOffset = state.startOffset();
+    sharedStartOffset = new AtomicLong(state.startOffset());
     lacksRetainedData = state.retained().isMissing();
     durableIndex = 0;
     durableIndexRose = false;
