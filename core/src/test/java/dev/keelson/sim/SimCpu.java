@@ -4,6 +4,7 @@ import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.sim.network.SimNetwork;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +51,20 @@ public final class SimCpu {
   public void stutter(long nanos) {
     stopStuttering();
     stallNanos = nanos;
-    stall(scheduler.newRandom());
+    stall(scheduler.newRandom(), (process, _) -> process.standStill(nanos));
   }
 
-  /** Ends starving and stuttering. A stall or a cycle that has begun still takes its time. */
+  /** As {@link #stutter}, but each time only one of the process's loops stands still. */
+  public void stallLoops(long nanos) {
+    stopStuttering();
+    stallNanos = nanos;
+    stall(
+        scheduler.newRandom(),
+        (process, random) ->
+            process.stall(process.loops().get(random.nextInt(process.loops().count())), nanos));
+  }
+
+  /** Ends every fault. A cycle, or a stall of the whole process, that has begun takes its time. */
   public void heal() {
     slowness = usualSlowness;
     stopStuttering();
@@ -91,18 +102,21 @@ public final class SimCpu {
     return lastCycleNanos;
   }
 
-  private void stall(SplittableRandom random) {
+  private void stall(SplittableRandom random, BiConsumer<SimLoop, SplittableRandom> how) {
     if (loop != null) {
-      loop.standStill(stallNanos);
+      how.accept(loop, random);
     }
     long gapNanos = random.nextLong(MAX_GAP_IN_STALLS * stallNanos);
-    nextStall = scheduler.after(stallNanos + gapNanos, () -> stall(random));
+    nextStall = scheduler.after(stallNanos + gapNanos, () -> stall(random, how));
   }
 
   private void stopStuttering() {
     stallNanos = 0;
     if (nextStall != null) {
       nextStall.cancel();
+    }
+    if (loop != null) {
+      loop.endStalls();
     }
   }
 

@@ -89,9 +89,11 @@ public final class SimLoop implements Loop {
     scheduler.after(nanos, this::wakeSoon);
   }
 
-  /** How long the longest stall of one loop has yet to last. */
-  public long stalledForNanos() {
-    return Math.max(0, Arrays.stream(stalledUntilNanos).max().orElseThrow() - nanos());
+  public void endStalls() {
+    if (Arrays.stream(stalledUntilNanos).anyMatch(untilNanos -> untilNanos > nanos())) {
+      Arrays.fill(stalledUntilNanos, 0);
+      wakeSoon();
+    }
   }
 
   /**

@@ -62,6 +62,7 @@ public final class FinalChecks {
           FaultKind.LARGE_PACKETS_LOST,
           FaultKind.LOSSY,
           FaultKind.STUTTER,
+          FaultKind.STALLED_LOOP,
           FaultKind.STARVED_CPU,
           FaultKind.RACK_CUT);
 

@@ -39,6 +39,8 @@ public enum FaultKind {
   LOSSY,
   /** A node stands still again and again. */
   STUTTER,
+  /** One of a node's loops stands still again and again, while the others go on. */
+  STALLED_LOOP,
   STARVED_CPU,
   /** A rack is cut off from the others. In a cluster without racks, every third node is. */
   RACK_CUT,

@@ -292,6 +292,10 @@ public final class Nemesis {
         node.cpu().stutter(dice.scaled(millis(5), millis(600)));
         undo(forNanos, node.cpu()::heal);
       }
+      case STALLED_LOOP -> {
+        node.cpu().stallLoops(dice.chance(0.3) ? dice.scaled(seconds(1), seconds(3)) : dice.scaled(millis(1), millis(600)));
+        undo(forNanos, node.cpu()::heal);
+      }
       case STARVED_CPU -> {
         node.cpu().starve((double) dice.scaled(5, 500));
         undo(forNanos, node.cpu()::heal);
