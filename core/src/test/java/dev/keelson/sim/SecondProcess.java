@@ -62,7 +62,7 @@ public final class SecondProcess {
   }
 
   private void boot() {
-    var loop = new SimLoop(simulation.scheduler, "second n" + id);
+    var loop = new SimLoop(simulation.scheduler, "second n" + id, 0);
     DiskStore store;
     try {
       store =

@@ -32,6 +32,10 @@ public final class Setup {
   IntFunction<Release> releaseOf = _ -> Release.ofThisBuild("simulated");
   IntUnaryOperator maxReplicas = _ -> Integer.MAX_VALUE;
   int capacity = 20_000;
+
+  /** For each process. With 0 the seed decides. */
+  int shards;
+
   long maxCycleNanos;
   double cpuSlowness;
   @Nullable Consumer<String> trace;
@@ -43,6 +47,11 @@ public final class Setup {
 
   public Setup seed(long value) {
     seed = value;
+    return this;
+  }
+
+  public Setup shards(int count) {
+    shards = count;
     return this;
   }
 

@@ -49,16 +49,17 @@ public final class SimLoop implements Loop {
   private boolean dead;
 
   public SimLoop(Scheduler scheduler) {
-    this(scheduler, "");
+    this(scheduler, "", 0);
   }
 
-  SimLoop(Scheduler scheduler, String name) {
+  /** With 0 {@code shards}, the seed decides how many there are. */
+  SimLoop(Scheduler scheduler, String name, int shards) {
     this.name = name;
     this.scheduler = scheduler;
     this.random = scheduler.newRandom();
     this.order = random.split();
     this.startNanos = scheduler.nanos();
-    this.loops = new Loops(this, 1 + order.nextInt(MAX_SHARDS), order, new ShardRunner());
+    this.loops = new Loops(this, shards > 0 ? shards : 1 + order.nextInt(MAX_SHARDS), order, new ShardRunner());
     this.stalledUntilNanos = new long[loops.count()];
   }
 

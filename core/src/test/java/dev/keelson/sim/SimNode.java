@@ -298,7 +298,7 @@ public final class SimNode {
   private void boot() {
     trace(() -> "STARTS");
     Setup setup = simulation.setup;
-    var loop = new SimLoop(simulation.scheduler, toString());
+    var loop = new SimLoop(simulation.scheduler, toString(), setup.shards);
     lastLoop = loop;
     loop.setMaxCycleNanos(setup.maxCycleNanos);
     simulation.scheduler.nowRunning(toString());
