@@ -41,7 +41,11 @@ public final class Metadata {
   public static final int MAX_REMOVED_NODES = 4_096;
 
   private final long clusterId;
-  private volatile long version;
+  private long version;
+
+  /** Rises only after the changes, so that a shard finds all that the version it reads has. */
+  private volatile long appliedVersion;
+
   private volatile long nextPartitionId;
   private volatile long deletedPartitions;
   private long sizeBytes;
@@ -79,7 +83,7 @@ public final class Metadata {
 
   /** Grows with every change, though not always by one. */
   public long version() {
-    return version;
+    return appliedVersion;
   }
 
   public FeatureLevel featureLevel() {
@@ -266,6 +270,7 @@ public final class Metadata {
     version = newVersion;
     changes.forEach(this::apply);
     deletedPartitions = nextPartitionId - placements.size();
+    appliedVersion = newVersion;
   }
 
   /** The changes that turn empty metadata into this version: the content of a snapshot. */
