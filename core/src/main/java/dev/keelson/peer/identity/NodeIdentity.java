@@ -171,6 +171,7 @@ public final class NodeIdentity implements HandshakePolicy, LinkManager.Identity
   @Override
   public Hello hello(long session, int to) {
     Founding founding = bootstrap.founding();
+    table.noteDurablePositionOf(to);
     return new Hello(
         session,
         settings.node(),

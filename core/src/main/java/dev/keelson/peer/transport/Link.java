@@ -102,12 +102,16 @@ final class Link {
 
   /** Takes in what the other loops have noted since the last tick. */
   void tick() {
-    progress.onDurablePosition(data.durablePosition());
+    noteDurablePosition();
     peer.silenceTimeout().onHeard(longestOverrunNanos.getAndSet(0), loop.nanos());
     if (usedAtNanos > 0) {
       peer.used(usedAtNanos);
     }
     excuseLargeFrame();
+  }
+
+  void noteDurablePosition() {
+    progress.onDurablePosition(data.durablePosition());
   }
 
   void excuseLargeFrame() {
@@ -183,7 +187,7 @@ final class Link {
   void close() {
     control.close();
     data.channel().close();
-    progress.onDurablePosition(data.durablePosition());
+    noteDurablePosition();
   }
 
   private void onHeartbeat(Heartbeat heartbeat) {

@@ -77,6 +77,14 @@ public final class PeerTable {
     return balance <= 0;
   }
 
+  /** Takes in what the shards have heard on the node's link since the last tick, if it is up. */
+  public void noteDurablePositionOf(int node) {
+    Link link = link(node);
+    if (link != null) {
+      link.noteDurablePosition();
+    }
+  }
+
   /** How the node introduced itself on its present link; null if the link is down. */
   public @Nullable Hello helloOf(int node) {
     return paths.helloOf(node);
