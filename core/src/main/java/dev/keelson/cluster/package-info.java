@@ -1,7 +1,7 @@
 /**
  * The cluster as the rest of a node sees it: {@code Cluster}, the {@code Command}s that change the
  * metadata, and {@code Recoveries}. This package holds only interfaces and values. Everything here
- * and in the sub-packages runs on the node's event loop.
+ * and in the sub-packages runs on the control loop.
  *
  * <p>The sub-packages, each of which imports only those before it:
  *

@@ -1,5 +1,5 @@
 /**
- * Consumer groups and their committed offsets. Runs on the loop.
+ * Consumer groups and their committed offsets. Runs on the control loop.
  *
  * <p>Each group belongs to one partition of an internal topic, and the leader of that partition is
  * the group's coordinator. Everything that a coordinator knows, except which members are waiting

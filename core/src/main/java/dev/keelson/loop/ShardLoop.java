@@ -28,7 +28,7 @@ public final class ShardLoop implements Loop {
   private int purgeAtTimers = MIN_TIMERS_TO_PURGE;
   private long tasksRun;
   private volatile long cyclesRun;
-  private boolean stopped;
+  private volatile boolean stopped;
 
   ShardLoop(Loops loops, Loops.Runner runner, int index, RandomGenerator random) {
     this.loops = loops;

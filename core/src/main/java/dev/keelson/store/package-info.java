@@ -1,8 +1,8 @@
 /**
  * What a node keeps on its disk: one write-ahead log for all partitions, and each partition's
- * segments behind it. This package holds the interfaces, which are called on the loop. A
- * partition's lane may append to that partition's log, commit it and read its recent entries. Only
- * disk threads, and start-up, touch files. See docs/storage.md.
+ * segments behind it. This package holds the interfaces, of which a log belongs to its partition's
+ * shard, and the store as a whole to the control loop. Only disk threads, and start-up, touch
+ * files. See docs/storage.md.
  *
  * <p>The sub-packages, each of which imports only those after it:
  *

@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StalledShardTest {
   private static final int STREAMS = 24;
 
-  private final Simulation cluster = Simulation.setup(3).shards(4).start().withStreams("s", STREAMS);
+  private final Simulation cluster =
+      Simulation.setup(3).shards(4).start().withStreams("s", STREAMS);
   private final SimNode node = cluster.node(1);
   private final Loops loops = node.loop().loops();
   private final List<String> streams = IntStream.range(0, STREAMS).mapToObj(i -> "s" + i).toList();
@@ -121,7 +122,10 @@ class StalledShardTest {
   @ValueSource(ints = {0, 3})
   void otherShardsCatchAFollowerUpMeanwhile(int index) {
     ShardLoop shard = loops.shards().get(index);
-    List<SimProducer> producers = ledBy(node).stream().map(s -> cluster.producer(s).window(5).sendSteadily(50, 1000)).toList();
+    List<SimProducer> producers =
+        ledBy(node).stream()
+            .map(s -> cluster.producer(s).window(5).sendSteadily(50, 1000))
+            .toList();
     cluster.node(2).disk().freeze();
     cluster.runFor(seconds(4));
     producers.forEach(SimProducer::stop);
@@ -156,7 +160,8 @@ class StalledShardTest {
 
     assertThat(streams)
         .filteredOn(stream -> !shardOf(stream).equals(shard))
-        .allMatch(stream -> ledBy(node).contains(stream) || ledBy(cluster.node(3)).contains(stream));
+        .allMatch(
+            stream -> ledBy(node).contains(stream) || ledBy(cluster.node(3)).contains(stream));
   }
 
   @ParameterizedTest

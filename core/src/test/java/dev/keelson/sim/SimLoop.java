@@ -59,7 +59,9 @@ public final class SimLoop implements Loop {
     this.random = scheduler.newRandom();
     this.order = random.split();
     this.startNanos = scheduler.nanos();
-    this.loops = new Loops(this, shards > 0 ? shards : 1 + order.nextInt(MAX_SHARDS), order, new ShardRunner());
+    this.loops =
+        new Loops(
+            this, shards > 0 ? shards : 1 + order.nextInt(MAX_SHARDS), order, new ShardRunner());
     this.stalledUntilNanos = new long[loops.count()];
   }
 

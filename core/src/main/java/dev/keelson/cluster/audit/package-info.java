@@ -1,5 +1,5 @@
 /**
- * Keeps the audit log. Everything here is serial code on the loop.
+ * Keeps the audit log. Everything here runs on the control loop.
  *
  * <p>A record begins as a value in the metadata ({@code RecentRecords}), which {@code
  * AuditRecorder} adds to the delta that makes the change. So one cannot be committed without the

@@ -1,6 +1,6 @@
 /**
  * Balances load by traffic: it changes partitions' preferred leaders and, where that is not enough,
- * their replicas. Runs on the node's event loop, as serial code.
+ * their replicas. Runs on the control loop.
  *
  * <p>Every few seconds the controller asks all nodes what their leaders have served ({@code
  * LoadSurvey}, {@code LoadReport}). {@code LoadTable} averages the answers, and charges them to the

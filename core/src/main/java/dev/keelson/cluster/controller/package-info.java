@@ -1,7 +1,7 @@
 /**
  * The controller, which is the only writer of the metadata, and the client through which every node
- * reaches it. The controller is whichever node leads the controller partition. Runs on the node's
- * event loop.
+ * reaches it. The controller is whichever node leads the controller partition. Runs on the control
+ * loop.
  *
  * <p>A {@code Controller} lasts for one leadership, and owns the queue of requests. {@code
  * ControllerLogic} decides them, {@code ReplicaMover} adds reassignments, and {@code ControllerLog}

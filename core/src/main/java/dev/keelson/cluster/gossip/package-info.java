@@ -4,7 +4,7 @@
  *
  * <p>It owns the set of neighbours ({@code GossipPeers}) and the tables of leaders and health, none
  * of which is stored on disk. {@code Gossip} is the entry point. {@code ClusterQuery} puts a
- * question to every node over the same links. Runs on the node's event loop.
+ * question to every node over the same links. Runs on the control loop.
  */
 @NullMarked
 package dev.keelson.cluster.gossip;

@@ -1,6 +1,6 @@
 /**
  * One node's membership of the cluster. {@code ClusterMember} creates and connects the parts from
- * the other cluster packages. Runs on the node's event loop.
+ * the other cluster packages. Runs on the control loop.
  *
  * <p>This package owns the node's {@code Registration} with the controller, its {@code
  * MetadataCheckpoint} on disk, and the set of replicas that it should run ({@code

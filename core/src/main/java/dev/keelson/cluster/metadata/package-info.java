@@ -6,8 +6,8 @@
  * its next update in a {@code MetadataDelta}. {@code ChangeFormat} defines the bytes, both on disk
  * and between nodes.
  *
- * <p>The mutable classes belong to the node's event loop. Records such as {@code Topic}, {@code
- * Node} and {@code Placement} are immutable, and may be handed to other threads.
+ * <p>The mutable classes belong to the control loop. Records such as {@code Topic}, {@code Node}
+ * and {@code Placement} are immutable, and may be handed to other threads.
  */
 @NullMarked
 package dev.keelson.cluster.metadata;

@@ -1,7 +1,7 @@
 /**
  * Decides which nodes hold each partition's replicas. It does no I/O, reads no clock, and runs on
- * the controller's event loop. Its only lasting state is the layouts that {@code Placer}, the entry
- * point, caches.
+ * the controller's control loop. Its only lasting state is the layouts that {@code Placer}, the
+ * entry point, caches.
  *
  * <p>{@code CopysetDesign} divides the nodes into overlapping groups, called copysets. {@code
  * Layout} puts each new partition on one of them, and {@code Rebalance} plans moves for existing

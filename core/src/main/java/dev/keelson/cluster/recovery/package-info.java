@@ -1,6 +1,6 @@
 /**
  * Unclean recovery, at an operator's request, of partitions that have lost their majority. It
- * stores nothing of its own, and runs on the node's event loop.
+ * stores nothing of its own, and runs on the control loop.
  *
  * <p>{@code RecoveryCoordinator} collects {@code NodeLogs} from every node, {@code RecoveryPlanner}
  * chooses the log that survives for each partition, and the controller commits the new placements.

@@ -1,6 +1,6 @@
 /**
  * Computes a consumer-protocol group's target assignment, with the assignors from Kafka's own
- * coordinator library. {@code TargetAssignor} is called on the loop, and does the work on a
+ * coordinator library. {@code TargetAssignor} is called on the control loop, and does the work on a
  * background thread, from immutable inputs.
  */
 @NullMarked

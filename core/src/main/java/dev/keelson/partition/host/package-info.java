@@ -1,7 +1,7 @@
 /**
- * All the replicas on one node. It builds the other parts of {@code partition}, divides the
- * partitions into one shard for each of the loop's lanes, and decides which replicas get a tick.
- * {@code HostedReplicas} decides what runs in a partition's lane, and what waits for serial code.
+ * All the replicas on one node. A {@code Shard} owns some of them, builds the other parts of {@code
+ * partition} for those, and decides which get a tick. {@code ReplicaHost} passes each call from
+ * above to the shard that owns the partition.
  */
 @NullMarked
 package dev.keelson.partition.host;

@@ -1,7 +1,6 @@
 /**
  * One replica, which joins a Raft instance to its stored log, its state and the links to peers; and
- * the wire format of Raft's messages. Appends, commits and routine messages run in the partition's
- * lane, and the rest in the loop's serial code.
+ * the wire format of Raft's messages. It runs on the partition's shard.
  */
 @NullMarked
 package dev.keelson.partition.replica;

@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
  * that handle it, so they are late when a publish would be: for lost packets, a long way, or a
  * process that is not running. A ping that is still unanswered counts as soon as it is late.
  *
- * <p>Answers come in the link's lane. Everything else is serial.
+ * <p>It belongs to the control loop.
  */
 public final class RoundTrips {
   /** The latest pings that are kept, one bit each: 1.6 s of them, while they go at every tick. */

@@ -125,7 +125,8 @@ final class Relays {
 
   private void ask(int target, Search search) {
     // If no linked node reaches the target, other nodes may. Try those in rounds 4, 8, 16 and so
-    // on. A node with no link at all may just have started first, and would burden those that follow.
+    // on. A node with no link at all may just have started first, and would burden those that
+    // follow.
     if (!table.up().isEmpty() && ++search.rounds > 2 && Integer.bitCount(search.rounds) == 1) {
       someOf(table.known().stream().filter(node -> !table.isUp(node)).toList())
           .forEach(dialer::reach);

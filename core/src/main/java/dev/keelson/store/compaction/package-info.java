@@ -3,8 +3,8 @@
  * CleaningPass} compacts one from its own segments. A {@code RetainedCopy} gets the same from other
  * replicas. Both write a {@code Replacement}, which takes the place of some segments in one step.
  *
- * <p>All of it is serial code on the loop, which hands the reading, filtering and writing to one
- * disk thread, a step at a time. See docs/compaction.md.
+ * <p>All of it runs on the log's shard, which hands the reading, filtering and writing to one disk
+ * thread, a step at a time. See docs/compaction.md.
  */
 @NullMarked
 package dev.keelson.store.compaction;

@@ -3,8 +3,8 @@
  * block on them ({@code DiskQueue}). {@code FileDisk} and {@code DiskThreads} are the real ones,
  * {@code FaultyDisk} makes a real disk slow on command, and the simulator has its own.
  *
- * <p>The loop gives jobs to {@code DiskWorkers}. A job calls {@code Disk} on a disk thread, and its
- * result is handled on the loop.
+ * <p>A loop gives jobs to {@code DiskWorkers}. A job calls {@code Disk} on a disk thread, and its
+ * result is handled on that loop.
  */
 @NullMarked
 package dev.keelson.store.disk;

@@ -1,11 +1,11 @@
 /**
- * One partition's log, and the set of all logs ({@code StoreContents}). {@code DiskLog} applies
- * each change to its {@code LogState} and appends it to the write-ahead log. {@code LogReader}
- * serves reads from memory or from segments, and {@code Scrubber} finds and repairs damage in
- * segments.
+ * One partition's log, and the set of one shard's logs ({@code StoreContents}). {@code DiskLog}
+ * applies each change to its {@code LogState} and appends it to the write-ahead log. {@code
+ * LogReader} serves reads from memory or from segments, and {@code Scrubber} finds and repairs
+ * damage in segments.
  *
- * <p>All state here belongs to the loop, and one log's state may also be changed in its partition's
- * lane. Disk threads are given only immutable segments and copies.
+ * <p>All state here belongs to the log's shard, but any loop may read the committed entries of a
+ * {@code Tail}. Disk threads are given only immutable segments and copies.
  */
 @NullMarked
 package dev.keelson.store.log;
