@@ -20,7 +20,6 @@ record NodeLogs(
     long highestTerm,
     List<Long> led,
     List<LogSummary> leaderless) {
-
   static NodeLogs of(
       int node, int incarnation, long metadataVersion, long highestTerm, List<LogSummary> logs) {
     return new NodeLogs(

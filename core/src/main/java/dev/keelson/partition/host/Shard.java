@@ -327,7 +327,6 @@ final class Shard {
     private boolean handedLeadership;
 
     Hosted(StoredLog log, boolean isNew) {
-
       replica = new Replica(loop, links, node.directory, log, isNew, this);
       appender = new LeaderAppender(loop, node.store, links.self(), replica, this);
       followers = replication.followersOf(replica);
@@ -570,7 +569,6 @@ final class Shard {
 
     @Override
     public boolean admitElection() {
-
       return elections.admit(this, loop.nanos());
     }
 

@@ -56,7 +56,6 @@ final class ProduceForwarder {
    * @param leader the node to try next, or -1
    */
   private record Reply(@Nullable Outcome outcome, int leader) {
-
     static Reply decode(ByteBuffer in) {
       int type = in.get();
       long value = in.getLong();

@@ -36,7 +36,6 @@ public final class TermCeiling {
 
   /** Keeps the ceiling well above a term that is in use here or elsewhere. */
   public void sawTerm(long term) {
-
     highestTerm = Math.max(highestTerm, term);
     if (term > written - HEADROOM / 2) {
       long raised = Math.addExact(term, HEADROOM);

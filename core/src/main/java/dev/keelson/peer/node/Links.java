@@ -86,7 +86,6 @@ public final class Links implements Peers {
   }
 
   private void tick() {
-
     long nowNanos = loop.nanos();
     long lateNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
     lastTickNanos = nowNanos;

@@ -240,7 +240,6 @@ public final class LinkManager implements Dialer {
   }
 
   private void drop(Peer peer) {
-
     Link link = peer.link();
     if (link != null) {
       table.setLink(peer, null);

@@ -120,7 +120,6 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
    * log no longer has those segments.
    */
   public boolean replace(List<Segment> old, Retained replacement) {
-
     if (owner == null || !state.holds(old)) {
       return false;
     }
@@ -352,7 +351,6 @@ public final class DiskLog implements StoredLog, Wal.Watcher {
 
   @Override
   public void readPiece(long offset, int maxBytes, Consumer<Rebuild.Piece> done) {
-
     state.setCopiedMillis(contents.serviceMillis());
     reader.piece(this, offset, maxBytes, done);
   }

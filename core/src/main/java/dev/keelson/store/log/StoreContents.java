@@ -40,7 +40,6 @@ public final class StoreContents {
   }
 
   void setCompacted(DiskLog log, boolean isCompacted) {
-
     if (isCompacted) {
       compactedLogs.put(log.id(), log);
     } else {
