@@ -62,6 +62,7 @@ public final class FinalChecks {
           FaultKind.LARGE_PACKETS_LOST,
           FaultKind.LOSSY,
           FaultKind.STUTTER,
+          FaultKind.STALLED_LOOP,
           FaultKind.STARVED_CPU,
           FaultKind.RACK_CUT);
 
@@ -279,8 +280,7 @@ public final class FinalChecks {
             scan.reading = true;
             node.<StoredLog.Read>requestOnShard(
                 partitionId,
-                reply ->
-                    log.readFromIndex(scan.next, 1 << 20, StoredLog.Priority.URGENT, reply),
+                reply -> log.readFromIndex(scan.next, 1 << 20, StoredLog.Priority.URGENT, reply),
                 new StoredLog.Read.Gone(),
                 read -> {
                   scan.reading = false;
@@ -313,8 +313,7 @@ public final class FinalChecks {
             scan.reading = true;
             node.<StoredLog.Read>requestOnShard(
                 partitionId,
-                reply ->
-                    log.readFromOffset(scan.offset, 1 << 20, StoredLog.Priority.URGENT, reply),
+                reply -> log.readFromOffset(scan.offset, 1 << 20, StoredLog.Priority.URGENT, reply),
                 new StoredLog.Read.Gone(),
                 read -> {
                   scan.reading = false;
