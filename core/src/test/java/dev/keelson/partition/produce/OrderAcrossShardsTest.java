@@ -11,8 +11,11 @@ import dev.keelson.partition.Outcome;
 import dev.keelson.partition.Partitions;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
+import dev.keelson.sim.clients.Publish;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +37,18 @@ class OrderAcrossShardsTest {
     for (int i = 0; i < loops.count(); i++) {
       publishFrom(loops.get(i), node);
     }
+  }
+
+  @Test
+  void oldestPublishIsNotRefusedForThoseBehindItOnTheirWayToTheShard() {
+    Simulation small = Simulation.setup(3).unansweredBytes(8_000).start().withStream("scans");
+    List<Publish> burst =
+        IntStream.range(0, 20).mapToObj(_ -> small.publish("scans", "x".repeat(1_000))).toList();
+
+    small.runFor(seconds(1));
+
+    assertThat(burst.subList(0, 8)).allMatch(Publish::isSaved);
+    assertThat(burst.getLast().outcome()).isEqualTo(new Outcome.Refused(Outcome.Reason.OVERLOADED));
   }
 
   /** Some start in one task, some in the next, and some while the partition's shard is stalled. */
