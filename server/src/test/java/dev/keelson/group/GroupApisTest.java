@@ -13,7 +13,6 @@ import dev.keelson.kafka.network.KafkaAuthorizer;
 import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
-import dev.keelson.socket.DirectSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -97,13 +96,12 @@ class GroupApisTest {
             core.partitions(),
             core.cluster(),
             BrokerSettings.DEFAULT,
-            new DataFolder("/data", 0, () -> 0, core.replicaManager()::describeReplicas),
+            new DataFolder("/data", 0, () -> 0, done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
             48 << 20,
             HeapAccount.unlimited(),
             Runnable::run,
             Runnable::run,
-            DirectSocket.Poller.NONE,
-            node.loop());
+            List.of());
     GroupApis.register(listener, rig.groupsOn(node), core.cluster());
     listener.authorizeWith(
         new KafkaAuthorizer() {

@@ -197,7 +197,7 @@ class HostileClientsTest {
     List<TestKafkaListener.Wire> askers = crowd(100);
     var answeredInFirstCycle = new AtomicLong();
 
-    node.loop.deliver(
+    node.loop.deliver(node.loop,
         () -> {
           askers.forEach(asker -> asker.channel.writeInbound(Unpooled.copiedBuffer(frame)));
           node.loop.atCycleEnd(
@@ -290,7 +290,7 @@ class HostileClientsTest {
     leaver.sendBytes(ByteBuffer.allocate(10_000).putInt(8 << 20).array());
     var sizes = new HashSet<Long>();
 
-    node.loop.deliver(
+    node.loop.deliver(node.loop,
         () -> {
           for (int read = 0; read < 200; read++) {
             leaver.channel.writeInbound(node.buffers.ioBuffer(2_000).writeZero(2_000));

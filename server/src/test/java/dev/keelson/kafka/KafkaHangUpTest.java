@@ -13,7 +13,6 @@ import dev.keelson.kafka.replicas.DataFolder;
 import dev.keelson.loop.HeapAccount;
 import dev.keelson.sim.SimNode;
 import dev.keelson.sim.Simulation;
-import dev.keelson.socket.DirectSocket;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -107,13 +106,12 @@ class KafkaHangUpTest {
             core.partitions(),
             core.cluster(),
             BrokerSettings.DEFAULT,
-            new DataFolder("/data", 0, () -> 0, core.replicaManager()::describeReplicas),
+            new DataFolder("/data", 0, () -> 0, done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
             48 << 20,
             heap,
             loop,
             loop,
-            DirectSocket.Poller.NONE,
-            loop);
+            List.of());
     GroupApis.register(listener, SimGroups.on(node, heap), core.cluster());
     listeners.put(node, listener);
   }

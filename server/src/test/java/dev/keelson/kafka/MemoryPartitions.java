@@ -221,14 +221,13 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
-    public List<Long> lastOffsetsOfProducers(int most) {
+    public void lastOffsetsOfProducers(int most, Consumer<List<Long>> done) {
       var seen = new HashSet<Long>();
-      return batches.reversed().stream()
+      done.accept(batches.reversed().stream()
           .map(RecordBatches::view)
           .filter(batch -> batch.hasProducerId() && seen.add(batch.producerId()))
           .map(batch -> batch.baseOffset())
-          .limit(most)
-          .toList();
+          .limit(most).toList());
     }
 
     @Override
@@ -264,7 +263,7 @@ final class MemoryPartitions implements Partitions {
     }
 
     @Override
-    public void watchFromLane(Runnable watcher) {
+    public void watchOnAnyLoop(Runnable watcher) {
       watch(watcher);
     }
 

@@ -12,7 +12,6 @@ import dev.keelson.loop.Nanos;
 import dev.keelson.partition.ReplicaStatus;
 import dev.keelson.sim.Scheduler;
 import dev.keelson.sim.SimLoop;
-import dev.keelson.socket.DirectSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -67,8 +66,7 @@ final class TestKafkaListener {
             heap,
             background::add,
             background::add,
-            DirectSocket.Poller.NONE,
-            loop);
+            List.of());
   }
 
   /** Adds a topic whose partitions this node leads at epoch 1. */
@@ -167,7 +165,7 @@ final class TestKafkaListener {
     void pump() {
       while (!unread.isEmpty() && isOpen() && channel.config().isAutoRead()) {
         byte[] packet = unread.remove();
-        loop.deliver(
+        loop.deliver(loop,
             () -> channel.writeInbound(buffers.ioBuffer(packet.length).writeBytes(packet)));
       }
       runMillis(0);

@@ -3,11 +3,11 @@ package dev.keelson.node;
 import dev.keelson.local.LocalCluster;
 
 /**
- * Nodes whose lanes run on several threads, however light the load and however small the machine.
+ * Nodes whose shards keep moving among several threads, however light the load and however small the machine.
  * The simulator has one thread, so only tests on such nodes can meet a data race.
  */
 public final class ManyThreads {
-  public static final String JAVA_OPTIONS = "-Dkeelson.shards=4 -Dkeelson.minThreads=4";
+  public static final String JAVA_OPTIONS = "-Dkeelson.shards=8 -Dkeelson.shuffleThreads=true";
 
   private ManyThreads() {}
 

@@ -3,9 +3,6 @@ package dev.keelson.node.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.loop.Lanes;
-import dev.keelson.sim.Scheduler;
-import dev.keelson.sim.SimLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
@@ -30,20 +27,20 @@ class ConnectionBudgetTest {
   }
 
   @Test
-  void whatALaneHoldsIsChargedInTheNextPause() {
-    Lanes lanes = new SimLoop(new Scheduler(1)).lanes();
+  void whatAShardHoldsIsChargedByMessage() {
     var client = new EmbeddedChannel();
-    LongConsumer meter = budget.open(client).newLaneMeter();
+    LongConsumer meter = budget.open(client).newShardMeter();
 
-    lanes.get(0).post(() -> meter.accept(2_000));
-    lanes.get(0).post(() -> meter.accept(300));
-    lanes.get(0).runRound(() -> false);
-    assertThat(budget.usedBytes()).isZero();
-    lanes.runSerialTasks();
+    client.eventLoop().execute(() -> {
+      meter.accept(2_000);
+      meter.accept(300);
+      assertThat(budget.usedBytes()).isZero();
+    });
+    client.runPendingTasks();
     assertThat(budget.usedBytes()).isEqualTo(300);
 
-    lanes.get(0).post(() -> meter.accept(2_000));
-    lanes.drain();
+    meter.accept(2_000);
+    client.runPendingTasks();
     assertThat(client.isOpen()).isFalse();
     assertThat(budget.usedBytes()).isZero();
   }

@@ -48,7 +48,7 @@ class RealFilesTest {
         DiskStore.open(
             driver.loop(),
             disk,
-            new DiskThreads(driver.executor()),
+            new DiskThreads(),
             SETTINGS,
             failure -> {
               throw new AssertionError(failure);

@@ -81,7 +81,7 @@ public final class StoreBenchmark {
     return DiskStore.open(
         loop,
         countingSyncs(disk),
-        new DiskThreads(driver.executor()),
+        new DiskThreads(),
         SETTINGS,
         failure -> {
           throw new AssertionError(failure);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.loop.Lane;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
@@ -27,16 +27,16 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A real connection whose two ends have moved to lanes on different threads. */
+/** A real connection whose two ends have moved to shards on different threads. */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
-class PeersInLanesTest {
+class PeersOnShardsTest {
   @Parameter boolean encrypted;
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  private final EventLoop loop = new EventLoop(failures::add, 2, 2, 2);
-  private final End caller = new End(loop.lanes().get(0));
-  private final End called = new End(loop.lanes().get(1));
+  private final EventLoop loop = new EventLoop(failures::add, new EventLoop.Threads(2, 2, 2, false));
+  private final End caller = new End(loop.loops().shards().get(0));
+  private final End called = new End(loop.loops().shards().get(1));
   private TcpNetwork network;
 
   @BeforeEach
@@ -73,15 +73,15 @@ class PeersInLanesTest {
   }
 
   @Test
-  void framesGoBackAndForthWithoutAPause() {
+  void framesGoBackAndForthWithoutTheControlLoop() {
     assumeTrue(Epoll.isAvailable());
     caller.echoes = 1_000;
     called.echoes = 1_000;
 
-    caller.lane.post(() -> caller.send(100));
-    int pauses = runUntil(() -> called.received == 1_002);
+    caller.shard.execute(() -> caller.send(100));
+    int cycles = runUntil(() -> called.received == 1_002);
 
-    assertThat(pauses).isLessThan(1_000);
+    assertThat(cycles).isLessThan(1_000);
   }
 
   @Test
@@ -89,7 +89,7 @@ class PeersInLanesTest {
     for (End end : List.of(caller, called)) {
       for (int i = 0; i < 200; i++) {
         int bytes = i % 20 == 0 ? 4 << 20 : 4 + 311 * i;
-        end.lane.post(() -> end.send(bytes));
+        end.shard.execute(() -> end.send(bytes));
       }
     }
 
@@ -114,32 +114,32 @@ class PeersInLanesTest {
     runUntil(() -> caller.closed && called.closed);
   }
 
-  /** Returns the number of pauses that it took. */
+  /** Returns the number of the control loop's cycles that it took. */
   private int runUntil(BooleanSupplier done) {
     long deadlineNanos = loop.nanos() + Nanos.seconds(120);
-    int pauses = 0;
-    for (; !done.getAsBoolean(); pauses++) {
+    int cycles = 0;
+    for (; !done.getAsBoolean(); cycles++) {
       assertThat(loop.nanos()).as("a hang").isLessThan(deadlineNanos);
       loop.cycle();
       assertThat(failures).isEmpty();
     }
-    return pauses;
+    return cycles;
   }
 
-  /** Numbers its frames. It moves to its lane on the first that it receives, as a link does. */
+  /** Numbers its frames. It moves to its shard on the first that it receives, as a link does. */
   private static final class End implements Network.Handler {
-    final Lane lane;
+    final ShardLoop shard;
 
     @SuppressWarnings("NullAway.Init") // Set once it is dialled or accepted.
     Network.Connection connection;
 
     int sent;
-    int received;
+    volatile int received;
     int echoes;
     boolean closed;
 
-    End(Lane lane) {
-      this.lane = lane;
+    End(ShardLoop shard) {
+      this.shard = shard;
     }
 
     void send(int bytes) {
@@ -147,17 +147,19 @@ class PeersInLanesTest {
     }
 
     @Override
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop that reads adds to it.
     public void received(ByteBuffer frame) {
       assertThat(frame.getInt(frame.limit() - Integer.BYTES)).isEqualTo(received);
-      if (received++ == 0) {
+      if (received == 0) {
         connection.trust();
-        connection.moveTo(lane);
+        connection.moveTo(shard);
       } else {
-        assertThat(Lane.current()).isSameAs(lane);
+        assertThat(shard.loops().current()).isSameAs(shard);
       }
       if (echoes-- > 0) {
         send(frame.remaining());
       }
+      received++;
     }
 
     @Override

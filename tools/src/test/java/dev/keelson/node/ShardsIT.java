@@ -15,8 +15,8 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.Test;
 
-/** What a client could see of the gap between a lane's decision and the pause that acts on it. */
-class LanesIT {
+/** What a client could see of the gap between a shard's decision and the control loop's acting on it. */
+class ShardsIT {
   private static final short VERSION = 11;
 
   @Test
