@@ -29,6 +29,7 @@ class CoreFailureTest {
               client.call("POST /v1/streams/scans/messages", "a");
               cluster.runFor(millis(1));
             })
-        .hasStackTraceContaining("the node has failed");
+        .hasMessageContaining("has been deleted")
+.hasStackTraceContaining("ShardLoop.runCycle");
   }
 }

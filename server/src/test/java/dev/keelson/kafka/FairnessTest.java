@@ -56,21 +56,26 @@ class FairnessTest {
   @Test
   void longAnswersAreSpreadOverMoreCyclesWhileOthersPublish() {
     node.lead("wide", 400);
-    int aloneFlushes = flushesForTwentyLongAnswers();
+    int aloneCycles = cyclesForTwentyLongAnswers();
 
     publishOne(bystander);
 
-    assertThat(flushesForTwentyLongAnswers()).isGreaterThan(aloneFlushes);
+    assertThat(cyclesForTwentyLongAnswers()).isGreaterThan(aloneCycles);
   }
 
-  private int flushesForTwentyLongAnswers() {
-    int before = flooder.flushes;
+  private int cyclesForTwentyLongAnswers() {
+    node.loop.setCycleCost(() -> 1_000_000);
     flooder.send(12, Collections.nCopies(20, metadata("wide")).toArray(ApiMessage[]::new));
-    node.runMillis(100);
+    int cycles = 1;
+    for (; cycles < 100 && flooder.channel.outboundMessages().size() < 20; cycles++) {
+      node.runMillis(1);
+    }
+    node.loop.setCycleCost(() -> 0);
+    node.runMillis(1);
     for (int i = 0; i < 20; i++) {
       flooder.answer(MetadataResponseData.class);
     }
-    return flooder.flushes - before;
+    return cycles;
   }
 
   private void publishOne(Wire wire) {

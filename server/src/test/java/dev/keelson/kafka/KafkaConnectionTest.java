@@ -43,6 +43,7 @@ class KafkaConnectionTest {
   @AfterEach
   void nothingIsLeftOnceClientsHaveGone() {
     node.listener.dismissClients();
+    node.runMillis(0);
     assertThat(node.listener.stats()).isEqualTo(new KafkaStats(0, 0, 0, 0, 0, 0));
   }
 

@@ -81,8 +81,8 @@ class MemorySharesTest {
     long kafkaAnswerBytes = memory.kafkaListenerBytes() * 3 / 2 + largestBytes;
     long httpAnswerBytes = memory.httpListenerBytes() * 3 / 2 + 2 * largestBytes;
     long linkBytes = 2 * Peers.MAX_QUEUED_BYTES;
-    // Each of eight lanes has a read buffer, and may keep one read more than the budget allows.
-    long laneBytes = 8 * 2 * (256 << 10);
+    // Each of eight shards has a read buffer, and may keep one read more than the budget allows.
+    long shardBytes = 8 * 2 * (256 << 10);
 
     assertThat(
             memory.storeBytes()
@@ -92,7 +92,7 @@ class MemorySharesTest {
                 + httpAnswerBytes
                 + memory.connectionBufferBytes()
                 + linkBytes
-                + laneBytes)
+                + shardBytes)
         .isLessThan(memory.heapBytes() * 9 / 8 + (256 << 20));
   }
 
