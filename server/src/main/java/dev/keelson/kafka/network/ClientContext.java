@@ -59,14 +59,16 @@ public final class ClientContext {
     return state;
   }
 
-  /** Sets what runs when the connection ends. Only for the connection's own loop. */
+  /** Sets what runs once the client has gone. Only for the connection's own loop. */
   public void onClose(Runnable task) {
     onClose = task;
   }
 
   void closed() {
-    if (onClose != null) {
-      onClose.run();
+    Runnable task = onClose;
+    onClose = null;
+    if (task != null) {
+      task.run();
     }
   }
 

@@ -469,6 +469,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   public void onClosed() {
     if (state == State.OPEN && outlivesClient && !shared.requestBudget.isFull()) {
       state = State.ORPHANED;
+      client.closed();
       start();
     } else {
       dispose();
