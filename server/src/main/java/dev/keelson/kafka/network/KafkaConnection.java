@@ -445,7 +445,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     if (isParked != (parkedSinceNanos != NEVER)) {
       parkedSinceNanos = isParked ? shared.control.nanos() : NEVER;
     }
-    if (backedUpSinceNanos() != NEVER) {
+    if (isParked || flushedBytes > 0) {
       shared.responseBudget.onBackedUp();
     }
   }
