@@ -247,8 +247,9 @@ public final class Call {
 
   /** Answers, starts no further request, and closes the connection once the answer has gone. */
   public void replyAndClose(ApiMessage response) {
-    reply(response);
+    // In this order, or the answer could let the next request start before the other message came.
     tellConnection(connection::closeAfterAnswers);
+    reply(response);
   }
 
   /** Starts no later request on this connection until this one is answered. */
