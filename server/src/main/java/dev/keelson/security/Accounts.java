@@ -105,7 +105,9 @@ public final class Accounts {
   }
 
   private @Nullable Account account(String user) {
-    Decoded now = decoded.version() == cluster.metadata().version() ? decoded : startOver();
+    // Read once: a slow loop may put back what it decoded of an older version.
+    Decoded known = decoded;
+    Decoded now = known.version() == cluster.metadata().version() ? known : startOver();
     Account account = now.byUser().get(user);
     if (account == null && (account = decode(user, now.everyones())) != null) {
       now.byUser().put(user, account);
