@@ -12,8 +12,7 @@
  *
  * <p>To add an API, implement {@code Api} and register it in {@code KafkaListener}.
  *
- * <p>Publishes on plain-text connections, and the writing of answers, run in the loop's lanes. All
- * else is serial. {@code BatchValidator} and {@code SlowResponses} give work to other threads.
+ * <p>Produce, Fetch and the writing of answers run on each connection's shard. Every other API runs on the control loop. {@code BatchValidator} and {@code SlowResponses} give work to other threads.
  */
 @NullMarked
 package dev.keelson.kafka;

@@ -6,11 +6,11 @@
  *   <li>{@code RequestBudget}: bytes that have been read, until their request starts.
  *   <li>{@code RequestHeap}: the objects of a request, from its start until it is answered.
  *   <li>{@code ResponseBudget}: fetched batches and encoded responses, until the socket takes them.
- *   <li>{@code RequestThrottle}: how many requests may start in one cycle of the loop.
+ *   <li>{@code RequestThrottle}: how many requests may start in one cycle of a loop.
+ *   <li>{@code PublishLine}: the publishes that wait while the node is congested.
  * </ul>
  *
- * <p>They know a connection only as a {@code BudgetedConnection}. Lanes charge the three budgets
- * side by side. Resuming and dropping connections, and the throttle, are serial.
+ * <p>They know a connection only as a {@code BudgetedConnection}. Any loop charges the three budgets, whose queues belong to the control loop. Each loop has its own throttle and its own line of publishes.
  */
 @NullMarked
 package dev.keelson.kafka.budget;

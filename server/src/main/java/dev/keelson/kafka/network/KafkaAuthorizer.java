@@ -6,7 +6,7 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /**
  * Decides what a client may do. Every API asks it, through {@link Call#may}. For a client that has
- * signed in, lanes ask side by side.
+ * signed in, any loop may ask.
  */
 public interface KafkaAuthorizer {
   /** Lets anyone do anything. */

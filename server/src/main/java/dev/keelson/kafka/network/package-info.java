@@ -4,7 +4,7 @@
  * Call} through which to respond, to its {@code Api}. Before the loop's cycle ends, each connection
  * sends its responses, in the order of the requests.
  *
- * <p>A plain-text connection runs in a lane of the loop: see {@code KafkaConnection}. {@code
+ * <p>A connection belongs to a shard: see {@code KafkaConnection}. {@code
  * SlowResponses} lets other threads encode responses.
  */
 @NullMarked

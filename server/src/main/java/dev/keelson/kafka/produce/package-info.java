@@ -1,8 +1,7 @@
 /**
  * Produce and InitProducerId. It checks each batch, hands it to {@code Partitions}, and turns the
  * outcome into an error code that the client handles safely. It owns each connection's {@code
- * ProducerSession}; duplicates are detected by the partition, not here. A Produce request on a
- * plain-text connection runs in that connection's lane, and all else in the loop's serial code.
+ * ProducerSession}; duplicates are detected by the partition, not here. Produce runs on its connection's shard, and InitProducerId on the control loop.
  */
 @NullMarked
 package dev.keelson.kafka.produce;

@@ -1,6 +1,6 @@
 /**
  * The APIs with which an operator looks at replicas and moves them, a class for each. They keep no
- * state between requests. Runs on the loop.
+ * state between requests. Runs on the control loop.
  */
 @NullMarked
 package dev.keelson.kafka.replicas;
