@@ -12,7 +12,8 @@
  *
  * <p>To add an API, implement {@code Api} and register it in {@code KafkaListener}.
  *
- * <p>Produce, Fetch and the writing of answers run on each connection's shard. Every other API runs on the control loop. {@code BatchValidator} and {@code SlowResponses} give work to other threads.
+ * <p>Produce, Fetch and the writing of answers run on each connection's shard. Every other API runs
+ * on the control loop. {@code BatchValidator} and {@code SlowResponses} give work to other threads.
  */
 @NullMarked
 package dev.keelson.kafka;

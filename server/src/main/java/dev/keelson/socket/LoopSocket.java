@@ -173,9 +173,14 @@ public final class LoopSocket {
 
   /** Takes {@code bytes}, to be sent by the next flush. Any loop may call. */
   public void send(ByteBuf bytes) {
+    if (closing) {
+      bytes.release();
+      return;
+    }
     unsentBytes.addAndGet(bytes.readableBytes());
     unsent.add(bytes);
-    if (closing) {
+    // No sooner, since a loop that is still writing would send what follows the gap.
+    if (!channel.isOpen()) {
       discardUnsent();
     }
   }
@@ -195,7 +200,7 @@ public final class LoopSocket {
   public void flush() {
     Socket socket = direct;
     if (socket == null) {
-      onControl(this::writeToChannel);
+      onControl(this::flushOnControl);
     } else if (!unsent.isEmpty()) {
       writeDirectly(socket);
     }
@@ -226,9 +231,13 @@ public final class LoopSocket {
 
   // Through Netty, on the control loop.
 
-  private void writeToChannel() {
+  /** Flushes for a loop that could not, because the socket was still Netty's. */
+  private void flushOnControl() {
     if (direct != null) {
       flush();
+      if (unsentBytes.get() == 0) {
+        post(handler::onSent);
+      }
     } else if (channel.isActive() && !leavingNetty && !unsent.isEmpty()) {
       long bytes = 0;
       ChannelFuture written = null;
@@ -291,14 +300,14 @@ public final class LoopSocket {
       channel.pipeline().addFirst(new CloseWhenUnused(socket));
       direct = socket;
       post(this::watch);
-      flush();
+      flushOnControl();
     }
   }
 
   private final class FromNetty extends ChannelInboundHandlerAdapter {
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      writeToChannel();
+      flushOnControl();
     }
 
     @Override

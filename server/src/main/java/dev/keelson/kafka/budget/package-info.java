@@ -10,7 +10,9 @@
  *   <li>{@code PublishLine}: the publishes that wait while the node is congested.
  * </ul>
  *
- * <p>They know a connection only as a {@code BudgetedConnection}. Any loop charges the three budgets, whose queues belong to the control loop. Each loop has its own throttle and its own line of publishes.
+ * <p>They know a connection only as a {@code BudgetedConnection}. Any loop charges the three
+ * budgets, whose queues belong to the control loop. Each loop has its own throttle and its own line
+ * of publishes.
  */
 @NullMarked
 package dev.keelson.kafka.budget;

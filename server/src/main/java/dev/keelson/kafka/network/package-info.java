@@ -4,8 +4,8 @@
  * Call} through which to respond, to its {@code Api}. Before the loop's cycle ends, each connection
  * sends its responses, in the order of the requests.
  *
- * <p>A connection belongs to a shard: see {@code KafkaConnection}. {@code
- * SlowResponses} lets other threads encode responses.
+ * <p>A connection belongs to a shard: see {@code KafkaConnection}. {@code SlowResponses} lets other
+ * threads encode responses.
  */
 @NullMarked
 package dev.keelson.kafka.network;
