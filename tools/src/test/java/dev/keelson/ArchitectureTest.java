@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -109,6 +110,12 @@ class ArchitectureTest {
           + "|java\\.net\\..*|java\\.nio\\.channels\\..*|java\\.nio\\.file\\.Files"
           + "|java\\.io\\.(File(In|Out)putStream|File|RandomAccessFile)|io\\.netty\\.channel\\..*";
 
+  private static final String LOCKS = "java\\.util\\.concurrent\\.locks\\.\\w*Lock";
+
+  /** Only disk threads, or the threads that assign partitions to consumers, take these locks. */
+  private static final Set<String> LOCKED_OFF_THE_LOOPS =
+      Set.of("Wal", "WalWriter", "WalFiles", "TopicCatalog");
+
   private static final String CLOCKS_AND_DICE =
       "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode)\\(.*"
           + "|java\\.time\\.\\w+\\.(now|system\\w*)\\(.*"
@@ -203,6 +210,23 @@ class ArchitectureTest {
                 "it reads a clock or draws at random",
                 access -> access.getTarget().getFullName().matches(CLOCKS_AND_DICE)))
         .check(CODE);
+  }
+
+  /** No loop may wait for another thread. A lock shows in a class as a modifier or as a type. */
+  @Test
+  void codeThatLoopsRunHasNoSynchronizedMethodAndNoLock() {
+    var locking = new TreeSet<String>();
+    for (JavaClass type : CODE) {
+      if (layer(type) >= LAYERS.indexOf("command")
+          && (type.getMethods().stream()
+                  .anyMatch(method -> method.getModifiers().contains(JavaModifier.SYNCHRONIZED))
+              || type.getDirectDependenciesFromSelf().stream()
+                  .anyMatch(use -> use.getTargetClass().getName().matches(LOCKS)))) {
+        locking.add(topLevel(type).getSimpleName());
+      }
+    }
+
+    assertThat(locking).containsExactlyInAnyOrderElementsOf(LOCKED_OFF_THE_LOOPS);
   }
 
   private static Map<JavaClass, Set<JavaClass>> usesByTopLevelClass() {

@@ -173,7 +173,8 @@ public class PeerFuzzTest extends PortFuzzing {
   }
 
   private static List<Long> logSizes(Node node) {
-    return new ReplicaPeek(node.loop, node.core, node.store).statuses().stream().map(ReplicaStatus::sizeBytes).toList();
+    return new ReplicaPeek(node.loop, node.core, node.store)
+        .statuses().stream().map(ReplicaStatus::sizeBytes).toList();
   }
 
   private static void deliver(PeerRig rig, Node node, ByteBuffer frame) {

@@ -95,8 +95,7 @@ final class PeerRig {
       Address at = address(id);
       wires = network.host(at).start(loop);
       var disk = new SimDisk(new SimLoop(scheduler));
-      store =
-          DiskStore.open(loop, disk, disk.queues(), SimDisk.settings(id, 256 << 10), _ -> {});
+      store = DiskStore.open(loop, disk, disk.queues(), SimDisk.settings(id, 256 << 10), _ -> {});
       var cluster =
           new ClusterSettings("", at, at, at, 1_000, 0, seconds(600), Release.ofThisBuild("test"));
       core =

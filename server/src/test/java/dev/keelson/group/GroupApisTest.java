@@ -96,7 +96,11 @@ class GroupApisTest {
             core.partitions(),
             core.cluster(),
             BrokerSettings.DEFAULT,
-            new DataFolder("/data", 0, () -> 0, done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
+            new DataFolder(
+                "/data",
+                0,
+                () -> 0,
+                done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
             48 << 20,
             HeapAccount.unlimited(),
             Runnable::run,

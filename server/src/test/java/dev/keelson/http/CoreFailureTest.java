@@ -30,6 +30,6 @@ class CoreFailureTest {
               cluster.runFor(millis(1));
             })
         .hasMessageContaining("has been deleted")
-.hasStackTraceContaining("ShardLoop.runCycle");
+        .hasStackTraceContaining("ShardLoop.runCycle");
   }
 }

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -196,7 +195,8 @@ class HostileClientsTest {
     List<TestKafkaListener.Wire> askers = crowd(100);
     node.loop.setCycleCost(() -> 1_000_000);
 
-    node.loop.deliver(node.loop,
+    node.loop.deliver(
+        node.loop,
         () -> askers.forEach(asker -> asker.channel.writeInbound(Unpooled.copiedBuffer(frame))));
     long answeredInFirstCycle = askers.stream().filter(asker -> asker.flushes > 0).count();
     node.loop.setCycleCost(() -> 0);
@@ -285,7 +285,8 @@ class HostileClientsTest {
     leaver.sendBytes(ByteBuffer.allocate(10_000).putInt(8 << 20).array());
     var sizes = new HashSet<Long>();
 
-    node.loop.deliver(node.loop,
+    node.loop.deliver(
+        node.loop,
         () -> {
           for (int read = 0; read < 200; read++) {
             leaver.channel.writeInbound(node.buffers.ioBuffer(2_000).writeZero(2_000));

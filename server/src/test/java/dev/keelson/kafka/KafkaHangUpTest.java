@@ -106,7 +106,11 @@ class KafkaHangUpTest {
             core.partitions(),
             core.cluster(),
             BrokerSettings.DEFAULT,
-            new DataFolder("/data", 0, () -> 0, done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
+            new DataFolder(
+                "/data",
+                0,
+                () -> 0,
+                done -> core.replicaManager().describeReplicas(all -> done.accept(all.replicas()))),
             48 << 20,
             heap,
             loop,

@@ -223,11 +223,13 @@ final class MemoryPartitions implements Partitions {
     @Override
     public void lastOffsetsOfProducers(int most, Consumer<List<Long>> done) {
       var seen = new HashSet<Long>();
-      done.accept(batches.reversed().stream()
-          .map(RecordBatches::view)
-          .filter(batch -> batch.hasProducerId() && seen.add(batch.producerId()))
-          .map(batch -> batch.baseOffset())
-          .limit(most).toList());
+      done.accept(
+          batches.reversed().stream()
+              .map(RecordBatches::view)
+              .filter(batch -> batch.hasProducerId() && seen.add(batch.producerId()))
+              .map(batch -> batch.baseOffset())
+              .limit(most)
+              .toList());
     }
 
     @Override

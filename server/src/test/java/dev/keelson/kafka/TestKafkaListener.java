@@ -165,8 +165,8 @@ final class TestKafkaListener {
     void pump() {
       while (!unread.isEmpty() && isOpen() && channel.config().isAutoRead()) {
         byte[] packet = unread.remove();
-        loop.deliver(loop,
-            () -> channel.writeInbound(buffers.ioBuffer(packet.length).writeBytes(packet)));
+        loop.deliver(
+            loop, () -> channel.writeInbound(buffers.ioBuffer(packet.length).writeBytes(packet)));
       }
       runMillis(0);
     }

@@ -62,7 +62,9 @@ class DivergenceTest {
         assertThat(http.metric(follower, "commit_conflicts_total")).isEqualTo(1);
         assertThat(http.metric(follower, "partitions_diverged")).isZero();
       }
-      follower.loop().deliver(follower.loop().loops().shardOf(partitionId), () -> raft.receive(from, probe));
+      follower
+          .loop()
+          .deliver(follower.loop().loops().shardOf(partitionId), () -> raft.receive(from, probe));
       cluster.runFor(seconds(1));
     }
 
@@ -82,7 +84,8 @@ class DivergenceTest {
     long from = raft.leader();
     follower
         .loop()
-        .deliver(follower.loop().loops().shardOf(cluster.partitionOf("scans")),
+        .deliver(
+            follower.loop().loops().shardOf(cluster.partitionOf("scans")),
             () -> {
               raft.stepDown();
               raft.receive(

@@ -15,7 +15,10 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.Test;
 
-/** What a client could see of the gap between a shard's decision and the control loop's acting on it. */
+/**
+ * What a client could see of the gap between a shard's decision and the control loop's acting on
+ * it.
+ */
 class ShardsIT {
   private static final short VERSION = 11;
 

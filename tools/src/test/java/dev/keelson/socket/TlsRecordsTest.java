@@ -171,7 +171,8 @@ class TlsRecordsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
-  void closeNotifyEndsTheConnectionAfterTheDataBeforeItAndIsAnswered(String protocol) throws SSLException {
+  void closeNotifyEndsTheConnectionAfterTheDataBeforeItAndIsAnswered(String protocol)
+      throws SSLException {
     connect(protocol);
     TlsRecords records = takeOver();
     client.writeAndFlush(Unpooled.copiedBuffer("last", UTF_8));

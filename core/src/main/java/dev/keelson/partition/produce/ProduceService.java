@@ -73,7 +73,8 @@ public final class ProduceService {
       ByteBuffer payload,
       Consumer<Outcome> done) {
     PendingProduce publish =
-        router(appender.replica().partitionId()).admit(budget.hasRoom(), kind, payload, epoch, null, done);
+        router(appender.replica().partitionId())
+            .admit(budget.hasRoom(), kind, payload, epoch, null, done);
     if (publish != null) {
       appender.offer(publish);
     }
@@ -92,7 +93,13 @@ public final class ProduceService {
     }
     PendingProduce publish =
         router(partitionId)
-            .admit(budget.hasRoom(), Entry.Kind.DATA, payload, PendingProduce.ANY_EPOCH, sendBack, done);
+            .admit(
+                budget.hasRoom(),
+                Entry.Kind.DATA,
+                payload,
+                PendingProduce.ANY_EPOCH,
+                sendBack,
+                done);
     if (publish != null) {
       appender.offer(publish);
     }

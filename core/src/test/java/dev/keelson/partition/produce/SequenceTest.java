@@ -106,7 +106,11 @@ class SequenceTest {
             .findFirst()
             .orElseThrow();
     successor.pause();
-    leader.loop().loops().shardOf(cluster.partitionOf("scans")).execute(() -> raft.transferTo(follower));
+    leader
+        .loop()
+        .loops()
+        .shardOf(cluster.partitionOf("scans"))
+        .execute(() -> raft.transferTo(follower));
     cluster.runFor(millis(1));
   }
 

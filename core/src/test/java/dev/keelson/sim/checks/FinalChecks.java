@@ -280,8 +280,7 @@ public final class FinalChecks {
             scan.reading = true;
             node.<StoredLog.Read>requestOnShard(
                 partitionId,
-                reply ->
-                    log.readFromIndex(scan.next, 1 << 20, StoredLog.Priority.URGENT, reply),
+                reply -> log.readFromIndex(scan.next, 1 << 20, StoredLog.Priority.URGENT, reply),
                 new StoredLog.Read.Gone(),
                 read -> {
                   scan.reading = false;
@@ -314,8 +313,7 @@ public final class FinalChecks {
             scan.reading = true;
             node.<StoredLog.Read>requestOnShard(
                 partitionId,
-                reply ->
-                    log.readFromOffset(scan.offset, 1 << 20, StoredLog.Priority.URGENT, reply),
+                reply -> log.readFromOffset(scan.offset, 1 << 20, StoredLog.Priority.URGENT, reply),
                 new StoredLog.Read.Gone(),
                 read -> {
                   scan.reading = false;

@@ -293,7 +293,11 @@ public final class Nemesis {
         undo(forNanos, node.cpu()::heal);
       }
       case STALLED_LOOP -> {
-        node.cpu().stallLoops(dice.chance(0.3) ? dice.scaled(seconds(1), seconds(3)) : dice.scaled(millis(1), millis(600)));
+        node.cpu()
+            .stallLoops(
+                dice.chance(0.3)
+                    ? dice.scaled(seconds(1), seconds(3))
+                    : dice.scaled(millis(1), millis(600)));
         undo(forNanos, node.cpu()::heal);
       }
       case STARVED_CPU -> {

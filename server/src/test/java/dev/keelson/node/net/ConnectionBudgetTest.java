@@ -31,11 +31,14 @@ class ConnectionBudgetTest {
     var client = new EmbeddedChannel();
     LongConsumer meter = budget.open(client).newShardMeter();
 
-    client.eventLoop().execute(() -> {
-      meter.accept(2_000);
-      meter.accept(300);
-      assertThat(budget.usedBytes()).isZero();
-    });
+    client
+        .eventLoop()
+        .execute(
+            () -> {
+              meter.accept(2_000);
+              meter.accept(300);
+              assertThat(budget.usedBytes()).isZero();
+            });
     client.runPendingTasks();
     assertThat(budget.usedBytes()).isEqualTo(300);
 

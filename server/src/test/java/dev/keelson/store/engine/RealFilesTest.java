@@ -103,10 +103,14 @@ class RealFilesTest {
       logs.forEach(log -> log.attach(new StatelessOwner(log, new ArrayList<>())));
       for (long index = 1; index <= 1_000; index++) {
         run.driver.runUntil(() -> run.store.roomBytes() > 16 << 20);
-        for (StoredLog log : logs) {
-          log.append(entry(log.id(), index));
-          log.commit(index);
-        }
+        long next = index;
+        run.driver.onShard(
+            () -> {
+              for (StoredLog log : logs) {
+                log.append(entry(log.id(), next));
+                log.commit(next);
+              }
+            });
       }
       run.shutDown();
     }
@@ -115,7 +119,14 @@ class RealFilesTest {
       for (StoredLog log : run.store.logs()) {
         for (long index = 1; index <= 1_000; ) {
           List<Read> answer = new ArrayList<>();
-          log.readFromIndex(index, 1 << 20, Priority.BACKGROUND, answer::add);
+          long from = index;
+          run.driver.onShard(
+              () ->
+                  log.readFromIndex(
+                      from,
+                      1 << 20,
+                      Priority.BACKGROUND,
+                      read -> run.driver.loop().execute(() -> answer.add(read))));
           run.driver.runUntil(() -> !answer.isEmpty());
           for (Entry entry : ((Read.Entries) answer.getFirst()).entries()) {
             assertThat(entry).isEqualTo(entry(log.id(), index++));
@@ -133,11 +144,11 @@ class RealFilesTest {
       StoredLog log = run.store.create(1, 1);
       log.append(entry(1, 1));
       run.driver.runUntil(() -> run.store.oldestPendingWriteNanos() > Nanos.millis(100));
-      assertThat(log.durableIndex()).isZero();
+      run.driver.onShard(() -> assertThat(log.durableIndex()).isZero());
 
       run.disk.heal();
       run.sync();
-      assertThat(log.durableIndex()).isEqualTo(1);
+      run.driver.onShard(() -> assertThat(log.durableIndex()).isEqualTo(1));
       run.shutDown();
     }
   }

@@ -119,12 +119,17 @@ public final class StoreBenchmark {
     // The loop's clock stands still within a cycle, and recovery has taken a while.
     driver.runUntil(() -> store.durablePosition() == store.appendedPosition());
     long startNanos = loop.nanos();
-    loop.every(TICK_NANOS, () -> appendWhatIsDue(store, startNanos, rate));
+    driver.onShard(
+        () -> driver.shard().every(TICK_NANOS, () -> appendWhatIsDue(store, startNanos, rate)));
     driver.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS);
-    waitMicros.reset();
-    leastRoomBytes = Long.MAX_VALUE;
+    driver.onShard(
+        () -> {
+          waitMicros.reset();
+          leastRoomBytes = Long.MAX_VALUE;
+        });
     Map<String, Long> before = counters();
     driver.runUntil(() -> loop.nanos() > startNanos + WARM_UP_NANOS + measuredNanos);
+    driver.onShard(() -> loading = false);
     long entries = waitMicros.getTotalCount();
     System.out.printf(
         "%d entries/s, %d MB/s; until durable p50 %.2f, p99 %.2f, max %.1f ms; least room %d MB%n",
@@ -135,11 +140,11 @@ public final class StoreBenchmark {
         waitMicros.getMaxValue() / 1e3,
         leastRoomBytes >> 20);
     printCosts(before, entries * ENTRY_BYTES);
-    loading = false;
     long quietNanos = loop.nanos() + Nanos.seconds(1);
     driver.runUntil(() -> loop.nanos() > quietNanos);
     readBack();
-    // The loop has stopped, so the jobs that it gave out are the last.
+    driver.onShard(driver.shard()::stop);
+    // The loops have stopped, so the jobs that they gave out are the last.
     Thread.sleep(500);
   }
 
@@ -154,8 +159,8 @@ public final class StoreBenchmark {
       }
       int chosen =
           ZIPF
-              ? (int) Math.pow(replicas.size() + 1, loop.random().nextDouble()) - 1
-              : loop.random().nextInt(replicas.size());
+              ? (int) Math.pow(replicas.size() + 1, driver.shard().random().nextDouble()) - 1
+              : driver.shard().random().nextInt(replicas.size());
       StoredLog log = replicas.get(chosen).log;
       log.append(new Entry(log.lastIndex() + 1, 1, Entry.Kind.DATA, 1, dueNanos, payload));
       appended++;
@@ -169,7 +174,14 @@ public final class StoreBenchmark {
     long startNanos = System.nanoTime();
     int[] readers = {Math.min(8, replicas.size())};
     for (int first = 0; first < Math.min(8, replicas.size()); first++) {
-      read(first, 0, startNanos + Nanos.seconds(1), () -> readers[0]--);
+      int replica = first;
+      driver.onShard(
+          () ->
+              read(
+                  replica,
+                  0,
+                  startNanos + Nanos.seconds(1),
+                  () -> loop.execute(() -> readers[0]--)));
     }
     driver.runUntil(() -> readers[0] == 0);
     System.out.printf("read back %d MB/s%n", readBytes * 1000 / (System.nanoTime() - startNanos));
@@ -205,8 +217,8 @@ public final class StoreBenchmark {
     var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     Map<String, Long> counters = new TreeMap<>();
     for (var thread : threads.getThreadInfo(threads.getAllThreadIds())) {
-      if (thread != null && thread.getThreadName().matches("main|disk-.*")) {
-        String name = thread.getThreadName().replaceAll("disk-|-?[0-9]+", "");
+      if (thread != null && thread.getThreadName().matches("main|keelson-shards-.*|disk-.*")) {
+        String name = thread.getThreadName().replaceAll("keelson-|disk-|-?[0-9]+", "");
         counters.merge(
             "ns " + (name.equals("main") ? "loop" : name),
             threads.getThreadCpuTime(thread.getThreadId()),

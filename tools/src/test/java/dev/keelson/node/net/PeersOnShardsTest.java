@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.keelson.loop.HeapAccount;
-import dev.keelson.loop.ShardLoop;
 import dev.keelson.loop.Nanos;
+import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
 import dev.keelson.security.NodeSecrets;
@@ -34,7 +34,8 @@ class PeersOnShardsTest {
   @Parameter boolean encrypted;
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-  private final EventLoop loop = new EventLoop(failures::add, new EventLoop.Threads(2, 2, 2, false));
+  private final EventLoop loop =
+      new EventLoop(failures::add, new EventLoop.Threads(2, 2, 2, false));
   private final End caller = new End(loop.loops().shards().get(0));
   private final End called = new End(loop.loops().shards().get(1));
   private TcpNetwork network;
