@@ -61,6 +61,7 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
   private byte[] partial = NO_BYTES;
 
   private int controlBytes;
+  private boolean lastRecordHadData;
 
   /** Whether anything has been sent since the last record with no data. */
   private volatile boolean hasSent;
@@ -135,12 +136,14 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
 
   private void unwrap(ByteBuffer record, ByteBuffer data) throws SSLException {
     SSLEngineResult result = engine.unwrap(record, data);
-    if (result.bytesProduced() == 0) {
+    // The engine takes data only between handshake messages, so then it keeps no part of one.
+    if (controlBytes > 0 && lastRecordHadData && hasSent) {
+      controlBytes = 0;
+    }
+    lastRecordHadData = result.bytesProduced() > 0;
+    if (!lastRecordHadData) {
       hasSent = false;
       controlBytes += Math.max(result.bytesConsumed(), MIN_CONTROL_RECORD_BYTES);
-    } else if (controlBytes > 0 && hasSent) {
-      // The engine takes data only between handshake messages, so now it keeps no part of one.
-      controlBytes = 0;
     }
     if (result.getStatus() == Status.CLOSED) {
       inputEnded = true;

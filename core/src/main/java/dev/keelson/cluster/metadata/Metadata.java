@@ -44,7 +44,7 @@ public final class Metadata {
   private final long clusterId;
   private long version;
 
-  /** Set once all of a version has been applied, so that a shard which sees it sees all that. */
+  /** Rises only after the changes, so that a shard finds all that the version it reads has. */
   private volatile long appliedVersion;
 
   private volatile long nextPartitionId;
