@@ -372,6 +372,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
       to = batchesWentTo != null && shared.hasRoom(batchesWentTo) ? batchesWentTo : null;
     }
     if (to != null && !to.equals(socket.owner())) {
+      leaveLines();
       shared.onMoved(socket.owner(), to);
       socket.moveTo(to);
       socket.post(start);
@@ -524,10 +525,15 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     socket.execute(this::dispose);
   }
 
-  private void stopWaiting() {
-    shared.requestBudget.stoppedReading(this);
+  /** Each loop has lines of its own. */
+  private void leaveLines() {
     shared.publishLines.get().forget(this);
     shared.throttles.get().forget(this);
+  }
+
+  private void stopWaiting() {
+    shared.requestBudget.stoppedReading(this);
+    leaveLines();
     ControlRequest waiting = onControl;
     if (waiting == null) {
       shared.heap.forget(this);
