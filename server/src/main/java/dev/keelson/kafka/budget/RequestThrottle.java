@@ -1,6 +1,7 @@
 package dev.keelson.kafka.budget;
 
 import dev.keelson.loop.Loop;
+import dev.keelson.loop.ShardLoop;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
@@ -23,6 +24,7 @@ public final class RequestThrottle {
   private static final int WEIGHT_PER_ANSWER_BYTE = 4;
 
   private final Loop loop;
+  private final long limitBytes;
   private final BooleanSupplier anyonePublishes;
   private final Alarm nextCycle;
   private final SequencedSet<BudgetedConnection> waiting = new LinkedHashSet<>();
@@ -33,6 +35,8 @@ public final class RequestThrottle {
   public RequestThrottle(Loop loop, BooleanSupplier anyonePublishes) {
     this.anyonePublishes = anyonePublishes;
     this.loop = loop;
+    // All the shards may have their cycles on one thread, so they share one cycle's limit.
+    this.limitBytes = CYCLE_BYTES / (loop instanceof ShardLoop ? loop.loops().shards().size() : 1);
     this.nextCycle = new Alarm(loop, this::resumeWaiting);
   }
 
@@ -42,7 +46,7 @@ public final class RequestThrottle {
       cycleNanos = loop.nanos();
       spentBytes = 0;
     }
-    if (connection.equals(resumed) || (waiting.isEmpty() && spentBytes < CYCLE_BYTES)) {
+    if (connection.equals(resumed) || (waiting.isEmpty() && spentBytes < limitBytes)) {
       resumed = null;
       return true;
     }
@@ -72,7 +76,7 @@ public final class RequestThrottle {
   private void resumeWaiting() {
     cycleNanos = loop.nanos();
     spentBytes = 0;
-    while (!waiting.isEmpty() && spentBytes < CYCLE_BYTES) {
+    while (!waiting.isEmpty() && spentBytes < limitBytes) {
       resumed = waiting.removeFirst();
       resumed.resume();
       resumed = null;
