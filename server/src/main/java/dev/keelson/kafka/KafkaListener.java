@@ -21,6 +21,7 @@ import dev.keelson.kafka.fetch.ListOffsetsApi;
 import dev.keelson.kafka.fetch.OffsetForLeaderEpochApi;
 import dev.keelson.kafka.network.Api;
 import dev.keelson.kafka.network.ApiRegistry;
+import dev.keelson.kafka.network.ApiVersionsApi;
 import dev.keelson.kafka.network.Connections;
 import dev.keelson.kafka.network.Dispatcher;
 import dev.keelson.kafka.network.KafkaAuthorizer;
@@ -105,7 +106,9 @@ public final class KafkaListener implements ApiRegistry {
     partitions.onForwardedSaved(quotas.largePublishes()::onForwardedSaved);
     var metadataWaiters = new MetadataWaiters(loop, partitions, cluster);
     var routing = new Routing(loop, partitions, cluster, metadataWaiters);
-    this.dispatcher = new Dispatcher(routing::isThisNode);
+    this.dispatcher = new Dispatcher();
+    var versions = new ApiVersionsApi(dispatcher::signatures, routing::isThisNode);
+    dispatcher.register(versions);
     this.connections =
         new Connections(loop, pollers, partitions, dispatcher, quotas, limitBytes, account);
     var validator = new BatchValidator(loop, background, loop);
@@ -154,7 +157,7 @@ public final class KafkaListener implements ApiRegistry {
     register(new ElectLeadersApi(loop, cluster, routing));
     var features = new UpdateFeaturesApi(loop, cluster);
     register(features);
-    dispatcher.describeFeaturesWith(features::describe);
+    versions.describeFeaturesWith(features::describe);
     register(new DescribeClientQuotasApi(cluster));
     register(new AlterClientQuotasApi(cluster));
     loop.every(EVICTION_INTERVAL_NANOS, connections::evict);

@@ -11,19 +11,20 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Tells a client which APIs and versions it may use. */
-final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
+public final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
   private final Supplier<Collection<Signature<?>>> served;
   private Consumer<ApiVersionsResponseData> featureDescriber = _ -> {};
 
   private final BiPredicate<String, Integer> isThisNode;
 
-  ApiVersionsApi(
+  /** {@code isThisNode} is given the IDs of the cluster and the node that a client meant to reach. */
+  public ApiVersionsApi(
       Supplier<Collection<Signature<?>>> served, BiPredicate<String, Integer> isThisNode) {
     this.served = served;
     this.isThisNode = isThisNode;
   }
 
-  void describeFeaturesWith(Consumer<ApiVersionsResponseData> describer) {
+  public void describeFeaturesWith(Consumer<ApiVersionsResponseData> describer) {
     featureDescriber = describer;
   }
 
@@ -53,10 +54,12 @@ final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
    * Answers a version that is newer than any we know in version 0, which every client can read
    * (KIP-511).
    */
-  void refuseVersion(Call call) {
+  @Override
+  public boolean refuseVersion(Call call) {
     var response = new ApiVersionsResponseData().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
     response.apiKeys().add(advertise(signature()));
     call.reply(response, (short) 0);
+    return true;
   }
 
   private static ApiVersion advertise(Signature<?> api) {

@@ -58,17 +58,8 @@ public final class Dispatcher {
   /** The APIs that are served. {@link ApiKeys#forId} looks in a hash table. */
   private final @Nullable ApiKeys[] keysById = new ApiKeys[Byte.MAX_VALUE + 1];
 
-  private final ApiVersionsApi versions;
   private KafkaAuthorizer authorizer = KafkaAuthorizer.OPEN;
   private final AtomicLong failures = new AtomicLong();
-
-  /**
-   * {@code isThisNode} is given the IDs of the cluster and the node that a client meant to reach.
-   */
-  public Dispatcher(BiPredicate<String, Integer> isThisNode) {
-    versions = new ApiVersionsApi(this::signatures, isThisNode);
-    register(versions);
-  }
 
   public <R> void register(Api<R> api) {
     Api.Signature<R> signature = api.signature();
@@ -84,11 +75,6 @@ public final class Dispatcher {
 
   public void authorizeWith(KafkaAuthorizer authorizer) {
     this.authorizer = authorizer;
-  }
-
-  /** {@code describer} adds the cluster's features to each answer to ApiVersions. */
-  public void describeFeaturesWith(Consumer<ApiVersionsResponseData> describer) {
-    versions.describeFeaturesWith(describer);
   }
 
   public long failures() {
@@ -127,16 +113,14 @@ public final class Dispatcher {
     short version = call.version();
     if (served != null && served.takes(version)) {
       return served.start(call, frame);
-    } else if (api == ApiKeys.API_VERSIONS) {
-      // Nothing after the correlation ID can be read, since a later version may have changed it.
-      versions.refuseVersion(call);
+    } else if (served != null && served.api().refuseVersion(call)) {
       return true;
     } else {
       throw new BadRequestException(api.name + " version " + version + " is not supported");
     }
   }
 
-  private Collection<Api.Signature<?>> signatures() {
+  public Collection<Api.Signature<?>> signatures() {
     return apis.values().stream().<Api.Signature<?>>map(Served::signature).toList();
   }
 }
