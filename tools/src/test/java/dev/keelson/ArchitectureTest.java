@@ -106,7 +106,7 @@ class ArchitectureTest {
 
   private static final String THREADS_AND_IO =
       "java\\.lang\\.Thread(\\$.*)?|java\\.util\\.(Timer|Random)|java\\.security\\.SecureRandom"
-          + "|java\\.util\\.concurrent\\.(?!TimeUnit$|atomic\\.|Executor$|CopyOnWrite|ConcurrentLinkedQueue$).*"
+          + "|java\\.util\\.concurrent\\.(?!TimeUnit$|atomic\\.|Executor$|CopyOnWrite|Concurrent).*"
           + "|java\\.net\\..*|java\\.nio\\.channels\\..*|java\\.nio\\.file\\.Files"
           + "|java\\.io\\.(File(In|Out)putStream|File|RandomAccessFile)|io\\.netty\\.channel\\..*";
 

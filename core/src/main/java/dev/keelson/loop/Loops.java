@@ -158,7 +158,7 @@ public final class Loops {
     if (!owner.equals(current) && (current != null || !runner.isAtRest())) {
       throw new AssertionError(
           "broken invariant: only a loop's own tasks touch its state, but %s was called from %s"
-              .formatted(owner, current == null ? Thread.currentThread().getName() : current));
+              .formatted(owner, current == null ? "no loop" : current));
     }
   }
 }
