@@ -3,6 +3,7 @@ package dev.keelson.peer.transport;
 import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.peer.Network;
+import dev.keelson.peer.PeerProgress;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -6,6 +6,7 @@ import dev.keelson.loop.PerLoop;
 import dev.keelson.loop.ShardLoop;
 import dev.keelson.peer.Address;
 import dev.keelson.peer.Network;
+import dev.keelson.peer.PeerProgress;
 import dev.keelson.peer.health.DiskHealth;
 import dev.keelson.peer.health.Lateness;
 import dev.keelson.peer.transport.HandshakeMessage.Hello;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Opens the links that are wanted, sends heartbeats on them, and closes those that fail or fall
  * idle. It belongs to the control loop.
  */
-public final class LinkManager implements Dialer {
+public final class LinkManager implements Relays.Dialer {
 
   /** The node's identity, as far as it concerns links that are up. */
   public interface Identity {

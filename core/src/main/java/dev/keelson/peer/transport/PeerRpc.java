@@ -51,7 +51,7 @@ public final class PeerRpc {
   private final Map<Service, Responder<ByteBuffer>> responders = new EnumMap<>(Service.class);
   private final Loop loop;
   private final int self;
-  private final Dialer dialer;
+  private final Relays.Dialer dialer;
 
   // The nodes to which a link, or a route, has been asked for since the last tick.
   private final IntHashSet dialled = new IntHashSet();
@@ -59,7 +59,7 @@ public final class PeerRpc {
 
   private Paths paths = Paths.NONE;
 
-  PeerRpc(Loop loop, int self, Dialer dialer) {
+  PeerRpc(Loop loop, int self, Relays.Dialer dialer) {
     this.loop = loop;
     this.self = self;
     this.dialer = dialer;

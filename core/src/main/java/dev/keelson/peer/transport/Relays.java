@@ -24,6 +24,17 @@ import org.jspecify.annotations.Nullable;
  * <p>The control loop finds routes, and relays for others. Any loop may {@link #call} by a route.
  */
 final class Relays {
+  /** Opens ways to other nodes. It belongs to the control loop. */
+  interface Dialer {
+    /** Whether the link is up. If it is not, it is opened for next time. */
+    boolean reach(int node);
+
+    /** Looks for a route to a node whose link is down, if none is known. */
+    void seekRoute(int node);
+
+    void onRouteFailed(int node, Route route);
+  }
+
   /** No route is sought sooner, since the direct link may simply still be opening. */
   private static final long SEARCH_AFTER_NANOS = Nanos.millis(200);
 

@@ -1,4 +1,4 @@
-package dev.keelson.peer.transport;
+package dev.keelson.peer;
 
 /** Takes what the node at the other end of one link reports of itself. */
 public interface PeerProgress {
