@@ -72,7 +72,9 @@ class LoopTouchesNoFileIT {
   }
 
   private void watch(LocalNode node) throws IOException {
-    loops.add(new Strace(node.pid(), "keelson-loop", scratch.resolve("loop" + loops.size())));
+    for (String thread : List.of("keelson-control", "keelson-shards")) {
+      loops.add(new Strace(node.pid(), thread, scratch.resolve("loop" + loops.size())));
+    }
   }
 
   private static void publishWithEveryCodec(SecureCluster cluster) throws Exception {

@@ -29,7 +29,9 @@ public interface Api<R> {
    */
   void handle(Call call, R request);
 
-  /** Answers a request of a version that is not served. False if the protocol has no such answer. */
+  /**
+   * Answers a request of a version that is not served. False if the protocol has no such answer.
+   */
   default boolean refuseVersion(Call call) {
     return false;
   }

@@ -17,7 +17,9 @@ public final class ApiVersionsApi implements Api<ApiVersionsRequestData> {
 
   private final BiPredicate<String, Integer> isThisNode;
 
-  /** {@code isThisNode} is given the IDs of the cluster and the node that a client meant to reach. */
+  /**
+   * {@code isThisNode} is given the IDs of the cluster and the node that a client meant to reach.
+   */
   public ApiVersionsApi(
       Supplier<Collection<Signature<?>>> served, BiPredicate<String, Integer> isThisNode) {
     this.served = served;
