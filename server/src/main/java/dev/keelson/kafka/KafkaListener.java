@@ -112,7 +112,7 @@ public final class KafkaListener implements ApiRegistry {
     this.connections =
         new Connections(loop, pollers, partitions, dispatcher, quotas, limitBytes, account);
     var validator = new BatchValidator(loop, background, loop);
-    var slowResponses = new SlowResponses(loop, background, loop);
+    var slowResponses = new SlowResponses(loop, background);
     this.produce =
         new ProduceApi(
             loop,

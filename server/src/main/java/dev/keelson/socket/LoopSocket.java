@@ -477,7 +477,7 @@ public final class LoopSocket {
       count = socket.recvAddress(bytes.memoryAddress(), from, from + maxBytes);
       bytes.writerIndex(from + Math.max(0, count));
       if (tls != null) {
-        tls.decrypt(bytes, 0);
+        tls.decrypt(bytes);
         count = tls.hasInputEnded() ? -1 : count;
       }
     } catch (IOException e) {

@@ -103,14 +103,14 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Replaces the records from {@code from} on, which begin with {@link #putPartial}, by their data.
-   * Even if this throws, the buffer then holds nothing but data that was authenticated.
+   * Replaces the records, which begin with {@link #putPartial}, by their data. Even if this throws,
+   * the buffer then holds nothing but data that was authenticated.
    */
-  void decrypt(ByteBuf bytes, int from) throws SSLException {
+  void decrypt(ByteBuf bytes) throws SSLException {
     int end = bytes.writerIndex();
     // Data is shorter than its record, so it never overwrites a record that is still to come.
-    ByteBuffer data = bytes.nioBuffer(from, end - from).slice();
-    int at = from;
+    ByteBuffer data = bytes.nioBuffer(0, end).slice();
+    int at = 0;
     try {
       while (!inputEnded && end - at >= HEADER_BYTES) {
         int recordBytes = HEADER_BYTES + bytes.getUnsignedShort(at + LENGTH_OFFSET);
@@ -129,7 +129,7 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
       throw e instanceof SSLException failure ? failure : new SSLException(e);
     } finally {
       partial = inputEnded || at == end ? NO_BYTES : ByteBufUtil.getBytes(bytes, at, end - at);
-      bytes.writerIndex(from + data.position());
+      bytes.writerIndex(data.position());
       reportHeldBytes();
     }
   }
@@ -196,7 +196,7 @@ public final class TlsRecords extends ChannelInboundHandlerAdapter {
     bytes.writeBytes(arrived);
     arrived.release();
     try {
-      decrypt(bytes, 0);
+      decrypt(bytes);
     } finally {
       context.fireChannelRead(bytes);
     }

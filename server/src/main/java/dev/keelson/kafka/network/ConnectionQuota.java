@@ -1,6 +1,7 @@
 package dev.keelson.kafka.network;
 
 import dev.keelson.cluster.metadata.Quota;
+import dev.keelson.loop.Loop;
 import dev.keelson.loop.Nanos;
 import dev.keelson.quota.LargePublishPacer;
 import dev.keelson.quota.QuotaMeter;
@@ -20,18 +21,15 @@ final class ConnectionQuota {
    */
   private static final long MAX_TOLD_NANOS = Nanos.seconds(30);
 
-  /** Runs a task after a delay, where it may touch the connection. */
-  interface Timers {
-    void schedule(long delayNanos, Runnable task);
-  }
-
   private final QuotaMeter meter;
   private final LargePublishPacer.Client pacer;
   private final ClientContext client;
   private boolean hasAsked;
   private boolean hasPublished;
   private boolean hasFetched;
-  private boolean willWake;
+
+  /** The loop that set the timer clears it, though the connection may have moved since. */
+  private volatile boolean willWake;
 
   /** Whether the pacer has admitted the publish that is being read. */
   private boolean admitted;
@@ -72,10 +70,10 @@ final class ConnectionQuota {
   }
 
   /** Has {@code resume} run when it is time to ask {@link #isMuted} again. */
-  void wakeLater(Timers timers, Runnable resume) {
+  void wakeLater(Loop loop, Runnable resume) {
     if (!willWake) {
       willWake = true;
-      timers.schedule(
+      loop.schedule(
           Math.clamp(meter.waitNanos(), LargePublishPacer.RECHECK_NANOS, QuotaMeter.RECHECK_NANOS),
           () -> {
             willWake = false;

@@ -225,7 +225,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
       int length = requests.length();
       ApiKeys api = shared.dispatcher.admit(client, length, requests.apiKey());
       if (quota.isMuted(api, length)) {
-        quota.wakeLater(socket.owner()::schedule, this::resume);
+        quota.wakeLater(socket.owner(), this::resume);
         budget.stoppedReading(this);
         return false;
       }

@@ -30,17 +30,15 @@ public final class SlowResponses {
 
   private final Loop loop;
   private final Executor background;
-  private final Executor onLoop;
 
   /** At most one for each connection. */
   private final SequencedMap<Call, Supplier<Work>> waiting = new LinkedHashMap<>();
 
   private boolean busy;
 
-  public SlowResponses(Loop loop, Executor background, Executor onLoop) {
+  public SlowResponses(Loop loop, Executor background) {
     this.loop = loop;
     this.background = background;
-    this.onLoop = onLoop;
   }
 
   /** Answers at once if there are few enough {@code items}. */
@@ -83,8 +81,8 @@ public final class SlowResponses {
       ByteBuf frame = call.encode(response);
       reply = () -> call.reply(frame);
     } finally {
-      onLoop.execute(reply);
-      onLoop.execute(this::startNext);
+      loop.execute(reply);
+      loop.execute(this::startNext);
     }
   }
 }
