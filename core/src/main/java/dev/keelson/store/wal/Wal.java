@@ -46,7 +46,7 @@ public final class Wal {
    * A quick volume may allow only 3,000 operations a second, and count two for each sync. Without
    * this gap the log would spend them all, and then stand still until the volume allowed more.
    */
-  private static final long MIN_GAP_NANOS = Nanos.millis(1);
+  private static final long MIN_GAP_NANOS = Nanos.micros(Integer.getInteger("x.gap", 1000));
 
   private static final long MAX_GAP_NANOS = Nanos.millis(2);
 
@@ -98,7 +98,8 @@ public final class Wal {
   // Written by the control loop.
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final List<LongConsumer> syncListeners = new ArrayList<>();
-  private volatile long firstAwaitedPosition = Long.MAX_VALUE;
+  private boolean reportDue;
+private volatile long firstAwaitedPosition = Long.MAX_VALUE;
   private volatile long reportAtPosition = Long.MAX_VALUE;
 
   /** The log goes on at {@code start}, and marks its frames with {@code salt}. */
@@ -274,7 +275,7 @@ public final class Wal {
     }
     long nowNanos = control.nanos();
     if (enteredFiles
-        || pendingSyncs.isEmpty()
+        
         || reached.position() >= Math.min(firstAwaitedPosition, reportAtPosition)
         || nowNanos - reportedAtNanos >= BETWEEN_REPORTS_NANOS) {
       reportedAtNanos = nowNanos;
@@ -282,7 +283,7 @@ public final class Wal {
     }
   }
 
-  private void report() {
+  private void report() { boolean hadNews = !unreported.isEmpty();
     for (PendingSync sync; (sync = unreported.poll()) != null; ) {
       WalWriter.Synced synced = Objects.requireNonNull(sync.synced);
       if (synced.syncs() > 0) {
@@ -291,8 +292,12 @@ public final class Wal {
         syncListeners.forEach(listener -> listener.accept(eachNanos));
       }
     }
-    long position = durable.position();
-    for (int left = waiters.size(); left > 0 && waiters.getFirst().position() <= position; left--) {
+    // The last syncs of a burst would otherwise wait for the next one.
+    if (!reportDue && hadNews) {
+      reportDue = true;
+      control.schedule(2 * BETWEEN_REPORTS_NANOS, () -> { reportDue = false; report(); });
+    }
+    long position = durable.position(); for (int left = waiters.size(); left > 0 && waiters.getFirst().position() <= position; left--) {
       waiters.removeFirst().task().run();
     }
     awaitFirstWaiter();

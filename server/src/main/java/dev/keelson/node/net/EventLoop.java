@@ -55,7 +55,8 @@ public final class EventLoop implements Loop {
   private final Consumer<Throwable> onFailure;
 
   private long nowNanos;
-  private boolean clockIsStale;
+  private long earlierCycleNanos;
+private boolean clockIsStale;
   private long timersMade;
   private long longestCycleNanos;
   private volatile boolean wokenByTask;
@@ -105,9 +106,11 @@ public final class EventLoop implements Loop {
   void cycle() {
     shardThreads.start();
     longestCycleNanos = Math.max(longestCycleNanos, clock() - nanos());
-    if (cycleEnd.isEmpty()) {
+    // Sleeping and then waiting wakes the thread twice, which pays only if cycles follow closely.
+    if (cycleEnd.isEmpty() && nanos() - earlierCycleNanos < 2 * gatherNanos) {
       sleepUntil(nanos() + gatherNanos);
     }
+    earlierCycleNanos = nanos();
     wokenByTask = false;
     clockIsStale = true;
     long waitNanos = timers.isEmpty() ? MAX_WAIT_NANOS : timers.first().dueNanos - clock();
@@ -133,7 +136,7 @@ public final class EventLoop implements Loop {
    * and one set of packets. An idle loop is never held back.
    */
   public void paceFor(long syncNanos) {
-    gatherNanos = Math.min(syncNanos / CYCLES_PER_SYNC, MAX_GATHER_NANOS);
+    gatherNanos = Math.min(syncNanos / Integer.getInteger("x.cycles", CYCLES_PER_SYNC), Nanos.micros(Integer.getInteger("x.gather", 500)));
     shardThreads.setGatherNanos(gatherNanos);
   }
 
