@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -369,7 +370,7 @@ public final class Metadata {
       sizeBytes -= sizeBytesOfTopic(topic.name(), topic.settings());
       for (long partitionId : topic.partitionIds()) {
         topicsByPartition.remove(partitionId);
-        Placement placement = placements.remove(partitionId);
+        Placement placement = Objects.requireNonNull(placements.remove(partitionId));
         count(placement, -1);
         pendingDeletions.deleted(topic.name(), version, placement);
       }

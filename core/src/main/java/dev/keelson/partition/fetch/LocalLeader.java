@@ -316,6 +316,7 @@ public final class LocalLeader implements LeaderHandle {
                 : each.equals(watcher));
   }
 
+  @Override
   public void watchOnAnyLoop(Runnable watcher) {
     watchers.add(watcher);
     if (over && watchers.remove(watcher)) {

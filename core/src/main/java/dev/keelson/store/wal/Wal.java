@@ -99,7 +99,7 @@ public final class Wal {
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final List<LongConsumer> syncListeners = new ArrayList<>();
   private boolean reportDue;
-private volatile long firstAwaitedPosition = Long.MAX_VALUE;
+  private volatile long firstAwaitedPosition = Long.MAX_VALUE;
   private volatile long reportAtPosition = Long.MAX_VALUE;
 
   /** The log goes on at {@code start}, and marks its frames with {@code salt}. */
@@ -275,7 +275,6 @@ private volatile long firstAwaitedPosition = Long.MAX_VALUE;
     }
     long nowNanos = control.nanos();
     if (enteredFiles
-        
         || reached.position() >= Math.min(firstAwaitedPosition, reportAtPosition)
         || nowNanos - reportedAtNanos >= BETWEEN_REPORTS_NANOS) {
       reportedAtNanos = nowNanos;
@@ -283,7 +282,8 @@ private volatile long firstAwaitedPosition = Long.MAX_VALUE;
     }
   }
 
-  private void report() { boolean hadNews = !unreported.isEmpty();
+  private void report() {
+    boolean hadNews = !unreported.isEmpty();
     for (PendingSync sync; (sync = unreported.poll()) != null; ) {
       WalWriter.Synced synced = Objects.requireNonNull(sync.synced);
       if (synced.syncs() > 0) {
@@ -295,9 +295,15 @@ private volatile long firstAwaitedPosition = Long.MAX_VALUE;
     // The last syncs of a burst would otherwise wait for the next one.
     if (!reportDue && hadNews) {
       reportDue = true;
-      control.schedule(2 * BETWEEN_REPORTS_NANOS, () -> { reportDue = false; report(); });
+      control.schedule(
+          2 * BETWEEN_REPORTS_NANOS,
+          () -> {
+            reportDue = false;
+            report();
+          });
     }
-    long position = durable.position(); for (int left = waiters.size(); left > 0 && waiters.getFirst().position() <= position; left--) {
+    long position = durable.position();
+    for (int left = waiters.size(); left > 0 && waiters.getFirst().position() <= position; left--) {
       waiters.removeFirst().task().run();
     }
     awaitFirstWaiter();

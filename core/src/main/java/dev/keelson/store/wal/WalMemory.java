@@ -131,7 +131,7 @@ public final class WalMemory {
    */
   long reserve(int length) {
     long position = end.getAndAdd(length);
-    for (View now; position + length > (now = view()).endPosition(); ) {
+    for (View now = view(); position + length > now.endPosition(); now = view()) {
       grow(now);
     }
     return position;

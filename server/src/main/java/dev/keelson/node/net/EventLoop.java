@@ -56,7 +56,7 @@ public final class EventLoop implements Loop {
 
   private long nowNanos;
   private long earlierCycleNanos;
-private boolean clockIsStale;
+  private boolean clockIsStale;
   private long timersMade;
   private long longestCycleNanos;
   private volatile boolean wokenByTask;
@@ -136,7 +136,10 @@ private boolean clockIsStale;
    * and one set of packets. An idle loop is never held back.
    */
   public void paceFor(long syncNanos) {
-    gatherNanos = Math.min(syncNanos / Integer.getInteger("x.cycles", CYCLES_PER_SYNC), Nanos.micros(Integer.getInteger("x.gather", 500)));
+    gatherNanos =
+        Math.min(
+            syncNanos / Integer.getInteger("x.cycles", CYCLES_PER_SYNC),
+            Nanos.micros(Integer.getInteger("x.gather", 500)));
     shardThreads.setGatherNanos(gatherNanos);
   }
 

@@ -34,7 +34,6 @@ final class ShardThreads implements Loops.Runner {
   private static final int MAX_PASSES = 4;
 
   private static final long RECHECK_CONGESTION_NANOS = Nanos.millis(1);
-  private static final Runnable NO_SOCKETS = () -> {};
 
   private final Thread controlThread = Thread.currentThread();
   private final EventLoop control;
@@ -222,7 +221,7 @@ final class ShardThreads implements Loops.Runner {
             running = shard;
             isBehind |=
                 !shard.runCycle(
-                    nowNanos, MAX_TASKS_PER_CYCLE, poller == null ? NO_SOCKETS : poller.reader());
+                    nowNanos, MAX_TASKS_PER_CYCLE, poller == null ? () -> {} : poller.reader());
             nowNanos = clock();
             ranAny = true;
           }
