@@ -47,11 +47,16 @@ final class Strace {
     return FILE.matcher(call).find();
   }
 
+  /**
+   * Waits for the thread, since the shards' first one starts with the control loop's first cycle.
+   */
   private static String threadId(long pid, String name) throws IOException {
-    try (var threads = Files.list(Path.of("/proc", String.valueOf(pid), "task"))) {
-      for (Path thread : threads.toList()) {
-        if (nameOf(thread).startsWith(name)) {
-          return thread.getFileName().toString();
+    while (!Thread.currentThread().isInterrupted()) {
+      try (var threads = Files.list(Path.of("/proc", String.valueOf(pid), "task"))) {
+        for (Path thread : threads.toList()) {
+          if (nameOf(thread).startsWith(name)) {
+            return thread.getFileName().toString();
+          }
         }
       }
     }
