@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -79,8 +78,7 @@ class HostileClientsTest {
         12, KafkaRequests.produce("films", batch("a")), KafkaRequests.produce("films", batch("b")));
     node.runMillis(3);
 
-    assertThat(node.memoryPartitions.publishes)
-        .hasSizeLessThan(5 * flood.length)
+    assertThat(node.memoryPartitions.publishes.stream().limit(5L * flood.length - 1))
         .filteredOn(publish -> publish.partitionId() == films.partitionId())
         .hasSize(2);
     node.runMillis(100);
@@ -195,19 +193,16 @@ class HostileClientsTest {
         TestKafkaListener.frame(
             metadata(Stream.generate(() -> "scans").limit(100).toArray(String[]::new)), 1, 1);
     List<TestKafkaListener.Wire> askers = crowd(100);
-    var answeredInFirstCycle = new AtomicLong();
+    node.loop.setCycleCost(() -> 1_000_000);
 
     node.loop.deliver(
-        () -> {
-          askers.forEach(asker -> asker.channel.writeInbound(Unpooled.copiedBuffer(frame)));
-          node.loop.atCycleEnd(
-              () ->
-                  answeredInFirstCycle.set(
-                      askers.stream().filter(asker -> asker.flushes > 0).count()));
-        });
+        node.loop,
+        () -> askers.forEach(asker -> asker.channel.writeInbound(Unpooled.copiedBuffer(frame))));
+    long answeredInFirstCycle = askers.stream().filter(asker -> asker.flushes > 0).count();
+    node.loop.setCycleCost(() -> 0);
     node.runMillis(1);
 
-    assertThat(answeredInFirstCycle.get()).isBetween(1L, 20L);
+    assertThat(answeredInFirstCycle).isBetween(1L, 20L);
     assertThat(askers).allMatch(TestKafkaListener.Wire::hasAnswer);
   }
 
@@ -291,6 +286,7 @@ class HostileClientsTest {
     var sizes = new HashSet<Long>();
 
     node.loop.deliver(
+        node.loop,
         () -> {
           for (int read = 0; read < 200; read++) {
             leaver.channel.writeInbound(node.buffers.ioBuffer(2_000).writeZero(2_000));

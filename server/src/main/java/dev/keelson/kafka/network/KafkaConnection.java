@@ -225,7 +225,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
       int length = requests.length();
       ApiKeys api = shared.dispatcher.admit(client, length, requests.apiKey());
       if (quota.isMuted(api, length)) {
-        quota.wakeLater(socket.owner()::schedule, this::resume);
+        quota.wakeLater(socket.owner(), this::resume);
         budget.stoppedReading(this);
         return false;
       }
@@ -372,6 +372,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
       to = batchesWentTo != null && shared.hasRoom(batchesWentTo) ? batchesWentTo : null;
     }
     if (to != null && !to.equals(socket.owner())) {
+      leaveLines();
       shared.onMoved(socket.owner(), to);
       socket.moveTo(to);
       socket.post(start);
@@ -445,7 +446,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     if (isParked != (parkedSinceNanos != NEVER)) {
       parkedSinceNanos = isParked ? shared.control.nanos() : NEVER;
     }
-    if (backedUpSinceNanos() != NEVER) {
+    if (isParked || flushedBytes > 0) {
       shared.responseBudget.onBackedUp();
     }
   }
@@ -469,6 +470,7 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
   public void onClosed() {
     if (state == State.OPEN && outlivesClient && !shared.requestBudget.isFull()) {
       state = State.ORPHANED;
+      client.closed();
       start();
     } else {
       dispose();
@@ -523,10 +525,15 @@ public final class KafkaConnection extends BudgetedConnection implements LoopSoc
     socket.execute(this::dispose);
   }
 
-  private void stopWaiting() {
-    shared.requestBudget.stoppedReading(this);
+  /** Each loop has lines of its own. */
+  private void leaveLines() {
     shared.publishLines.get().forget(this);
     shared.throttles.get().forget(this);
+  }
+
+  private void stopWaiting() {
+    shared.requestBudget.stoppedReading(this);
+    leaveLines();
     ControlRequest waiting = onControl;
     if (waiting == null) {
       shared.heap.forget(this);
