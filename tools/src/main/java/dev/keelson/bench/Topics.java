@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -24,6 +26,8 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -104,14 +108,37 @@ public final class Topics implements AutoCloseable {
               partition.replicas().stream().map(Node::id).toList(),
               new KnownLeader(broker(partition.leader()), -1),
               0,
+              0,
               rates[index],
               producers[index]));
     }
     List<Target> ours = Target.split(all, shards).get(shard);
     var ends = endOffsets(ours.stream().map(Target::topic).toList());
+    var settings = settings(ours.stream().map(Topics::resource).toList());
     return ours.stream()
-        .map(t -> t.startingAt(requireNonNull(ends.get(new TopicPartition(t.topic(), 0))).offset()))
+        .map(
+            t ->
+                t.withLog(
+                    requireNonNull(ends.get(new TopicPartition(t.topic(), 0))).offset(),
+                    keptMillis(requireNonNull(settings.get(resource(t))))))
         .toList();
+  }
+
+  private static ConfigResource resource(Target target) {
+    return new ConfigResource(ConfigResource.Type.TOPIC, target.topic());
+  }
+
+  private Map<ConfigResource, Config> settings(List<ConfigResource> topics)
+      throws IOException, InterruptedException {
+    return retrying("cannot read the streams' settings", () -> admin.describeConfigs(topics).all());
+  }
+
+  private static long keptMillis(Config settings) {
+    if (Long.parseLong(settings.get(TopicConfig.RETENTION_BYTES_CONFIG).value()) >= 0) {
+      return 0;
+    }
+    long millis = Long.parseLong(settings.get(TopicConfig.RETENTION_MS_CONFIG).value());
+    return millis < 0 ? Long.MAX_VALUE : millis;
   }
 
   private List<TopicDescription> describe() throws IOException, InterruptedException {
@@ -147,14 +174,19 @@ public final class Topics implements AutoCloseable {
       throws IOException, InterruptedException {
     var latest = new HashMap<TopicPartition, OffsetSpec>();
     topics.forEach(topic -> latest.put(new TopicPartition(topic, 0), OffsetSpec.latest()));
+    return retrying("not every stream is led", () -> admin.listOffsets(latest).all());
+  }
+
+  private <T> T retrying(String trouble, Supplier<KafkaFuture<T>> call)
+      throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
       try {
-        return admin.listOffsets(latest).all().get();
+        return call.get().get();
       } catch (ExecutionException e) {
         if (!(e.getCause() instanceof RetriableException)
             || System.nanoTime() - deadlineNanos > 0) {
-          throw failure("not every stream is led", e.getCause());
+          throw failure(trouble, e.getCause());
         }
         Thread.sleep(RETRY_PAUSE);
       }

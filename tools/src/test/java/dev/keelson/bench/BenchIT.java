@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keelson.bench.job.ClientSettings;
 import dev.keelson.bench.job.ClientSettings.Consumers;
 import dev.keelson.bench.job.Job;
+import dev.keelson.bench.job.Target;
 import dev.keelson.bench.load.EchoServer;
 import dev.keelson.bench.result.Findings.Violation;
 import dev.keelson.bench.result.Result;
@@ -23,8 +24,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -122,6 +126,53 @@ class BenchIT {
     assertThat(folder.resolve("svg")).content().contains("Keelson");
   }
 
+  /** The same deletion is retention's right on one stream, and a loss on the other. */
+  @Test
+  void consumerSkipsWhatIsGoneAndCallsItLostOnlyIfItMayNotExpire() throws Exception {
+    var workload = new Workload(2, 2, 200, 0, 0, 1, Sizes.USUAL, Bursts.NONE);
+    try (var cluster = LocalCluster.ofNodes(1).start();
+        var admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrapServers()));
+        var first = new Topics(cluster.bootstrapServers(), null, "bench", 1);
+        var topics = new Topics(cluster.bootstrapServers(), null, "bench", 2)) {
+      first.create(1, Map.of("retention.bytes", "1000000000"));
+      topics.create(1, Map.of());
+      var targets = topics.targets(workload, 0, 1);
+      for (Target target : targets) {
+        publishAsAStranger(cluster, target.topic());
+        admin
+            .deleteRecords(
+                Map.of(new TopicPartition(target.topic(), 0), RecordsToDelete.beforeOffset(1)))
+            .all()
+            .get();
+      }
+
+      Result result = run(job(topics, workload, targets));
+
+      assertThat(result.findings().expiredUnread()).isEqualTo(1);
+      assertThat(result.findings().examples())
+          .singleElement()
+          .asString()
+          .startsWith("LOST: bench-1");
+      assertThat(result.findings().verifiedReads())
+          .isEqualTo(new ResultReport(result).all().offered());
+    }
+  }
+
+  /** A consumer that starts beyond the end sees what it would if the stream had lost its tail. */
+  @Test
+  void streamThatEndsBeforeTheConsumersPositionHasLostMessages() throws Exception {
+    var workload = new Workload(1, 1, 100, 0, 0, 1, Sizes.USUAL, Bursts.NONE);
+    try (var cluster = LocalCluster.ofNodes(1).start();
+        var topics = new Topics(cluster.bootstrapServers(), null, "bench", 1)) {
+      topics.create(1, Map.of());
+      Target beyondTheEnd = topics.targets(workload, 0, 1).getFirst().withLog(1000, 0);
+
+      Result result = run(job(topics, workload, List.of(beyondTheEnd)));
+
+      assertThat(result.findings().violations()).containsOnlyKeys(Violation.LOST);
+    }
+  }
+
   @Test
   void echoTimesBareRoundTrips() throws Exception {
     try (var server =
@@ -136,11 +187,22 @@ class BenchIT {
   }
 
   private static Job shard(Topics topics, int index) throws IOException, InterruptedException {
+    return job(topics, SMALL, topics.targets(SMALL, index, 2));
+  }
+
+  private static Result run(Job job) throws IOException {
+    try (var generator = new Generator(job)) {
+      return generator.run(Instant.now(), _ -> {});
+    }
+  }
+
+  private static Job job(Topics topics, Workload workload, List<Target> targets)
+      throws IOException, InterruptedException {
     var clients =
         new ClientSettings(
             30_000, 10_000, 60, List.of(), null, new Consumers(1, null, null, false));
-    var targets = topics.targets(SMALL, index, 2);
-    return new Job(Job.Protocol.KAFKA, SMALL, clients, List.of(), topics.brokers(), targets, 1, 1);
+    return new Job(
+        Job.Protocol.KAFKA, workload, clients, List.of(), topics.brokers(), targets, 1, 1);
   }
 
   private static void publishAsAStranger(LocalCluster cluster, String topic) throws Exception {

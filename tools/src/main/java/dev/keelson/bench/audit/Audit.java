@@ -1,9 +1,12 @@
 package dev.keelson.bench.audit;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.keelson.bench.job.Target;
 import dev.keelson.bench.result.Findings;
 import dev.keelson.bench.result.Findings.Violation;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * they are read. Offsets are folded into a digest for each producer, which at the end must equal
  * that of its {@link AckedOffsets}. A consumer can be ahead of the acknowledgments only by the
  * messages in flight, so the last few digests are enough to compare at the same count.
+ *
+ * <p>A message that was not read is called lost only on evidence: another message has its offset,
+ * the stream ends before it, or the stream starts after it although it is too young to expire.
  */
 public final class Audit {
   private static final int DIGESTS_KEPT = AckedOffsets.MAX_IN_FLIGHT + 1;
@@ -24,7 +30,19 @@ public final class Audit {
   private final Findings findings;
   private final int[] nextSequences;
   private final long[] digests;
+
+  /** The producers of which nothing has been read since the consumer skipped ahead. */
+  private final BitSet resuming = new BitSet();
+
+  /** The producers of which some messages were skipped, so that their digests say nothing. */
+  private final BitSet partlyRead = new BitSet();
+
   private long nextOffset;
+  private long skippedTo = -1;
+  private long endOffset = -1;
+
+  /** Every message that is still unread was saved after this time. */
+  private long latestDueNanos;
 
   public Audit(Target target, Payloads payloads, Findings findings) {
     this.target = target;
@@ -54,7 +72,10 @@ public final class Audit {
     int producer = Payloads.producer(message);
     int sequence = Payloads.sequence(message);
     int expected = nextSequences[producer];
-    if (sequence != expected) {
+    latestDueNanos = Math.max(latestDueNanos, Payloads.dueNanos(message));
+    if (sequence > expected && resuming.get(producer)) {
+      partlyRead.set(producer);
+    } else if (sequence != expected) {
       report(
           sequence < expected ? Violation.DUPLICATED : Violation.OUT_OF_ORDER,
           1,
@@ -65,9 +86,35 @@ public final class Audit {
       digests[slot(producer, sequence + 1)] =
           AckedOffsets.fold(digests[slot(producer, expected)], offset);
       nextSequences[producer] = sequence + 1;
+      resuming.clear(producer);
     }
     findings.countVerifiedRead();
     return true;
+  }
+
+  /** The leader says that the stream now starts here. Skips whatever is unread before that. */
+  public void startsAt(long offset, long nowNanos) {
+    long skipped = offset - nextOffset;
+    if (skipped <= 0) {
+      return;
+    }
+    if (NANOSECONDS.toMillis(nowNanos - latestDueNanos) >= target.keptMillis()) {
+      findings.countExpired(skipped);
+    } else {
+      report(
+          Violation.LOST,
+          skipped,
+          "offsets %d to %d are gone, and were too young to expire"
+              .formatted(nextOffset, offset - 1));
+    }
+    nextOffset = offset;
+    skippedTo = offset;
+    resuming.set(0, nextSequences.length);
+  }
+
+  /** The leader, asked after the last acknowledgment, says that the stream ends here. */
+  public void endsAt(long offset) {
+    endOffset = offset;
   }
 
   /** Ends the audit, once the producers have stopped and the consumer has read all that it can. */
@@ -75,19 +122,33 @@ public final class Audit {
     for (int producer = 0; producer < byProducer.size(); producer++) {
       AckedOffsets acked = byProducer.get(producer);
       int read = nextSequences[producer];
-      if (read < acked.count()) {
+      if (read < acked.count() && acked.highestOffset() < skippedTo) {
+        continue; // These messages were counted when they were skipped.
+      }
+      if (read < acked.count() && mayLieAhead(acked)) {
+        findings.countStalled(acked.count() - read);
+      } else if (read < acked.count()) {
         report(
             Violation.LOST,
             acked.count() - read,
             "producer %d had %d messages acknowledged, but only %d could be read"
                 .formatted(producer, acked.count(), read));
-      } else if (acked.offsetsKnown() && digests[slot(producer, acked.count())] != acked.digest()) {
+      } else if (acked.offsetsKnown()
+          && !partlyRead.get(producer)
+          && digests[slot(producer, acked.count())] != acked.digest()) {
         report(
             Violation.MOVED,
             1,
             "producer %d was told other offsets than its messages have".formatted(producer));
       }
     }
+  }
+
+  /** Whether the producer's last message may be in the part of the stream that is unread. */
+  private boolean mayLieAhead(AckedOffsets acked) {
+    boolean readPastIt = acked.offsetsKnown() && acked.highestOffset() < nextOffset;
+    return !readPastIt
+        && (endOffset < 0 || Math.max(nextOffset, acked.highestOffset()) < endOffset);
   }
 
   private static int slot(int producer, int count) {

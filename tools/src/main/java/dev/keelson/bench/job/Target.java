@@ -9,6 +9,8 @@ import java.util.List;
  *
  * @param index its rank by rate in the whole workload
  * @param startOffset the offset that the run's first message will get
+ * @param keptMillis the age before which the stream's retention takes no message: 0 if it has a
+ *     limit in bytes
  */
 public record Target(
     int index,
@@ -17,11 +19,12 @@ public record Target(
     List<Integer> replicas,
     KnownLeader leader,
     long startOffset,
+    long keptMillis,
     double rate,
     int producers) {
 
-  public Target startingAt(long offset) {
-    return new Target(index, topic, topicId, replicas, leader, offset, rate, producers);
+  public Target withLog(long offset, long kept) {
+    return new Target(index, topic, topicId, replicas, leader, offset, kept, rate, producers);
   }
 
   /**

@@ -155,6 +155,7 @@ final class ClientConnection implements FrameSocket.Listener {
     agree(theirs, ApiKeys.METADATA, 12);
     agree(theirs, ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4);
     agree(theirs, ApiKeys.INIT_PRODUCER_ID, 4);
+    agree(theirs, ApiKeys.LIST_OFFSETS, 7);
     ScramClient scram = loop.sockets().scram();
     if (scram == null) {
       becomeOpen();

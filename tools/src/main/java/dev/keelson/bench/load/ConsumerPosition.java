@@ -88,6 +88,14 @@ final class ConsumerPosition {
     return Math.max(0, Math.max(end, highWatermark) - offset());
   }
 
+  void startsAt(long offset) {
+    audit.startsAt(offset, measurements.nowNanos());
+  }
+
+  void endsAt(long offset) {
+    audit.endsAt(offset);
+  }
+
   void finishAudit(List<AckedOffsets> acked) {
     audit.finish(acked);
   }

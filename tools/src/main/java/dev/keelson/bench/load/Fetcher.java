@@ -9,18 +9,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Long-polls one node for the streams that it leads, in an incremental fetch session. */
 final class Fetcher implements ClientConnection.Listener {
@@ -191,6 +197,9 @@ final class Fetcher implements ClientConnection.Listener {
 
   private void refused(ConsumerPosition position, PartitionData partition) {
     loop.measurements().error("fetch", Errors.forCode(partition.errorCode()).name());
+    if (partition.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+      listOffset(position, ListOffsetsRequest.EARLIEST_TIMESTAMP, position::startsAt);
+    }
     byName.remove(position.target().topic());
     byId.remove(position.topicId());
     streamsChanged = true;
@@ -202,6 +211,26 @@ final class Fetcher implements ClientConnection.Listener {
       position.updateLeader(hint);
       consumer.place(position);
     }
+  }
+
+  /** Asks where the stream starts or ends. Calls back only if this node leads it and answers. */
+  void listOffset(ConsumerPosition position, long timestamp, LongConsumer found) {
+    if (!connection.isOpen()) {
+      return;
+    }
+    var topic =
+        new ListOffsetsTopic()
+            .setName(position.target().topic())
+            .setPartitions(List.of(new ListOffsetsPartition().setTimestamp(timestamp)));
+    connection.call(
+        new ListOffsetsRequestData().setReplicaId(-1).setTopics(List.of(topic)),
+        answer -> {
+          var partition =
+              ((ListOffsetsResponseData) answer).topics().getFirst().partitions().getFirst();
+          if (partition.errorCode() == Errors.NONE.code()) {
+            found.accept(partition.offset());
+          }
+        });
   }
 
   @Override

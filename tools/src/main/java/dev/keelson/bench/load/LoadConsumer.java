@@ -5,6 +5,7 @@ import dev.keelson.bench.job.Target;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
  * A consumer of several streams. It has a {@link Fetcher} for each broker, and gives its position
@@ -79,6 +80,14 @@ final class LoadConsumer {
           }
         });
     loop.after(loop.backOffNanos(0), resume);
+  }
+
+  /** Asks the stream's leader where the stream ends, which tells a loss from a stall. */
+  void askForEnd(ConsumerPosition position) {
+    Fetcher fetcher = fetchers.get(position.leader().broker());
+    if (fetcher != null) {
+      fetcher.listOffset(position, ListOffsetsRequest.LATEST_TIMESTAMP, position::endsAt);
+    }
   }
 
   void forget(Broker broker) {

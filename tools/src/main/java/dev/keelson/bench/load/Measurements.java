@@ -49,7 +49,11 @@ final class Measurements {
   }
 
   void acknowledged(int exposure, long dueNanos) {
-    slice(exposure, dueNanos).acks().record(nowNanos() - dueNanos);
+    long nowNanos = nowNanos();
+    slice(exposure, dueNanos).acks().record(nowNanos - dueNanos);
+    if (nowNanos < timeline.size() * SECOND_NANOS) {
+      secondAt(nowNanos).countAckReceived();
+    }
     waiting--;
   }
 

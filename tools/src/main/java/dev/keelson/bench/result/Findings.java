@@ -11,7 +11,7 @@ public final class Findings {
 
   /** A way in which a delivery guarantee can be broken. */
   public enum Violation {
-    /** Acknowledged, but never read. */
+    /** Acknowledged, but shown not to be in the stream. */
     LOST,
     /** Read more than once, or after a later message of its producer. */
     DUPLICATED,
@@ -28,6 +28,8 @@ public final class Findings {
   private final Map<Violation, Long> violations = new EnumMap<>(Violation.class);
   private final List<String> examples = new ArrayList<>();
   private long verifiedReads;
+  private long expiredUnread;
+  private long stalledUnread;
 
   public void report(Violation violation, long count, String example) {
     violations.merge(violation, count, Long::sum);
@@ -40,10 +42,22 @@ public final class Findings {
     verifiedReads++;
   }
 
+  /** Counts messages that retention took, as it may, before a consumer had read them. */
+  public void countExpired(long messages) {
+    expiredUnread += messages;
+  }
+
+  /** Counts messages that a consumer never reached, with no sign that they are gone. */
+  public void countStalled(long messages) {
+    stalledUnread += messages;
+  }
+
   public void add(Findings other) {
     other.violations.forEach((violation, count) -> violations.merge(violation, count, Long::sum));
     other.examples.stream().limit(MAX_EXAMPLES - examples.size()).forEach(examples::add);
     verifiedReads += other.verifiedReads;
+    expiredUnread += other.expiredUnread;
+    stalledUnread += other.stalledUnread;
   }
 
   public Map<Violation, Long> violations() {
@@ -60,5 +74,18 @@ public final class Findings {
 
   public long verifiedReads() {
     return verifiedReads;
+  }
+
+  public long expiredUnread() {
+    return expiredUnread;
+  }
+
+  public long stalledUnread() {
+    return stalledUnread;
+  }
+
+  /** Whether some messages went unchecked, though nothing says that they were lost. */
+  public boolean hasUnread() {
+    return expiredUnread + stalledUnread > 0;
   }
 }

@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything measured by one shard of a run, or by several merged.
@@ -28,13 +30,26 @@ public record Result(
   /** A stream that was loaded, and how often its leader changed in the measured seconds. */
   public record StreamSeen(int index, int exposure, int leaderChanges) {}
 
-  /** What the measured seconds cost. The nodes' figures are zero unless the run started them. */
-  public record Cost(double loadCpuSeconds, double nodeCpuSeconds, long nodePeakRssBytes) {
+  /**
+   * What the measured seconds cost. The nodes' figures are zero unless the run started them.
+   *
+   * @param stolenPercent the share of all cores' time that a hypervisor took from the generator's
+   *     machine, or from the worst of several; null if unknown
+   */
+  public record Cost(
+      double loadCpuSeconds,
+      double nodeCpuSeconds,
+      long nodePeakRssBytes,
+      @Nullable Double stolenPercent) {
     Cost plus(Cost other) {
       return new Cost(
           loadCpuSeconds + other.loadCpuSeconds,
           nodeCpuSeconds + other.nodeCpuSeconds,
-          Math.max(nodePeakRssBytes, other.nodePeakRssBytes));
+          Math.max(nodePeakRssBytes, other.nodePeakRssBytes),
+          Stream.of(stolenPercent, other.stolenPercent)
+              .filter(Objects::nonNull)
+              .max(Double::compare)
+              .orElse(null));
     }
   }
 

@@ -15,6 +15,10 @@ import java.util.stream.IntStream;
 /** A result as text for people, ending in one line of figures for scripts, or as JSON. */
 public final class ResultReport {
   private static final int CATCH_UP_SECONDS = 15;
+
+  /** A run in which less than this share of the load was answered in time gets a remark. */
+  private static final double KEEPING_UP = 0.95;
+
   private static final String COLUMNS = "%-28s %7s %11s %9s %9s %9s %9s %17s %9s %9s %7s%n";
 
   private final Result result;
@@ -29,8 +33,12 @@ public final class ResultReport {
     this.unanswered = Result.total(result.timeline()).sum(_ -> true).unanswered();
   }
 
-  /** Whether every message, of the warm-up too, was answered and the audit found no violation. */
+  /** Whether every message, of the warm-up too, was answered and checked, with no violation. */
   public boolean passed() {
+    return foundNoFault() && !result.findings().hasUnread();
+  }
+
+  private boolean foundNoFault() {
     return unanswered == 0 && result.findings().violationCount() == 0;
   }
 
@@ -96,12 +104,14 @@ public final class ResultReport {
     return all;
   }
 
+  /** The key figures, without those that the run did not measure. */
   public Map<String, Object> figures() {
     var figures = new LinkedHashMap<String, Object>();
-    long acked = all.offered() - all.unanswered();
-    figures.put("check", passed() ? "PASS" : "FAIL");
+    long acked = measured.acksReceived();
+    figures.put("check", passed() ? "PASS" : foundNoFault() ? "INCOMPLETE" : "FAIL");
     figures.put("streams", result.streams().size());
-    figures.put("acked_per_s", acked / result.workload().seconds());
+    figures.put("offered_per_s", perSecond(all.offered()));
+    figures.put("acked_per_s", perSecond(acked));
     figures.put("p50_ms", all.p50Ms());
     figures.put("p99_ms", all.p99Ms());
     figures.put("p999_ms", all.p999Ms());
@@ -129,14 +139,32 @@ public final class ResultReport {
     figures.put("unanswered", unanswered);
     figures.put("violations", result.findings().violationCount());
     figures.put("verified_reads", result.findings().verifiedReads());
+    figures.put("expired_unread", result.findings().expiredUnread());
+    figures.put("stalled_unread", result.findings().stalledUnread());
     figures.put("lateness_p99_ms", measured.lateness().quantileMillis(0.99));
-    figures.put("load_cpu_s", result.cost().loadCpuSeconds());
+    if (result.cost().loadCpuSeconds() > 0) {
+      figures.put("load_cpu_s", result.cost().loadCpuSeconds());
+    }
+    if (result.cost().stolenPercent() != null) {
+      figures.put("stolen_percent", result.cost().stolenPercent());
+    }
     if (result.cost().nodeCpuSeconds() > 0) {
       figures.put("node_cpu_s", result.cost().nodeCpuSeconds());
       figures.put("acked_per_cpu_s", Math.round(acked / result.cost().nodeCpuSeconds()));
+    }
+    if (result.cost().nodePeakRssBytes() > 0) {
       figures.put("peak_rss_mb", result.cost().nodePeakRssBytes() >> 20);
     }
+    if (measured.sum(_ -> true).deliveries().count() == 0) {
+      // Only a live consumer sees changes of leader.
+      figures.keySet().removeIf(name -> name.endsWith("leader_changes"));
+    }
+    figures.values().removeIf(value -> value instanceof Double number && number.isNaN());
     return figures;
+  }
+
+  private long perSecond(long messages) {
+    return messages / result.workload().seconds();
   }
 
   private void addFiguresOfEachFault(Map<String, Object> figures) {
@@ -216,13 +244,29 @@ public final class ResultReport {
     if (measured.lateness().quantileMillis(0.99) > Math.max(1, all.p99Ms() / 4)) {
       remarks.add("The generator ran late, and that is in these waits. Give it more cores.");
     }
+    if (measured.acksReceived() < KEEPING_UP * all.offered()) {
+      remarks.add(
+          "The answers fell behind: %s messages a second were due, and %s a second were acknowledged meanwhile."
+              .formatted(
+                  count(perSecond(all.offered())), count(perSecond(measured.acksReceived()))));
+    }
+    if (findings.expiredUnread() > 0) {
+      remarks.add(
+          "A consumer fell behind the retention, so %s messages were not checked."
+              .formatted(count(findings.expiredUnread())));
+    }
+    if (findings.stalledUnread() > 0) {
+      remarks.add(
+          "A consumer stalled, so %s messages were not checked. Nothing shows that they are lost."
+              .formatted(count(findings.stalledUnread())));
+    }
     if (unanswered > 0) {
       remarks.add(count(unanswered) + " messages were never answered.");
     }
     if (findings.violationCount() > 0) {
       remarks.add("Promises were broken: " + findings.violations());
       findings.examples().forEach(example -> remarks.add("  " + example));
-    } else if (findings.verifiedReads() > 0) {
+    } else if (findings.verifiedReads() > 0 && !findings.hasUnread()) {
       remarks.add(
           "Every acknowledged message was read back intact, once, in order and at its offset.");
     }

@@ -49,6 +49,10 @@ public record Row(
         result.streams().stream()
             .filter(stream -> everIncludes(selection, stream.exposure(), seconds.size()))
             .count();
+    // The waits of the messages that a consumer did get say nothing about those that it did not.
+    boolean undelivered =
+        result.findings().hasUnread() && total.deliveries().count() < total.acks().count();
+    LatencyHistogram deliveries = undelivered ? new LatencyHistogram() : total.deliveries();
     return new Row(
         name,
         (int) streams,
@@ -60,8 +64,8 @@ public record Row(
         total.ackMillis(1),
         worstSecond,
         worstP99,
-        total.deliveries().quantileMillis(0.99),
-        total.deliveries().quantileMillis(1),
+        deliveries.quantileMillis(0.99),
+        deliveries.quantileMillis(1),
         total.leaderChanges());
   }
 

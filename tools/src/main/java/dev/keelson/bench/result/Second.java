@@ -10,6 +10,7 @@ public final class Second {
   private final LatencyHistogram lateness = new LatencyHistogram();
   private final Map<String, Long> errors = new TreeMap<>();
   private long retries;
+  private long acksReceived;
 
   /** The slice of the streams with exactly this {@linkplain Watch exposure}. */
   public Slice slice(int exposure) {
@@ -52,10 +53,20 @@ public final class Second {
     retries++;
   }
 
+  /** The acknowledgments that came during this second, whenever their messages were due. */
+  public long acksReceived() {
+    return acksReceived;
+  }
+
+  public void countAckReceived() {
+    acksReceived++;
+  }
+
   public void add(Second other) {
     other.byExposure.forEach((exposure, slice) -> slice(exposure).add(slice));
     other.errors.forEach((name, count) -> errors.merge(name, count, Long::sum));
     lateness.add(other.lateness);
     retries += other.retries;
+    acksReceived += other.acksReceived;
   }
 }

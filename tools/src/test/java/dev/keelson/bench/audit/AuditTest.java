@@ -21,12 +21,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two producers take turns on an honest stream. Each test then plants one fault in it. */
 class AuditTest {
   private static final int STREAM = 7;
   private static final long START = 1000;
   private static final int MESSAGES = 100;
+  private static final long KEPT_MILLIS = 5000;
+  private static final long OLD_ENOUGH_NANOS = 6_000_000_000L;
 
   private final Payloads payloads = new Payloads(42, Sizes.USUAL);
   private final Findings findings = new Findings();
@@ -39,6 +43,7 @@ class AuditTest {
               List.of(1),
               new KnownLeader(new Broker(1, "", 0), 0),
               START,
+              KEPT_MILLIS,
               1,
               2),
           payloads,
@@ -71,6 +76,61 @@ class AuditTest {
   void lostTail() {
     log.subList(MESSAGES - 3, MESSAGES).clear();
     assertThat(readAll()).isEqualTo(Map.of(LOST, 3L));
+  }
+
+  @Test
+  void consumerThatStalledHasLostNothing() {
+    readUpTo(40);
+    assertThat(finish()).isEmpty();
+    assertThat(findings.stalledUnread()).isEqualTo(60);
+  }
+
+  @Test
+  void leaderThatAnswersNothingHasLostNothing() {
+    readUpTo(40);
+    audit.finish(acked);
+    assertThat(findings.violations()).isEmpty();
+    assertThat(findings.stalledUnread()).isEqualTo(60);
+  }
+
+  @Test
+  void lostTailIsFoundThoughTheConsumerStalled() {
+    log.removeLast();
+    readUpTo(40);
+    assertThat(finish()).containsOnlyKeys(LOST);
+  }
+
+  @Test
+  void lastMessageReplacedByAnotherProducersIsLostWhateverTheLeaderSays() {
+    log.set(MESSAGES - 1, message(STREAM, 0, MESSAGES / 2));
+    readUpTo(MESSAGES);
+    audit.finish(acked);
+    assertThat(findings.violations()).isEqualTo(Map.of(LOST, 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {41, 70, MESSAGES - 1, MESSAGES})
+  void consumerThatFellBehindTheRetentionHasLostNothing(int start) {
+    readUpTo(40);
+    audit.startsAt(START + start, OLD_ENOUGH_NANOS);
+    assertThat(readAll()).isEmpty();
+    assertThat(findings.expiredUnread()).isEqualTo(start - 40);
+    assertThat(findings.stalledUnread()).isZero();
+  }
+
+  @Test
+  void messagesTakenBeforeTheirTimeAreLost() {
+    readUpTo(40);
+    audit.startsAt(START + 70, OLD_ENOUGH_NANOS / 2);
+    assertThat(readAll()).isEqualTo(Map.of(LOST, 30L));
+  }
+
+  @Test
+  void faultsAfterWhatExpiredAreStillFound() {
+    audit.startsAt(START + 40, OLD_ENOUGH_NANOS);
+    log.remove(60);
+    log.removeLast();
+    assertThat(readAll()).containsOnlyKeys(OUT_OF_ORDER, LOST);
   }
 
   @Test
@@ -146,9 +206,18 @@ class AuditTest {
   }
 
   private Map<Violation, Long> readAll() {
-    for (int i = 0; i < log.size(); i++) {
+    readUpTo(log.size());
+    return finish();
+  }
+
+  private void readUpTo(int end) {
+    for (int i = (int) (audit.nextOffset() - START); i < end; i++) {
       audit.read(START + i, ByteBuffer.wrap(log.get(i)));
     }
+  }
+
+  private Map<Violation, Long> finish() {
+    audit.endsAt(START + log.size());
     audit.finish(acked);
     return findings.violations();
   }

@@ -49,6 +49,33 @@ class ReportTest {
   }
 
   @Test
+  void messagesThatWereNotReadAreNeitherLostNorChecked() {
+    rest.measured().get(4).slice(0).deliveries().record(1_000_000);
+    rest.findings().countVerifiedRead();
+    rest.findings().countStalled(7);
+    exposed.findings().countExpired(9);
+
+    var report = new ResultReport(exposed.plus(rest));
+
+    assertThat(report.passed()).isFalse();
+    assertThat(report.text())
+        .contains("check=INCOMPLETE", "stalled_unread=7", "expired_unread=9", "violations=0")
+        .doesNotContain("Promises were broken", "was read back", "delivery_p99_ms");
+  }
+
+  @Test
+  void figuresThatWereNotMeasuredAreLeftOut() {
+    assertThat(new ResultReport(rest).figures())
+        .containsKey("p99_ms")
+        .doesNotContainKeys(
+            "delivery_p99_ms",
+            "affected_p99_ms",
+            "leader_changes",
+            "stolen_percent",
+            "peak_rss_mb");
+  }
+
+  @Test
   void warmupIsCheckedButNotTimed() {
     publish(rest, -1, 0, 1000, 500);
     assertThat(new ResultReport(rest).all().maxMs()).isEqualTo(3);
@@ -109,7 +136,7 @@ class ReportTest {
             List.of(new Result.StreamSeen(stream, exposure, 0)),
             Stream.generate(Second::new).limit(WORKLOAD.totalSeconds()).toList(),
             new Findings(),
-            new Result.Cost(0, 0, 0));
+            new Result.Cost(0, 0, 0, null));
     for (int second = 0; second < WORKLOAD.seconds(); second++) {
       publish(result, second, exposure, rate, 3);
     }
