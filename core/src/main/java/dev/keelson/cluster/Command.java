@@ -26,7 +26,8 @@ public sealed interface Command {
   /**
    * A topic to create.
    *
-   * @param replicas the replication factor, or {@link #DEFAULT_REPLICAS}
+   * @param replicas the replication factor that is asked for, or {@link #DEFAULT_REPLICAS}. See
+   *     {@link #replicasGiven}.
    * @param placedOn the nodes of each partition, its preferred leader first; or empty for the
    *     controller to choose
    */
@@ -41,6 +42,19 @@ public sealed interface Command {
 
     public NewTopic(String name, int partitions, int replicas, TopicSettings settings) {
       this(name, partitions, replicas, settings, List.of());
+    }
+
+    /**
+     * The replication factor that the topic gets, in a cluster whose default is the given one. A
+     * majority of two replicas is both, so they outlive no failure. Whoever asks for two means to
+     * outlive one, as two do in Kafka, and so gets three if there are three nodes. Replicas that
+     * are placed by hand are exactly those that were named.
+     */
+    public int replicasGiven(int defaultReplicas) {
+      if (replicas == 2 && placedOn.isEmpty()) {
+        return Math.max(replicas, defaultReplicas);
+      }
+      return replicas == DEFAULT_REPLICAS ? defaultReplicas : replicas;
     }
 
     /** One partition, and every default. */

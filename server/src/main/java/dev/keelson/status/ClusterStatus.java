@@ -35,6 +35,7 @@ public record ClusterStatus(
     @Nullable Integer controller,
     FeatureStatus features,
     PartitionCounts partitions,
+    ExposedStreams exposedToNodeLoss,
     Traffic traffic,
     List<NodeView> nodes,
     List<Event> events) {
@@ -105,6 +106,7 @@ public record ClusterStatus(
       List<NodeSummary> members,
       List<Placement> placements,
       RackAudit racks,
+      ExposedStreams exposed,
       List<NodeReport> reports) {
     int partitions = placements.size();
     var heard = new TreeMap<Integer, NodeStatus>();
@@ -161,6 +163,7 @@ public record ClusterStatus(
             withoutRoom(placements, nodes),
             awaitedDisks,
             racks,
+            exposed,
             controller != null,
             reports.stream()
                 .map(NodeReport::divergence)
@@ -177,6 +180,7 @@ public record ClusterStatus(
         controller,
         features,
         counts,
+        exposed,
         Traffic.of(
             sum(heard, status -> status.traffic().messagesPerSecond()),
             sum(heard, status -> status.traffic().bytesPerSecond()),

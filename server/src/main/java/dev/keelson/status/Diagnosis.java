@@ -38,6 +38,7 @@ final class Diagnosis {
       int partitionsWithoutRoom,
       List<Integer> awaitedDisks,
       RackAudit racks,
+      ExposedStreams exposed,
       boolean hasController,
       List<String> divergences,
       boolean majorityIsLost,
@@ -85,6 +86,7 @@ final class Diagnosis {
     findSlowDisks();
     findSickNodes();
     findCertificates();
+    findExposedStreams(exposed);
     findNodes(
         Health.HEALTHY,
         node -> !node.up() && node.replicas() == 0,
@@ -150,6 +152,18 @@ final class Diagnosis {
           node -> node.rack().isEmpty(),
           "has no rack, and is taken to share none",
           "have no rack, and are taken to share none");
+    }
+  }
+
+  /** The cluster stays healthy, since whoever made such a stream may have meant it. */
+  private void findExposedStreams(ExposedStreams exposed) {
+    if (exposed.total() > 0) {
+      find(
+          Health.HEALTHY,
+          "%s %s would not survive the loss of a node, with fewer than three replicas"
+              .formatted(
+                  exposed.total() == 1 ? "stream" : "streams",
+                  Words.list(exposed.names(), exposed.total(), "and")));
     }
   }
 

@@ -106,7 +106,7 @@ public final class StatusCollector {
           var askedNode =
               new ClusterStatus.AskedNode(cluster.self(), monitor.whyOutOfTouch(), faults);
           List<NodeSummary> members = members();
-          copyMetadata();
+          List<Topic> allTopics = topics();
           List<Placement> all = placements;
           FeatureStatus features = FeatureStatus.of(cluster.metadata());
           var racks = new Racks(cluster.metadata().nodes());
@@ -120,6 +120,7 @@ public final class StatusCollector {
                           .filter(p -> p.partitionId() != Cluster.CONTROLLER_PARTITION)
                           .toList(),
                       RackAudit.of(racks, all),
+                      ExposedStreams.of(allTopics, all),
                       ClusterQuery.split(answers).stream().map(NodeReport::decode).toList()));
         });
   }

@@ -47,11 +47,16 @@ public final class Words {
 
   /** As in "a, b or c". There is at least one item. */
   static String list(List<?> items, String conjunction) {
-    if (items.size() == 1) {
+    return list(items, items.size(), conjunction);
+  }
+
+  /** As {@link #list(List, String)}, given only the first several of {@code total} items. */
+  static String list(List<?> items, int total, String conjunction) {
+    if (total == 1) {
       return "" + items.getFirst();
     }
-    int named = Math.min(items.size() - 1, MAX_NAMED);
-    String last = items.size() == named + 1 ? "" + items.getLast() : items.size() - named + " more";
+    int named = Math.min(total - 1, MAX_NAMED);
+    String last = total == named + 1 ? "" + items.getLast() : total - named + " more";
     return items.stream()
         .limit(named)
         .map(String::valueOf)

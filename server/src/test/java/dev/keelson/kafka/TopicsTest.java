@@ -64,6 +64,23 @@ class TopicsTest {
   }
 
   @Test
+  void trialOfTwoReplicasIsToldThatItWouldGetThree() {
+    var request = new CreateTopicsRequestData().setValidateOnly(true);
+    request.topics().add(topic("scans", "retention.ms", "60000").setReplicationFactor((short) 2));
+
+    client.send(7, request);
+    node.runMillis(300);
+
+    assertThat(
+            client
+                .answer(CreateTopicsResponseData.class)
+                .topics()
+                .find("scans")
+                .replicationFactor())
+        .isEqualTo((short) 3);
+  }
+
+  @Test
   void createsOnlyTopicsWhoseSettingsCanBeHonoured() {
     var request = new CreateTopicsRequestData();
     request.topics().add(topic("kept", "retention.ms", "60000"));

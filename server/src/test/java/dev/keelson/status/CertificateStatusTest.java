@@ -52,6 +52,7 @@ class CertificateStatusTest {
                     1, "", Node.State.ACTIVE, true, 1, "", "", Release.ofThisBuild("test"))),
             List.of(),
             RackAudit.of(new Racks(List.of()), List.of()),
+            new ExposedStreams(0, List.of()),
             List.of(NodeReport.decode(new NodeReport(node, latencies, "").encode())));
 
     assertThat(status.health()).isEqualTo(health);

@@ -90,20 +90,24 @@ final class StreamCommand {
       @Option(
               names = "--replicas",
               paramLabel = "N",
-              description = "Default: 3, or as many as there are nodes.")
+              description =
+                  "Default: 3, or as many as there are nodes. Where there are three nodes, 2 gets 3.")
           @Nullable Integer replicas,
       @Mixin Limits limits)
       throws IOException {
     ObjectNode wanted = limits.asJson().put("partitions", partitions).put("replicas", replicas);
     JsonNode made = api.client().send("PUT", ApiClient.streamPath(name), wanted);
+    int given = made.path("replicas").asInt();
     api.print(
         made,
         (made.path("created").asBoolean() ? "Created " + name : name + " exists already")
             + ", with "
             + Words.count(made.path("partitions").asLong(), "partition")
             + " and "
-            + Words.count(made.path("replicas").asLong(), "replica")
-            + ".");
+            + Words.count(given, "replica")
+            + (replicas != null && given > replicas
+                ? ", because two would not survive the loss of a node."
+                : "."));
   }
 
   @Command(name = "list", description = "List streams, with their size and state.")

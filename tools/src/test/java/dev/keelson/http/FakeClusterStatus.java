@@ -7,6 +7,7 @@ import dev.keelson.schema.Release;
 import dev.keelson.status.ClusterStatus;
 import dev.keelson.status.ClusterStatus.NodeView;
 import dev.keelson.status.Event;
+import dev.keelson.status.ExposedStreams;
 import dev.keelson.status.NodeStatus.Disk;
 import dev.keelson.status.Traffic;
 import java.util.List;
@@ -28,6 +29,7 @@ final class FakeClusterStatus {
         1,
         new FeatureStatus(2, 2, null, List.of(), List.of()),
         new ClusterStatus.PartitionCounts(16 * size, 0, 32, 0, 0, 0, 0),
+        new ExposedStreams(0, List.of()),
         new Traffic(2_900L * size, 2_900_000L * size, 0, 3.1, 6.2),
         IntStream.rangeClosed(1, size).mapToObj(id -> node(id, racks, random)).toList(),
         List.of(

@@ -179,10 +179,7 @@ final class ControllerLogic {
   }
 
   Verdict create(NewTopic topic, boolean validateOnly) {
-    int replicas =
-        topic.replicas() == NewTopic.DEFAULT_REPLICAS
-            ? Math.clamp(nodesInService(), 1, USUAL_REPLICAS)
-            : topic.replicas();
+    int replicas = topic.replicasGiven(Math.clamp(nodesInService(), 1, USUAL_REPLICAS));
     if (!Topic.isValidName(topic.name())) {
       return Verdict.INVALID_NAME;
     } else if (topic.name().equals(AuditLog.TOPIC) && !topic.settings().internal()) {
@@ -214,9 +211,8 @@ final class ControllerLogic {
 
   /** How many replicas the topic gets, if it is valid and the cluster is not tiny. */
   static int likelyReplicas(NewTopic topic) {
-    return topic.replicas() < 1 || topic.replicas() > MAX_REPLICAS
-        ? Placer.USUAL_REPLICAS
-        : topic.replicas();
+    int replicas = topic.replicasGiven(USUAL_REPLICAS);
+    return replicas < 1 || replicas > MAX_REPLICAS ? USUAL_REPLICAS : replicas;
   }
 
   private Verdict addPartitions(Command.AddPartitions add) {

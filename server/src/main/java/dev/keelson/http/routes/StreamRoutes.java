@@ -63,9 +63,10 @@ public final class StreamRoutes {
     }
 
     boolean isMetBy(Topic topic, Placement first) {
+      int has = first.slots().size();
       TopicSettings wanted = topic.settings().with(edits());
       return (partitions == null || partitions == topic.partitions())
-          && (replicas == null || replicas == first.slots().size())
+          && (replicas == null || replicas == has || (replicas == 2 && has == 3))
           && Arrays.stream(TopicSetting.values())
               .allMatch(setting -> wanted.text(setting).equals(topic.settings().text(setting)));
     }

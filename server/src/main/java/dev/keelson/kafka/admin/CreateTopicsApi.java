@@ -146,11 +146,12 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
         call.actor(),
         new Command.CreateTopics(topics, validateOnly),
         result -> {
+          int defaultReplicas = Placer.defaultReplicas(cluster.metadata());
           var configs = new HashMap<Shape, List<CreatableTopicConfigs>>();
           for (int item = 0; item < answers.size(); item++) {
             Refusal refusal = TopicRefusals.onItem(result, item);
             if (refusal == null) {
-              describe(call, answers.get(item), topics.get(item), configs);
+              describe(call, answers.get(item), topics.get(item), defaultReplicas, configs);
             } else {
               refuse(answers.get(item), refusal);
             }
@@ -195,14 +196,13 @@ public final class CreateTopicsApi implements Api<CreateTopicsRequestData> {
       Call call,
       CreatableTopicResult answer,
       NewTopic asked,
+      int defaultReplicas,
       Map<Shape, List<CreatableTopicConfigs>> configs) {
     Topic topic = cluster.metadata().topic(asked.name());
-    int replicas = asked.replicas();
+    int replicas = asked.replicasGiven(defaultReplicas);
     if (topic != null) {
       answer.setTopicId(Routing.idOf(topic));
       replicas = topic.fewestReplicas(cluster.metadata()::placement);
-    } else if (replicas == NewTopic.DEFAULT_REPLICAS) {
-      replicas = Placer.defaultReplicas(cluster.metadata());
     }
     answer.setNumPartitions(asked.partitions()).setReplicationFactor((short) replicas);
     if (call.may(AclOperation.DESCRIBE_CONFIGS, ResourceType.TOPIC, asked.name())) {

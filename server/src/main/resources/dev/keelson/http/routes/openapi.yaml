@@ -907,7 +907,7 @@ components:
       additionalProperties: false
       properties:
         partitions: {type: integer, minimum: 1, default: 1}
-        replicas: {type: integer, minimum: 1, maximum: 7, description: "The default is 3, or as many as there are nodes."}
+        replicas: {type: integer, minimum: 1, maximum: 7, description: "The default is 3, or as many as there are nodes. Where there are three nodes, 2 gets 3."}
         retentionMillis: {type: integer, minimum: -1, default: 604800000, description: -1 is no limit.}
         retentionBytes: {type: integer, minimum: -1, default: -1, description: For each partition.}
         maxMessageBytes: {type: integer, minimum: 1, maximum: 8388608, default: 1048588, description: Of a batch as stored.}
@@ -1072,6 +1072,12 @@ components:
             stuck: *stuck
             misplaced: {type: integer, description: Partitions that could be spread over the racks better than they are.}
             exposedToRackLoss: {type: integer, description: Partitions that would lose their majority with one rack.}
+        exposedToNodeLoss:
+          type: object
+          description: The streams that have a partition with fewer than three replicas.
+          properties:
+            total: {type: integer}
+            names: {type: array, items: {type: string}, description: The first 100.}
         traffic: {$ref: "#/components/schemas/Traffic"}
         nodes:
           type: array
